@@ -82,3 +82,16 @@ def test_no_database_is_put_beside_the_log_of_another(a, b, root, how):
     (b / f"{name}-wal").unlink()
     b.once()
     assert rows(b / name) == ["first", "theirs"]
+
+
+def test_a_directory_is_not_renamed_under_a_transaction(a, root):
+    (a / "d/deep").mkdir(parents=True)
+    with closing(sqlite3.connect(a / "d/deep/db", isolation_level=None)) as database:
+        database.execute("CREATE TABLE t(x)")
+        a.once()
+        database.executescript("BEGIN; INSERT INTO t VALUES ('mine')")
+        (root / "d").rename(root / "e")
+        assert "holds an SQLite database in use" in a.once(code=1)
+        database.execute("COMMIT")
+    a.once()
+    assert rows(a / "e/deep/db") == ["mine"]

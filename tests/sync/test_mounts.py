@@ -64,3 +64,14 @@ def test_a_directory_that_cannot_be_read_deletes_nothing(script, on_grid, mode):
     confined = "setpriv --bounding-set -dac_override,-dac_read_search"
     said = script(f'chmod {mode} m/d; {confined} sh -c "$ONCE" && exit 1; chmod 755 m/d')
     assert "cannot be read" in said and on_grid() == FILES
+
+
+def test_nothing_behind_a_bind_mount_is_changed_for_a_colleague(script, root, tmp_path):
+    (source := tmp_path / "source").joinpath("link").symlink_to("x"), (source / "empty").mkdir()
+    script("true")
+    before = {place: place.lstat().st_mode for place in source.rglob("*")}
+    (root / "m/x").rename(root / "m/renamed"), (root / "m/d/y").set_attributes(mode=0o755), (root / "m/new").mkdir()
+    (root / "m/link").remove(), (root / "m/empty").remove(recursive=True)
+    with pytest.raises(AssertionError, match="sync it as a folder of its own"):
+        script("true")
+    assert {place: place.lstat().st_mode for place in source.rglob("*")} == before

@@ -193,7 +193,7 @@ def test_names_that_cannot_be_held_or_told_apart_are_reported_and_the_rest_is_sy
 def test_a_link_to_someone_elses_directory_is_not_entered(a, root, live):
     with tenfold.connect_blocking(live.home) as grid:
         (root / "theirs").link(grid.path(grid.create(directory=True).cap))
-    assert "lives elsewhere" in a.once(code=1)
+    assert "lives elsewhere" in a.once()
     assert not (a / "theirs").exists()
 
 

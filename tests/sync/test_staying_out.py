@@ -1,11 +1,14 @@
 """Nothing is sent until the current list allows it, and what was left out is known again under any name."""
 
 import os
+import shutil
 import sqlite3
 from contextlib import closing
 
 import pytest
 
+from tenfold.frontends.sync import system
+from tenfold.frontends.sync.content import Checked
 from tenfold.frontends.sync.scanning import LocalTree
 from tests.live_grid import wait_for
 from tests.sync.test_left_out import LIST, SECRET, Scanned
@@ -85,3 +88,49 @@ def test_the_persisted_journal_of_a_deleted_database_stays_out(tmp_path):
         database.executescript("PRAGMA journal_mode = PERSIST; CREATE TABLE t(x); INSERT INTO t VALUES (1)")
     (tmp_path / "db").unlink()
     assert (tmp_path / "db-journal").stat().st_size and not folder.offered()
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+async def test_an_upload_ends_when_its_file_is_left_out(a, on_grid, monkeypatch, is_new):
+    def listing(file, number):
+        a.write({LIST: b"film"})
+        return read(file, number)
+
+    a.write({"x": b"x"} if is_new else {"film": b"old"})
+    a.once()
+    before, read = on_grid().get("film"), Checked._read_block
+    a.write({"film": os.urandom(3 << 20)})
+    monkeypatch.setattr(Checked, "_read_block", listing)
+    await a.once_in_process()
+    assert on_grid().get("film") == before
+
+
+@pytest.fixture(params=["no times of birth", "copied"])
+def fickle(request, tmp_path, monkeypatch):
+    """A scanned folder whose identities do not last."""
+    if request.param == "no times of birth":
+        monkeypatch.setattr(system, "_LIBC", None)
+    (top := tmp_path / "folder").mkdir()
+    for path in "private/diary", "project/.env":
+        (top / path).parent.mkdir(), (top / path).write_bytes(SECRET)
+    (top / LIST).write_text("/private\n/project/.env\n")
+    (folder := Scanned(top)).offered()
+    if request.param == "copied":
+        folder.top = shutil.copytree(top, tmp_path / "copy")
+        folder.restart()
+    return folder
+
+
+@pytest.mark.parametrize("path", ["private/diary", "project/.env"])
+def test_what_is_written_to_and_renamed_stays_out_where_identities_do_not_last(fickle, path):
+    (place := fickle.top / path).write_bytes(b"a new secret")
+    os.utime(place, (1, 1)), os.utime(place.parent, (1, 1))
+    place.parent.rename(fickle.top / "renamed")
+    assert not fickle.offered()
+
+
+def test_what_is_new_is_sent_there_once_nothing_left_out_has_just_vanished(fickle):
+    shutil.rmtree(fickle.top / "private")
+    fickle.offered()
+    (fickle.top / "new").mkdir(), (fickle.top / "new/.env").write_bytes(b"new")
+    assert fickle.offered() == {b"new"}

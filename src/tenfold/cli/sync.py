@@ -18,7 +18,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.names import fold
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync.exclusions import ask_to_release
-from tenfold.frontends.sync.health import State
+from tenfold.frontends.sync.health import LOST_S, State
 from tenfold.frontends.sync.ignoring import OWN_FOLDER, Rules, read_lists
 from tenfold.frontends.sync.running import sync, sync_once
 from tenfold.frontends.sync.status import Status, read_status
@@ -120,6 +120,9 @@ def _show(status: Status, arguments: argparse.Namespace) -> None:
     state = "all synced" if status.state is State.SYNCED else f"{status.state}: {shown(status.cause)}"
     if status.kept_out and status.state is State.SYNCED:
         state = f"synced except for {len(status.kept_out)} kept out"
+    if status.running and status.state is State.SYNCED and time.time() - status.last_sweep_s > LOST_S:
+        state = state.removeprefix("all ")
+        state += f", but what was changed outside a synced folder since {_when(status.last_sweep_s)} may be missing"
     running = "running" if status.running else f"not running; this is from {_when(status.time_s)}"
     print(f"{status.files} file{'s' * (status.files != 1)}, {state} ({running})")
     print(f"last contact {_when(status.last_contact_s)}, last full check {_when(status.last_check_s)}")

@@ -1,10 +1,13 @@
 """What a step makes sure of at the last moment, since its plan may be old. Most raise `ChangedError`."""
 
+import asyncio
+
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.ignoring import read_lists
 from tenfold.frontends.sync.planner import Do, Step
 from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.scanning import LocalTree
@@ -31,12 +34,42 @@ class Checks:
         if any(node.identity.endswith(MOUNTED) for node in map(self._local.nodes.get, (path, *above(path))) if node):
             raise PathError("a mount inside the folder only sends its changes; sync it as a folder of its own")
 
+    def wanted(self, path: str) -> None:
+        """While a file is being sent: it has not gone, or been left out, since the step began."""
+        if not (node := self._local.nodes.get(path)) or node.skip:
+            raise ChangedError
+
+    def still_allowed(self, path: str) -> None:
+        """At the end of a long upload. A change to a list may not have been scanned yet."""
+        self.wanted(path)
+        if read_lists(self._folder.top) != self._local.rules.lists:
+            raise ChangedError
+
+    async def movable(self, path: str) -> None:
+        """No program, and not this device, depends on the name that it has in the folder."""
+        self._local.check_movable(place := self._local.on_disk(path))
+        if not ((node := self._local.nodes.get(path)) and node.kind is Kind.DIRECTORY):
+            self._folder.check_no_database_in_use(place)
+        elif await asyncio.to_thread(databases.is_any_locked, place):
+            raise ChangedError("it holds an SQLite database in use, and waits until the program has finished with it")
+
     async def around(self, step: Step, path: str) -> None:
         """For a step that has no file on the grid to check: whatever the grid had of this path is still there."""
         if (at := next((at for at in (path, *above(path)) if at in self._remote.entries), None)) is None:
             raise ChangedError
         await self._remote.check_shared(at, self._remote.entries[at])
         self.place(step)
+
+    async def only_name(self, directory: str) -> None:
+        """Neither it nor one above it has another name, under which a deletion would show too."""
+        for path, entry in [(at, self._remote.entries.get(at)) for at in (directory, *above(directory)) if at]:
+            holder = self._remote.holder(path)
+            if entry and entry.register:  # It may be that of a move, which has ended since.
+                entry = await holder.get(entry.name) or entry
+            if not entry:
+                raise ChangedError
+            if await holder.has_other_names(entry):
+                raise PathError(f"the directory {entry.name!r} has another name, under which this would go too")
 
     async def idle_on_grid(self, path: str, entry: Entry) -> None:
         if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry):

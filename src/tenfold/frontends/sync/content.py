@@ -8,6 +8,7 @@ import hashlib
 import io
 import os
 import stat
+from collections.abc import Callable
 from typing import IO, Any
 
 BLOCK_BYTES = 1 << 20
@@ -51,10 +52,13 @@ def digest_of(path: str, size: int) -> bytes:
 
 
 class Checked(io.RawIOBase):
-    """The content that had this digest. Reading raises `ChangedError` where the file now has another."""
+    """The content that had this digest. Reading raises `ChangedError` where the file now has another.
 
-    def __init__(self, file: IO[bytes], size: int, digest: bytes) -> None:
-        self._file, self._size, self._digest = file, size, digest
+    `check` is called before each block, and may raise too.
+    """
+
+    def __init__(self, file: IO[bytes], size: int, digest: bytes, check: Callable[[], None] = lambda: None) -> None:
+        self._file, self._size, self._digest, self._check = file, size, digest, check
         self._at = 0
         self._block = -1, b""
 
@@ -79,6 +83,7 @@ class Checked(io.RawIOBase):
 
     def _read_block(self, number: int) -> bytes:
         if self._block[0] != number:
+            self._check()
             length = min(BLOCK_BYTES, self._size - number * BLOCK_BYTES)
             self._file.seek(number * BLOCK_BYTES)
             block = self._file.read(length)

@@ -18,6 +18,7 @@ from tenfold.frontends.sync.content import open_file
 from tenfold.frontends.sync.system import is_locked
 
 IN_USE = "it is an SQLite database in use, and waits until the program has finished with it"
+IN_LOG = "it is an SQLite database in use, or left open: its last commits wait in its -wal until a program closes it"
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
 
@@ -98,6 +99,12 @@ def check_no_stray_log(place: str) -> None:
 def is_in_use(place: str) -> bool:
     """A reader would go on with the old file, and in WAL mode would share its side files with the new one."""
     return is_locked(place, _LOCK_BYTES, by_readers=True) or is_unfinished(place)
+
+
+def is_any_locked(directory: str) -> bool:
+    """SQLite finds its side files by their paths, so it cannot go on if a directory above them is renamed."""
+    places = (os.path.join(at, name) for at, _, names in os.walk(directory) for name in names)
+    return any(os.path.isfile(place) and is_locked(place, _LOCK_BYTES, by_readers=True) for place in places)
 
 
 # ---- On the grid, where a program may be using it through a mount ----

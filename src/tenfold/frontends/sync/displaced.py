@@ -1,68 +1,162 @@
-"""Synced things that were moved to where they are left out. They have not been deleted.
+"""Synced things that were moved to where they are not synced. They have not been deleted.
 
-The planner holds both ends of a move that leads to a left-out node. One that leads into a left-out directory would
-never be seen, since no scan enters those. So they are searched when something has gone.
+The planner holds both ends of a move that leads to a skipped node. One that leads into a skipped directory would
+never be seen, since no scan enters those. So they are searched when something has gone. Where it was found is
+remembered, since a program that saves it there gives it another identity.
 """
 
 import os
+import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from contextlib import suppress
 
-from tenfold.client.directory.entry import Kind
-from tenfold.frontends.sync.ignoring import is_temporary
-from tenfold.frontends.sync.system import identity_of
-from tenfold.frontends.sync.trees import LEFT_OUT, Local, Remote, Synced, child_of, footing_of
+import msgspec
 
-MOST_ENTRIES = 100_000
-"""Left-out directories can be huge. A search goes by depth, and ends after so many names."""
+from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.names import fold
+from tenfold.frontends.sync.ignoring import OWN_FOLDER, is_for_deleted
+from tenfold.frontends.sync.record import RECORD_FILE
+from tenfold.frontends.sync.system import identity_of
+from tenfold.frontends.sync.trees import (
+    LEFT_OUT,
+    OTHER_DISK,
+    TWINS,
+    Local,
+    Remote,
+    Synced,
+    child_of,
+    footing_of,
+    is_within,
+    name_of,
+    parent_of,
+)
+
+STIRRING_NS = 15 * 10**8
+_LAG_NS = 5 * 10**9
+"""A move may be this much older than the last change of the record, and not be in it."""
+
+
+class Hideout(msgspec.Struct, frozen=True, array_like=True):
+    path: bytes
+    identity: str
+    """The one that it has there now."""
 
 
 class Displaced:
-    """Between scans, what was found is among the `nodes`."""
+    """Between scans, what was found is among the `nodes`. `private` has the places of the device's own folder."""
 
-    def __init__(self, synced: Mapping[str, Synced], nodes: dict[str, Local], on_disk: Callable[[str], str]) -> None:
-        self._synced, self._nodes, self._on_disk = synced, nodes, on_disk
-        self._sought: set[str] = set()
-        self.found: dict[str, Local] = {}
+    def __init__(
+        self,
+        synced: Mapping[str, Synced],
+        nodes: dict[str, Local],
+        on_disk: Callable[[str], str],
+        private: Container[str],
+    ) -> None:
+        self._synced, self._nodes, self._on_disk, self._private = synced, nodes, on_disk, private
+        self._not_found: set[str] = set()
+        self._covered: dict[str, Local] = {}
+        self.found: set[str] = set()
+        """The paths that no scan has seen."""
 
     def hide(self) -> None:
         for path in self.found:
             self._nodes.pop(path, None)
+        self._nodes.update(self._covered)
+        self.found, self._covered = set(), {}
 
-    def show(self, *, afresh: bool) -> None:
-        missing = filter(None, map(self._synced.get, self._synced.keys() - self._nodes.keys()))
-        gone = {was.local.identity: was.local.kind for was in missing}
-        self.found = {path: node for path, node in self.found.items() if node.identity in gone}
-        moved = (
-            path in self._nodes or _identity_at(self._on_disk(path)) != node.identity
-            for path, node in self.found.items()
-        )
-        if gone and (afresh or gone.keys() - self._sought or any(moved)):
-            self.found = {path: Local(gone[one], identity=one, skip=LEFT_OUT) for path, one in self._search(set(gone))}
-        self._sought = set(gone)
-        self._nodes.update(self.found)
+    def show(self, known: Mapping[str, Hideout], *, afresh: bool) -> dict[str, Hideout]:
+        """Takes and returns where things are, by the identities with which they were synced."""
+        nodes = self._nodes
+        missing = {path: was.local for path in self._synced.keys() - nodes.keys() if (was := self._synced.get(path))}
+        if not missing:
+            self._not_found = set()
+            return {}
+        skipped = {path for path, node in nodes.items() if node.skip}
+        gone = {was.identity: path for path, was in missing.items() if was.identity and not is_within(path, skipped)}
+        seen = {node.identity: path for path, node in nodes.items() if node.identity in gone}
+        places = {one: os.fsdecode(known[one].path) for one in known.keys() & gone.keys() - seen.keys()}
+        places = {one: at for one, at in places.items() if is_within(at, skipped) and _may_exist(self._on_disk(at))}
+        places |= {one: at for one, at in seen.items() if at in skipped}
+        held = {gone[one] for one in places}
+        sought = {one for one, path in gone.items() if one not in seen and not is_within(path, held)}
+        if sought and (afresh or sought - self._not_found):
+            aliases = {known[one].identity: one for one in sought & known.keys()} | {one: one for one in sought}
+            places |= dict(self._search(aliases, gone))
+        self._not_found, held = sought - places.keys(), {gone[one] for one in places}
+        places = {one: at for one, at in places.items() if not is_within(parent_of(gone[one]), held)}
+        for one, at in places.items():
+            if at in nodes:
+                self._covered.setdefault(at, nodes[at])
+            else:
+                self.found.add(at)
+            nodes[at] = Local(missing[gone[one]].kind, identity=one, skip=nodes[at].skip if at in nodes else LEFT_OUT)
+        return {one: Hideout(os.fsencode(at), _identity_at(self._on_disk(at)) or one) for one, at in places.items()}
 
-    def _search(self, gone: set[str]) -> Iterator[tuple[str, str]]:
-        """Not in a directory that is itself what has gone, nor in those of the defaults, such as a desktop's trash."""
-        out = (path for path, node in self._nodes.items() if node.skip == LEFT_OUT and node.kind is Kind.DIRECTORY)
-        waiting = deque(at for at in out if self._nodes[at].identity not in gone and not is_temporary(at, True))
-        gone -= {node.identity for node in self._nodes.values()}
-        inodes, left = {footing_of(identity)[0] for identity in gone}, MOST_ENTRIES
-        while gone and waiting and left > 0:
-            with suppress(OSError), os.scandir(self._on_disk(path := waiting.popleft())) as entries:
-                for entry in entries:
-                    left -= 1
-                    if str(entry.inode()) in inodes and (identity := _identity_at(entry.path)) in gone:
-                        yield child_of(path, entry.name), identity
-                    elif entry.is_dir(follow_symlinks=False):
-                        waiting.append(child_of(path, entry.name))
+    def survey(self) -> tuple[int, bool]:
+        """How many names there are in directories that are not watched, and whether any have just come or gone."""
+        names, is_stirring = 0, False
+        for _, entry in self._walk():
+            names += 1
+            with suppress(OSError):
+                if not is_stirring and entry and entry.is_dir(follow_symlinks=False):
+                    is_stirring = abs(time.time_ns() - entry.stat().st_mtime_ns) < STIRRING_NS
+        return names, is_stirring
+
+    def _search(self, aliases: Mapping[str, str], gone: Mapping[str, str]) -> Iterator[tuple[str, str]]:
+        """What is nowhere else is taken to be in a directory that cannot be listed, if that may have received it."""
+        inodes, left, closed = {footing_of(alias)[0] for alias in aliases}, set(aliases.values()), ""
+        for path, entry in self._walk():
+            if not entry:
+                closed = closed or (path if self._may_have_received(self._on_disk(path)) else "")
+            elif str(entry.inode()) in inodes and (one := aliases.get(_identity_at(entry.path), "")) in left:
+                left.remove(one)
+                yield one, path
+                if not left:
+                    return
+        yield from ((one, child_of(closed, gone[one])) for one in left if closed)
+
+    def _may_have_received(self, place: str) -> bool:
+        with suppress(OSError):
+            found, record = os.lstat(place), os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE)))
+            is_own = found.st_uid == record.st_uid or os.access(place, os.W_OK)
+            return is_own and found.st_mtime_ns > record.st_mtime_ns - _LAG_NS
+        return False
+
+    def _walk(self) -> Iterator[tuple[str, os.DirEntry[str] | None]]:
+        """All that the scan has skipped, and under that. None stands for the names in an unreadable directory."""
+        tops: dict[str, set[str]] = {}
+        for path, node in list(self._nodes.items()):
+            is_directory = node.kind is Kind.DIRECTORY and node.skip not in ("", OTHER_DISK)
+            if (is_directory or node.skip == TWINS) and path not in self.found and not is_for_deleted(path):
+                tops.setdefault(parent_of(path), set()).add(name_of(path))
+        waiting: deque[tuple[str, str, set[str] | None]] = deque((at, self._on_disk(at), tops[at]) for at in tops)
+        while waiting:
+            directory, place, only = waiting.popleft()
+            try:
+                with suppress(FileNotFoundError, NotADirectoryError), os.scandir(place) as entries:
+                    for entry in entries:
+                        if (only is None or fold(entry.name) in only) and entry.path not in self._private:
+                            path = child_of(directory, entry.name if only is None else fold(entry.name))
+                            yield path, entry
+                            if entry.is_dir(follow_symlinks=False):
+                                waiting.append((path, entry.path, None))
+            except OSError:
+                yield directory, None
 
 
 def moved_out(tree: Mapping[str, Local | Remote], gone: Mapping[str, Local | Remote]) -> dict[str, str]:
     """Where one side now has, left out, what is `gone` from it."""
     hidden = {node.identity: path for path, node in tree.items() if node.skip == LEFT_OUT} if gone else {}
     return {path: hidden[was.identity] for path, was in gone.items() if was.identity and was.identity in hidden}
+
+
+def _may_exist(place: str) -> bool:
+    try:
+        os.lstat(place)
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError | NotADirectoryError)
+    return True
 
 
 def _identity_at(place: str) -> str:

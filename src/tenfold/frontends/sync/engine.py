@@ -17,6 +17,7 @@ from tenfold.format.caps import Cap
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.health import LOOKING, Pulse
 from tenfold.frontends.sync.lists_first import hold_for_lists, needs_lists
+from tenfold.frontends.sync.patience import Patience
 from tenfold.frontends.sync.planner import Do, Step, plan
 from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.remote import RemoteTree, identity_of
@@ -26,14 +27,12 @@ from tenfold.frontends.sync.status import CHECKING, Status, describe, warnings_o
 from tenfold.frontends.sync.steps import Steps
 from tenfold.frontends.sync.sweep import Sweep
 from tenfold.frontends.sync.system import make_durable
-from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Synced
+from tenfold.frontends.sync.trees import LEFT_OUT, LINKED, TOP, Synced
 from tenfold.frontends.sync.watching import TRUSTED_S, Watcher
 from tenfold.frontends.sync.workers import Workers, paths_of
 
 log = logging.getLogger(__name__)
 
-DELETION_S = 1.0
-"""Deletions wait until no more have come for this long: an editor may be saving, or the whole folder being emptied."""
 SLOW_S = 2.0
 """While a pass has taken longer than this, the last one's status is not passed off as current."""
 IDLE_S = 15.0
@@ -48,17 +47,26 @@ class Engine:
     def __init__(self, grid: Grid, place: GridPath, trail: list[Cap], folder: Folder) -> None:
         self._folder, self._record = folder, folder.record
         self._watcher, self._pulse = Watcher(folder.top), Pulse(folder.top)
-        self.local = LocalTree(folder.top, self._record.synced, grid.folder, folder.is_being_written, self._watcher)
+        self.local = LocalTree(
+            folder.top,
+            self._record.synced,
+            grid.folder,
+            folder.is_being_written,
+            self._watcher,
+            trusts_record=folder.keeps_ctime,
+        )
         self.remote = RemoteTree(grid, trail, self._record.synced, self._record.attempts, place)
-        self._workers = Workers(Steps(folder, self.local, self.remote).run, self._on_ended)
+        self._workers = Workers(Steps(folder, self.local, self.remote).run, self._on_ended, self.local.open_files)
+        self._patience = Patience()
         self._dirty = {TOP}
+        self._written: set[str] = set()
+        """Those of the dirty paths that the watcher has named, on a disk whose stamps may hide a write."""
         self._woken = asyncio.Event()
         self._status = Status(files=-1)
         self._began_s, self._planning_since = time.time(), -math.inf
         self._unrecorded = self._unshown = ""
         """Why the last pass could not be recorded, or its status be written."""
-        self._missing: set[str] = set()
-        self._deleting_at = self._worked_at = -math.inf
+        self._worked_at = -math.inf
         self._tries: Counter[str] | None = None
 
     async def once(self) -> tuple[Status, int]:
@@ -113,11 +121,15 @@ class Engine:
                 self._workers.give([])
                 await asyncio.sleep(RETRY_S)
                 continue
+            await self._be_patient(steps)
             now = system.now()
-            self._start(steps, lambda step: step.do is not Do.REMOVE_REMOTE or system.now() >= self._deleting_at)
+            self._start(steps, lambda step: self._patience.due_at(step) <= system.now())
             self._show(steps)
             await asyncio.sleep(min(time.process_time() - began_s, RETRY_S) / 2)  # Planning must not crowd out work.
-            times = [self._deleting_at, *(failure.until_s for failure in self._workers.failures.values())]
+            times = [
+                *map(self._patience.due_at, steps),
+                *(failure.until_s for failure in self._workers.failures.values()),
+            ]
             busy = self._workers.queued > 0
             next_s = min((at for at in times if at > now), default=now + TRUSTED_S) - system.now()
             if busy or (self.remote.is_current and not (self._dirty and self._workers.is_idle)):
@@ -130,11 +142,13 @@ class Engine:
         self._woken.clear()
         self._planning_since = min(self._planning_since, system.now())
         self._workers.ended.clear()
-        dirty, self._dirty = self._dirty, set()
+        dirty, written, self._dirty, self._written, began_at = self._dirty, self._written, set(), set(), system.now()
         self._folder.check_present()
-        await asyncio.to_thread(self.local.scan, dirty)
+        await asyncio.to_thread(self.local.scan, dirty, written)
         self._folder.check_present()
         self._folder.origin.forget_doubtful(self.local.nodes, self._workers.busy)
+        missing = self._record.synced.keys() - self.local.nodes.keys() - self._workers.ended
+        self._patience.note_scan(missing, len(self.local.nodes), began_at, system.now())
         await self.remote.refresh(self.local.rules)
         if needs_lists(steps := self._steps()):
             nodes = self.remote.nodes
@@ -148,17 +162,25 @@ class Engine:
             self._record.put({step.path: _agreement(step) for step in self._workers.free(notes)})
             steps = self._steps()
         self._folder.origin.flush()
-        synced = self._record.synced
-        missing = synced.keys() - self.local.nodes.keys() - self._workers.ended
-        if missing - self._missing:
-            self._deleting_at = system.now() + DELETION_S
-        self._missing = missing
         steps = [step for step in steps if step.do not in _NOTES]
         self._workers.keep_failures_of(steps)
         return steps
 
     def _steps(self) -> list[Step]:
-        return plan(self.local.nodes, self.remote.nodes, self._record.synced, self._record.attempts)
+        local, record = self.local.nodes, self._record
+        arrivals = {path for path in self._patience.arrivals if path in local} | self._workers.busy - local.keys()
+        steps = plan(local, self.remote.nodes, record.synced, record.attempts, arrivals)
+        if steps and steps[0].do is Do.REFILL:  # At once, since a fetch that ends would hide that.
+            log.warning("every synced file is gone from the folder, so none is deleted, and they are fetched again")
+            record.forget_missing(local.keys() | arrivals)
+            return self._steps()
+        return steps
+
+    async def _be_patient(self, steps: list[Step]) -> None:
+        self._patience.note_plan(steps, now := system.now())
+        removals = (step for step in steps if step.do is Do.REMOVE_REMOTE and not self._workers.has_failed(step))
+        if any(self._patience.due_at(step) <= now for step in removals):
+            self._patience.note_unwatched(*await asyncio.to_thread(self.local.displaced.survey), system.now())
 
     async def _make_durable(self, notes: list[Step]) -> None:
         """What the member has written or removed may not be on the disk yet."""
@@ -177,13 +199,15 @@ class Engine:
 
     def _show(self, steps: list[Step]) -> None:
         problems = {path: node.skip for path, node in self.remote.nodes.items() if node.skip not in ("", LEFT_OUT)}
-        waits = {step.path: step.do.value for step in steps}
+        links = [path for path, skip in problems.items() if skip == LINKED and path not in self.local.nodes]
+        links = [f"{path!r}: {problems.pop(path)}" for path in links]  # Nothing here waits for them.
+        waits = {step.path: step.do.value for step in (*self._workers.running, *steps)}
         if not self.remote.is_checked:
             waits.setdefault(TOP, CHECKING)
         for path, failure in self._workers.failures.items():
             (waits if failure.is_overtaken else problems)[path] = failure.reason
         status = describe(self.local, self.remote.nodes, self._record.synced, waits, problems)
-        status.warnings += filter(None, [self._watcher.doubt, *self.remote.warnings])
+        status.warnings += filter(None, [self._watcher.doubt, *self.remote.warnings, *links])
         if self._status.files < 0 and identity_of(self.remote.top) not in self.remote.failures:
             self._pulse.heard()
         if self.remote.is_checked and not self.remote.failures:
@@ -219,13 +243,16 @@ class Engine:
     def _on_ended(self, step: Step) -> None:
         self._dirty.update(paths_of(step))
         self._worked_at = system.now()
+        self._patience.note_ended(step, self._worked_at)
         if self._tries is not None:
             self._tries[step.path] += 1
         if not self._workers.has_more_like(step):
             self._woken.set()
 
     def _on_local(self, paths: Iterable[str]) -> None:
-        self._dirty.update(paths)
+        self._dirty.update(paths := set(paths))
+        self._written.update(() if self._folder.keeps_ctime else paths)
+        self._patience.note_change(system.now())
         self._woken.set()
 
     def _on_hints(self, hints: set[str] | None) -> None:

@@ -6,7 +6,8 @@ back. So each thing that a list leaves out is noted in a file, before any step i
 - by its path, however it is saved or made anew;
 - by its identity, wherever it is moved, unless it takes a synced file's name, which is how programs save. The
   identity is remembered even when another thing has taken its path, as after `sed -i.bak`;
-- by the path that it had before a directory above it was renamed.
+- by the path that it had before a directory above it was renamed;
+- by a likeness, where identities do not last (`likeness.py`).
 
 What no scan has seen yet is judged also by the list and the path that it had until this scan. That alone covers what
 has a temporary name, such as `*.tmp`, which is never noted while it is listed, since it is meant to get another.
@@ -23,8 +24,11 @@ import msgspec
 from tenfold.base import system
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
+from tenfold.frontends.sync.displaced import Hideout
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, is_temporary, read_lists
+from tenfold.frontends.sync.likeness import Likeness
 from tenfold.frontends.sync.record import UnwritableError
+from tenfold.frontends.sync.system import keeps_births
 from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, child_of, is_within, name_of, parent_of
 
 MOST_GONE = 10_000
@@ -49,6 +53,9 @@ class _Stored(msgspec.Struct):
     lists: dict[bytes, bytes] = {}
     exclusions: dict[bytes, Exclusion] = {}
     strays: dict[str, str] = {}
+    hideouts: dict[str, Hideout] = {}
+    inode: str = ""
+    """Of the folder's own directory. If that has another, so has everything."""
 
 
 def ask_to_release(top: Path, path: str) -> None:
@@ -95,6 +102,11 @@ class Exclusions:
         """The paths whose things this scan has found under another."""
         self._released: set[str] = set()
         self._requests: list[Path] = []
+        self.hideouts = stored.hideouts if stored else {}
+        """For `displaced.py`. They are only stored here."""
+        self._inode = stored.inode if stored else ""
+        self._likeness: Likeness | None = None
+        self._has_scanned = False
         self._unsaved = not stored
         self._outdated = True
 
@@ -107,6 +119,7 @@ class Exclusions:
 
     def begin(self) -> bool:
         """Returns whether the lists have changed, or something was released, so that all must be looked at again."""
+        self._likeness = self._likeness or self._likeness_if_needed()
         requests = [request for request in self.requests() if request not in self._requests]
         for request in requests:
             self._released.add(path := os.fsdecode(request.read_bytes()))
@@ -120,6 +133,18 @@ class Exclusions:
             self._changed_ns = os.lstat(self._top / IGNORE_FILE).st_ctime_ns
         self._unsaved = self._outdated = True
         return True
+
+    def _likeness_if_needed(self) -> Likeness | None:
+        inode, old = str(self._file.parent.stat().st_ino), self._inode
+        self._inode, self._unsaved = inode, self._unsaved or inode != old
+        if old in ("", inode) and keeps_births(str(self._file.parent)):
+            return None
+        noted = {path: (one.identity, one.is_directory) for path, one in self._noted.items() if one.identity}
+        others = [was.local.identity for was in list(self._synced.values())] if noted else []
+        return Likeness(self._top, noted, others, same_inodes=self._has_scanned)
+
+    def keep_hideouts(self, hideouts: dict[str, Hideout]) -> None:
+        self.hideouts, self._unsaved = hideouts, self._unsaved or hideouts != self.hideouts
 
     def keep_private(self, path: str, identity: str, nodes: Mapping[str, Local]) -> None:
         """In place of `judge`. It then stays out even when the device has another folder."""
@@ -138,6 +163,9 @@ class Exclusions:
         elif path not in self._released and not is_list(path):
             was_there = changed_ns < self._changed_ns or (path in nodes and nodes[path].skip == LEFT_OUT)
             was = self._synced.get(path)
+            is_new = not (was or path in nodes or before in self._synced or identity in self._places)
+            if self._likeness and is_new and known == path:
+                known = self._likeness.former_path(path, identity, is_directory) or path
             is_shared = was and (was.local.identity == identity or (was.local.kind is Kind.FILE and not is_directory))
             names = (path,) if is_shared else (path, before, known)
             rule = next((self._noted[at].rule for at in names if at in self._noted), "")
@@ -165,6 +193,11 @@ class Exclusions:
         for path in self._elsewhere:
             if path in self._noted and path not in present:
                 self._note(path, msgspec.structs.replace(self._noted[path], identity=""))
+        for path, one in list(self._noted.items()) if self._likeness else ():
+            if one.identity and path not in present:  # Nothing that comes later is to be taken for it.
+                self._note(path, msgspec.structs.replace(one, identity=""))
+                self._strays[one.identity] = one.rule
+        self._likeness, self._has_scanned = None, True
         self._former, self._has_former, self._moved, self._elsewhere = None, True, {}, set()
         if self._outdated:
             listed = {path for path, one in self._noted.items() if self.rules.rule_for(path, one.is_directory)}
@@ -178,7 +211,8 @@ class Exclusions:
         try:
             if self._unsaved:
                 lists = {os.fsencode(name): data for name, data in self.rules.lists.items() if isinstance(data, bytes)}
-                stored = _Stored(lists, {os.fsencode(path): one for path, one in self._noted.items()}, self._strays)
+                noted = {os.fsencode(path): one for path, one in self._noted.items()}
+                stored = _Stored(lists, noted, self._strays, self.hideouts, self._inode)
                 _write(self._file, msgspec.msgpack.encode(stored))
                 self._unsaved = False
             while self._requests:

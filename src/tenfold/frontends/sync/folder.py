@@ -10,6 +10,7 @@ import itertools
 import os
 import re
 import socket
+import sys
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -21,13 +22,12 @@ from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError, stamp_of
 from tenfold.frontends.sync.copies import MissingError, Origin, check_not_bare
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
-from tenfold.frontends.sync.record import Record
+from tenfold.frontends.sync.record import RECORD_FILE, Record
 from tenfold.frontends.sync.replaced import Replaced
 from tenfold.frontends.sync.system import exchange, is_open_for_writing, rename_new
 from tenfold.frontends.sync.trees import Local
 
 LOCK_FILE = "lock"
-CONFLICT = re.compile(r" \(conflict (from [^/]* \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)[^/]*$")
 
 
 class Folder:
@@ -47,7 +47,7 @@ class Folder:
                 system.lock_or_raise(self._lock.fileno())
             except OSError:
                 raise BadInputError(f"{top} is already being synced by another process") from None
-            self.record = Record(self.own / "synced.db")
+            self.record = Record(self.own / RECORD_FILE)
             stack.callback(self.record.close)
             self._incoming.mkdir(exist_ok=True)
             self.replaced = Replaced(self.own / "replaced", self.record, self.is_being_written, self.set_aside)
@@ -56,6 +56,7 @@ class Folder:
             (ignore := self.own / ".gitignore").write_text("*\n")
             # Network disks say of every file that it is open.
             self._tells_writers = is_open_for_writing(str(ignore)) is False
+            self.keeps_ctime = _keeps_ctime(ignore)
             self.origin = Origin(top, self.own / LOCK_FILE, self.record, home)
             self.close = stack.pop_all().close
 
@@ -126,6 +127,14 @@ def conflict_name(name: str, number: int = 1) -> str:
     stem, ending = (stem, ending) if len(ending) <= 16 and ")" not in ending else (name, "")
     tail = f" (conflict from {who} {time.strftime('%Y-%m-%d %H.%M.%S')}{f' {number}' * (number > 1)}){ending}"
     return stem.encode()[: MAX_NAME_BYTES - len(tail.encode())].decode(errors="ignore") + tail
+
+
+def _keeps_ctime(probe: Path) -> bool:
+    """Whether a stamp changes even if a program puts the file's time back. FAT and Windows have no time for that."""
+    with suppress(OSError):
+        os.utime(probe, (10**9, 10**9))
+        return sys.platform != "win32" and probe.stat().st_ctime != probe.stat().st_mtime
+    return True
 
 
 def _is_listed(place: str) -> bool:

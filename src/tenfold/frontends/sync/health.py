@@ -43,6 +43,7 @@ class Health(msgspec.Struct, frozen=True):
     contact_s: int = 0
     checked_s: int = 0
     time_s: int = 0
+    swept_s: int = 0
 
 
 def read_health(top: Path, *, running: bool) -> Health:
@@ -97,8 +98,11 @@ class Pulse:
         cause = printable(str(error or behind))[:_CAUSE_LETTERS]
         state = _state_of(error) if error else State.BEHIND if behind else State.SYNCED
         checked_s = int(min(self.swept_s, scanned_s)) or was.checked_s
-        now = Health(state, cause, int(self._contact_s), checked_s, int(time.time()))
-        if (state, cause, checked_s) != (was.state, was.cause, was.checked_s) or abs(now.time_s - was.time_s) >= BEAT_S:
+        now = Health(state, cause, int(self._contact_s), checked_s, int(time.time()), int(self.swept_s) or was.swept_s)
+        if (
+            msgspec.structs.replace(now, contact_s=was.contact_s, time_s=was.time_s) != was
+            or abs(now.time_s - was.time_s) >= BEAT_S
+        ):
             if cause not in (was.cause, "", LOOKING) and self._logs:
                 log.warning("%s: %s", state, cause)
             self.health = now

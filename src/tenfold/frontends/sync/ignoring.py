@@ -7,6 +7,7 @@ someone has merged them. No list is ever left out, or one that was wrong could n
 import copy
 import functools
 import os
+import re
 import stat
 from collections.abc import Mapping
 from contextlib import suppress
@@ -19,6 +20,7 @@ OWN_FOLDER = ".tenfold-sync"
 IGNORE_FILE = ".tenfoldignore"
 MAX_LIST_BYTES = 250_000
 DEFAULT = "a default rule"
+CONFLICT = re.compile(r" \(conflict (from [^/]* \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)(?=[^/]*$)")
 
 _DEFAULTS = rb"""
 *~
@@ -65,6 +67,11 @@ def is_temporary(path: str, is_directory: bool) -> bool:
     return bool((rule := _DEFAULT_PATTERNS.match(path, is_directory)) and rule.leaves_out)
 
 
+def is_for_deleted(path: str) -> bool:
+    """Whether what is moved into this directory has been deleted, by the member or by a synced folder."""
+    return name_of(path).lower() == OWN_FOLDER or path == "$RECYCLE.BIN" or path.startswith(".Trash-")
+
+
 def read_lists(top: Path) -> Lists:
     lists: dict[str, bytes | str] = {}
     for name in sorted(filter(is_list, os.listdir(top))):
@@ -107,12 +114,19 @@ class Rules:
     def leaves_out(self, path: str, is_directory: bool) -> bool:
         return path in self.kept or bool(self.rule_for(path, is_directory))
 
+    def _is_taken_in(self, path: str, is_directory: bool) -> bool:
+        """By a line that starts with `!`."""
+        rules = [rule for patterns in self._patterns.values() if (rule := patterns.match(path, is_directory))]
+        return bool(rules) and not any(rule.leaves_out for rule in rules)
+
     def _rule_for(self, path: str, is_directory: bool) -> str:
         """The rule that leaves it out, as a member is told of it. Empty if none does."""
         if name_of(path).lower() == OWN_FOLDER:
             return f"{DEFAULT}: {OWN_FOLDER}"
         if is_list(path):
             return ""
+        if (original := CONFLICT.sub("", path)) != path and self._is_taken_in(original, is_directory):
+            return ""  # Or one member's edit would never reach the other.
         taken_in = False
         for name, patterns in self._patterns.items():
             if (rule := patterns.match(path, is_directory)) and rule.leaves_out:

@@ -8,7 +8,7 @@ A side has *changed* a path if its node differs from the one that it had when th
 | either | changed the file | Fetch it. If the contents differ and both changed, the folder's gets a conflict name |
 | removed it | did not change it | Remove it from the grid, on the same condition |
 | removed it | changed it | Fetch it: an edit beats a deletion |
-| moved it | still has it in the old place | Move it on the grid |
+| moved it | still has that very thing in the old place | Move it on the grid |
 | moved it | moved it elsewhere | The grid's name holds, and the folder's copy gets a conflict name |
 | has one kind of thing | has another | Remove the unchanged one, or else give the folder's a conflict name |
 
@@ -26,7 +26,7 @@ checks that what it destroys is what the plan saw.
 """
 
 import enum
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -84,15 +84,30 @@ class Step(NamedTuple):
 
 
 def plan(
-    local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced], attempts: Attempts
+    local: Mapping[str, Local],
+    remote: Mapping[str, Remote],
+    synced: Mapping[str, Synced],
+    attempts: Attempts,
+    arrivals: Container[str] = (),
 ) -> list[Step]:
+    """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied."""
     planning = _Planning(local, remote, synced, attempts)
     if lost := planning.revived() + planning.unmounted():
         return [Step(Do.MERGE, path) for path in lost]
-    if planning.is_emptied():
+    if planning.is_emptied(arrivals):
         return [Step(Do.REFILL, TOP)]
     # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
-    return planning.steps(patient=True) or planning.steps(patient=False)
+    steps = planning.steps(hopeless=())
+    return planning.steps(hopeless) if (hopeless := planning.hopeless(steps)) else steps
+
+
+class _Held(NamedTuple):
+    """A move that cannot start yet."""
+
+    source: str
+    to: str
+    lacks: str = ""
+    """The first directory on its way that the other side does not have, if that is what it waits for."""
 
 
 def has_changed(node: Local | Remote, was: Local | Remote | None) -> bool:
@@ -146,6 +161,20 @@ class _Side:
     def parents(self) -> set[str]:
         return {parent_of(path) for path in self.tree}
 
+    @cached_property
+    def identities(self) -> set[str]:
+        return {self.tree[path].identity for path in self.unlike}
+
+    def still_has(self, path: str) -> bool:
+        """Whether the path has what was synced there, edited or not. Anything else must not be moved in its place.
+
+        Programs give a local file a new identity as they save it. That is an edit, unless the old one has been kept.
+        """
+        node, was = self.tree.get(path), self.was[path]
+        is_saved = node and isinstance(was, Local) and node.kind is was.kind and was.kind is not Kind.DIRECTORY
+        kept = (self.tree[at] for at in self.unlike) if is_saved and was.identity in self.identities else ()
+        return _is_same(node, was) or bool(is_saved and all(one.skip for one in kept if one.identity == was.identity))
+
     def is_directory(self, path: str) -> bool:
         return path in self.tree and self.tree[path].kind is Kind.DIRECTORY
 
@@ -168,6 +197,7 @@ class _Planning:
         self._sides = (self._here, self._there), (self._there, self._here)
         skips = [(path, side.tree[path].skip) for side, _ in self._sides for path in side.unlike]
         self._skipped = {path for path, skip in skips if skip}
+        self._held_moves: list[_Held] = []
         self._left_out = {path for path, skip in skips if skip == LEFT_OUT}
         self._paths = sorted({path for side, _ in self._sides for path in (*side.unlike, *side.gone, *attempts)})
 
@@ -183,30 +213,55 @@ class _Planning:
         moved = {source for source, _ in here.moves()} if mounts else set()
         return sorted(path for path in mounts - moved if not is_within(path, self._skipped))
 
-    def is_emptied(self) -> bool:
-        """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them."""
+    def is_emptied(self, arrivals: Container[str]) -> bool:
+        """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them.
 
-        def shown(tree: Mapping[str, Local | Remote]) -> list[str]:
+        Nor do those that the scan could not see.
+        """
+
+        def shown(tree: Mapping[str, Local | Remote]) -> Iterator[str]:
             files = (path for path, node in tree.items() if node.kind is not Kind.DIRECTORY and not node.skip)
-            return [path for path in files if not path.startswith(".")]
+            return (path for path in files if not path.startswith("."))
 
         here = self._here
-        if not here.gone or not (had := shown(here.was)):
+        if not here.gone:
             return False
-        moved = {source for source, _ in here.moves()}
-        if any(path in here.tree or path in moved or is_within(path, self._skipped) for path in had):
-            return False
-        return len(had) > 1 or not shown(here.tree)
+        moved, unseen = {source for source, _ in here.moves()}, {path for path in here.unlike if here.tree[path].skip}
+        had = 0
+        for path in shown(here.was):
+            if is_within(path, unseen) or path in arrivals:
+                continue
+            if path in here.tree or is_within(path, moved):
+                return False
+            had += 1
+        return had > 1 or (had == 1 and not any(shown(here.tree)) and not any(is_within(at, unseen) for at in here.was))
 
-    def steps(self, *, patient: bool) -> list[Step]:
-        held = set(self._skipped)
-        steps = self._moves(held, patient=patient)
+    def hopeless(self, steps: list[Step]) -> set[str]:
+        """The sources of the moves that wait for a directory which none of these steps will lead to."""
+        left, live = self._held_moves, {path for step in steps for path in (step.path, step.to) if path}
+        while left:
+            holding = {directory for path in live for directory in above(path)}
+            near = [[move.lacks] if move.lacks else [move.source, move.to] for move in left]
+            has_hope = [any(at in holding or is_within(at, live) for at in paths) for paths in near]
+            if not any(has_hope):
+                break
+            live |= {end for move, hope in zip(left, has_hope, strict=True) if hope for end in (move.source, move.to)}
+            left = [move for move, hope in zip(left, has_hope, strict=True) if not hope]
+        return {move.source for move in left if move.lacks}
+
+    def steps(self, hopeless: Container[str]) -> list[Step]:
+        held, self._held_moves = set(self._skipped), []
+        steps = self._moves(held, hopeless)
+        leaving = {step.path for step in steps} | {move.source for move in self._held_moves if move.lacks}
         steps += (confirming := self._confirmations(held))
         # Whether their directories are still wanted depends on the outcome.
-        waiting = {directory for step in confirming for directory in above(step.path)}
+        unsure = [step.path for step in confirming] + [path for path in self._attempts if is_within(path, leaving)]
+        waiting = {directory for path in unsure for directory in above(path)}
+        emptying = {directory for path in leaving for directory in above(path)}
         for path in self._paths:
             if not is_within(path, held):
                 do = None if path in waiting else self._decide(path)
+                do = None if do is Do.SET_ASIDE and path in emptying else do
             else:
                 # Or taking a pattern out again would delete what was removed here while it was left out.
                 known = path in self._synced or path in self._attempts
@@ -254,7 +309,7 @@ class _Planning:
                 if to not in self._synced and _is_same(self._remote.get(to), self._synced[source].remote):
                     yield source, to
 
-    def _moves(self, held: set[str], *, patient: bool) -> list[Step]:
+    def _moves(self, held: set[str], hopeless: Container[str]) -> list[Step]:
         """Adds both ends of each move to `held`, whether it starts now or has to wait."""
         steps: list[Step] = []
         moving: set[str] = set()
@@ -266,17 +321,20 @@ class _Planning:
             if to in self._left_out and not old:
                 continue  # Neither side has it any more. Until then it is held, since it has not been deleted.
             # The grid has both names after a move that was cut off, and then the move is repeated.
-            to_do = old and old.kind is was.kind and not new
+            to_do = not new and other.still_has(source)
             to_do = to_do or (other is self._there and _is_same(old, was) and _is_same(new, was))
             if any(is_within(path, self._skipped) or is_within(path, moving) for path in (source, to)):
                 held |= {source, to}
+                self._held_moves.append(_Held(source, to))
             elif not (to_do or _is_same(new, was)):
                 unmatched.append((source, to, side))
+                self._held_moves.append(_Held(source, to))
             elif other.is_directory(parent_of(to)):
                 steps.append(self._step(side.move_there if to_do else Do.MOVE_RECORD, source, to))
                 moving |= {source, to}
-            elif patient:
+            elif source not in hopeless:
                 held |= {source, to}
+                self._held_moves.append(_Held(source, to, [at for at in above(to) if not other.is_directory(at)][-1]))
         held |= moving
         theirs = {source: to for source, to, side in unmatched if side is self._there}
         for source, to, side in unmatched:

@@ -20,6 +20,7 @@ from tenfold.errors import BadInputError, TenfoldError
 from tenfold.frontends.sync.trees import UNKNOWN, Attempt, Local, Remote, Synced, is_within
 
 FORMAT = 1
+RECORD_FILE = "synced.db"
 _TABLES = f"""
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;

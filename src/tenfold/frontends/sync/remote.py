@@ -23,7 +23,18 @@ from tenfold.frontends.sync.changes import HINT_DIGITS, ChangeLogs, log_of
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
 from tenfold.frontends.sync.share import ElsewhereError, Name, Share, names_on
-from tenfold.frontends.sync.trees import LEFT_OUT, TOP, UNKNOWN, Remote, Synced, above, child_of, name_of, parent_of
+from tenfold.frontends.sync.trees import (
+    LEFT_OUT,
+    LINKED,
+    TOP,
+    UNKNOWN,
+    Remote,
+    Synced,
+    above,
+    child_of,
+    name_of,
+    parent_of,
+)
 
 FILES_AT_ONCE = 256
 """So many are checked between two plans, so that checking a large tree holds up no change."""
@@ -340,5 +351,5 @@ def _reason_to_skip(path: str, entry: Entry, rules: Rules) -> str:
         return f"the grid has it, but it cannot be a name here: {fault}"
     if entry.kind is Kind.DIRECTORY and not entry.counted:
         # Deleting it here would otherwise delete someone else's files.
-        return "it is a link to a directory that lives elsewhere; sync that as a folder of its own"
+        return LINKED
     return ""

@@ -3,7 +3,7 @@
 import os
 import stat
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,7 +19,9 @@ from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
 from tenfold.frontends.sync.system import identity_of, is_open_for_writing
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
+    OTHER_DISK,
     TOP,
+    TWINS,
     Local,
     Synced,
     above,
@@ -41,7 +43,10 @@ _KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: K
 
 
 class LocalTree:
-    """`private` is the device's own folder, whose keys must never be synced."""
+    """`private` is the device's own folder, whose keys must never be synced.
+
+    Unless it `trusts_record`, it reads each file once even if that has the stamp with which it was synced.
+    """
 
     def __init__(
         self,
@@ -50,11 +55,12 @@ class LocalTree:
         private: Path | None = None,
         is_being_written: Callable[[str], bool | None] = is_open_for_writing,
         watcher: Watcher | None = None,
+        *,
+        trusts_record: bool = True,
     ) -> None:
         self.top, self._is_being_written = top, is_being_written
         self.nodes: dict[str, Local] = {}
         self.exclusions = Exclusions(top, synced)
-        self.displaced = Displaced(synced, self.nodes, self.on_disk)
         self.scanned_s = 0.0
         """When the last full scan began."""
         self._watcher = watcher or Watcher(top)
@@ -63,6 +69,11 @@ class LocalTree:
         self._private = {os.path.realpath(private)} if private else set()
         """The places where it has been."""
         self._private_inode = os.stat(private) if private else None
+        self.displaced = Displaced(synced, self.nodes, self.on_disk, self._private)
+        self.open_files: set[str] = set()
+        """The paths of those that were open for writing, or may have been, when they were last read."""
+        self._trusts_record = trusts_record
+        self._written: Container[str] = ()
         self._names: dict[str, dict[str, str]] = {}
         """For each directory that was entered, its names as the disk spells them, by their form NFC."""
         self._device = 0
@@ -102,8 +113,12 @@ class LocalTree:
         if any(Path(at).is_relative_to(place) and os.path.exists(at) for at in self._private):
             raise BadInputError("it holds this device's own folder, and so keeps its name here")
 
-    def scan(self, paths: Iterable[str]) -> None:
-        """Looks again at these paths and all under them. Raises `UnwritableError` if what is left out is not noted."""
+    def scan(self, paths: Iterable[str], written: Container[str] = ()) -> None:
+        """Looks again at these paths and all under them. Files that were `written` are read whatever their stamps say.
+
+        Raises `UnwritableError` if what is left out is not noted.
+        """
+        self._written = written
         began_s, wanted = time.time(), set(map(self._first_unknown, paths)) if self._names else {TOP}
         self.displaced.hide()
         try:
@@ -113,7 +128,7 @@ class LocalTree:
         except OSError as error:
             self._skip(TOP, _unreadable(error))
         self.exclusions.end(self.nodes)
-        self.displaced.show(afresh=TOP in wanted)
+        self.exclusions.keep_hideouts(self.displaced.show(self.exclusions.hideouts, afresh=TOP in wanted))
         if TOP in wanted:
             self.scanned_s = began_s
             self._watcher.scanned_all()
@@ -162,7 +177,7 @@ class LocalTree:
                     continue
                 node = self._look(path, os.path.join(place, spelling))
                 if name in twins and not (node and node.skip):
-                    node = Local(Kind.FILE, skip="two names here differ only in their Unicode form; rename one")
+                    node = Local(Kind.FILE, skip=TWINS)
                 if node and node.kind is Kind.DIRECTORY and not node.skip:
                     waiting.append((path, None))
                 elif path in self._names or not node:
@@ -182,8 +197,11 @@ class LocalTree:
             if kind is Kind.DIRECTORY and self._is_private(place, found):
                 self.exclusions.keep_private(path, identity := identity_of(place, found), self.nodes)
                 return Local(kind, identity=identity, skip=LEFT_OUT)
-            known = self.nodes.get(path) or ((was := self._synced.get(path)) and was.local)
-            known = known if known and known.settled and known.stamp == stamp_of(found) else None
+            known = self.nodes.get(path) or (
+                was.local if (was := self._synced.get(path)) and self._trusts_record else None
+            )
+            is_same = known and known.settled and known.stamp == stamp_of(found) and path not in self._written
+            known = known if is_same else None
             identity = known.identity if known else identity_of(place, found)
             if self.exclusions.judge(path, kind is Kind.DIRECTORY, identity, found.st_ctime_ns, self.nodes):
                 return Local(kind, identity=identity, skip=LEFT_OUT)
@@ -196,7 +214,7 @@ class LocalTree:
                 )
             if not known:
                 clean_name(name_of(path))
-            node = known or self._read(place, found, kind, identity)
+            node = known or self._read(path, place, found, kind, identity)
             if kind is Kind.FILE:
                 self._watcher.poll(path, place, node.stamp if found.st_nlink > 1 or not node.settled else None)
             return node
@@ -222,18 +240,20 @@ class LocalTree:
             return False
         return was.local.kind is Kind.FILE or any(parent_of(at) == path for at in list(self._synced))
 
-    def _read(self, place: str, found: os.stat_result, kind: Kind, identity: str) -> Local:
+    def _read(self, path: str, place: str, found: os.stat_result, kind: Kind, identity: str) -> Local:
         if kind is Kind.SYMLINK:
             return Local(kind, os.fsencode(os.readlink(place)), identity)
         if kind is Kind.DIRECTORY:
             # If it were synced, unmounting it would look like deleting all that it holds.
             mounted = found.st_dev != self._device or getattr(found, "st_reparse_tag", 0) == _JUNCTION
-            skip = "another disk is mounted here; sync it as a folder of its own" if mounted else ""
-            return Local(kind, identity=identity, skip=skip)
+            return Local(kind, identity=identity, skip=OTHER_DISK if mounted else "")
         check_size(found.st_size)
         self.files_read += 1
         is_open = self._is_being_written(place)
         age_ns = min(abs(time.time_ns() - at) for at in (found.st_mtime_ns, found.st_ctime_ns))
+        self.open_files.discard(path)
+        if is_open or (is_open is None and age_ns <= SETTLED_NS):
+            self.open_files.add(path)
         settled = not is_open and age_ns > (MAPPED_NS if is_open is None else SETTLED_NS)
         digest, executable = digest_of(place, found.st_size), bool(found.st_mode & stat.S_IXUSR)
         return Local(kind, digest, identity, executable, found.st_size, stamp_of(found), settled)
@@ -248,6 +268,7 @@ class LocalTree:
         waiting = [top]
         while waiting:
             self.nodes.pop(path := waiting.pop(), None)
+            self.open_files.discard(path)
             if path in self._names:
                 self._watcher.leave(path)
             waiting += (child_of(path, name) for name in self._names.pop(path, ()))

@@ -1,7 +1,9 @@
 """What a member sees of a synced folder. The process that syncs it keeps this in a file there."""
 
+import os
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -9,15 +11,17 @@ import msgspec
 from tenfold.base import system
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError
+from tenfold.frontends.sync import databases, fingerprint
 from tenfold.frontends.sync.displaced import moved_out
-from tenfold.frontends.sync.folder import CONFLICT, LOCK_FILE
+from tenfold.frontends.sync.folder import LOCK_FILE
 from tenfold.frontends.sync.health import LOOKING, Health, State, printable, read_health
-from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER
+from tenfold.frontends.sync.ignoring import CONFLICT, IGNORE_FILE, OWN_FOLDER
 from tenfold.frontends.sync.planner import Do, has_changed
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_within
 
 CHECKING = "check both sides"
+UNSEEN = "the folder has changed since it was last scanned"
 _FILE = "status.json"
 _NO_RULE = "it is a socket, a pipe, a database's side file, or this device's own folder"
 
@@ -43,6 +47,10 @@ class Status(msgspec.Struct):
     last_contact_s: int = 0
     last_check_s: int = 0
     """Every file on both sides has been checked since then. 0 means never, as for the last contact."""
+    last_sweep_s: int = 0
+    """Every file on the grid has."""
+    fingerprint: int = 0
+    """Of the folder, if nothing waits."""
 
 
 def write_status(top: Path, status: Status) -> None:
@@ -61,7 +69,15 @@ def read_status(top: Path) -> Status:
             system.lock_or_raise(lock.fileno())
         except OSError:
             status.running = True
+    if status.fingerprint and not _is_as_left(top, status):
+        status.waiting = {TOP: UNSEEN}
     return with_health(status, read_health(top, running=status.running))
+
+
+def _is_as_left(top: Path, status: Status) -> bool:
+    with suppress(OSError):
+        return fingerprint.of_disk(top, status.left_out | status.kept_out) == status.fingerprint
+    return False
 
 
 def with_health(status: Status, health: Health) -> Status:
@@ -83,6 +99,7 @@ def with_health(status: Status, health: Health) -> Status:
         cause=cause,
         last_contact_s=health.contact_s,
         last_check_s=health.checked_s,
+        last_sweep_s=health.swept_s,
     )
 
 
@@ -93,19 +110,25 @@ def describe(
     waits: dict[str, str],
     problems: dict[str, str],
 ) -> Status:
-    """Adds what the folder shows. A change there waits even while the grid is out of reach, and no step is planned."""
+    """Adds what the folder shows. A change there waits even if no step is planned, as when the grid is out of reach."""
     local, rules, gone = tree.nodes, tree.rules, synced.keys() - tree.nodes.keys()
-    files, conflicts, unsent = 0, [], dict.fromkeys(gone, Do.REMOVE_REMOTE.value)
+    files, conflicts = 0, []
+    unsent = {path: Do.REMOVE_REMOTE.value for path in gone if is_within(path, problems)}
+    not_synced = {path for path, node in remote.items() if node.skip == LEFT_OUT}
     for path, node in local.items():
         if CONFLICT.search(path) and node.skip != LEFT_OUT:
             conflicts.append(printable(path))
         if not node.skip:
             files += node.kind is Kind.FILE
-            if path and problems and has_changed(node, synced[path].local if path in synced else None):
+            is_unsent = path and has_changed(node, synced[path].local if path in synced else None)
+            if is_unsent and not is_within(path, not_synced):
                 unsent[path] = Do.SEND.value
-    waits = {path: what for path, what in unsent.items() if is_within(path, problems)} | waits
+        elif path.endswith("-wal") and _lacks_commits(tree, databases.database_of(path)):
+            waits = waits | {databases.database_of(path): databases.IN_LOG}
+    waits = unsent | waits
     for path, to in moved_out(local, {path: synced[path].local for path in gone}).items():
-        waits[path] = f"it was moved to {to!r}, which is left out, so it stays on the grid until either is deleted"
+        how = "was" if os.path.lexists(tree.on_disk(to)) else "may have been"
+        waits[path] = f"it {how} moved to {to!r}, which is left out, so it stays on the grid until either is deleted"
     for path, to in moved_out(remote, {path: synced[path].remote for path in synced.keys() - remote.keys()}).items():
         waits[path] = f"it was moved on the grid to {to!r}, which is left out, so it stays here until either is deleted"
     problems = problems | {path: node.skip for path, node in local.items() if node.skip not in ("", LEFT_OUT)}
@@ -123,7 +146,13 @@ def describe(
         _in_order({path: rule for path, rule in left_out.items() if path not in kept}),
         _in_order(kept),
         list(map(printable, rules.warnings)),
+        fingerprint=0 if waits or problems else fingerprint.of_scan(local),
     )
+
+
+def _lacks_commits(tree: LocalTree, database: str) -> bool:
+    node = tree.nodes.get(database) if database else None
+    return bool(node and not node.skip) and databases.is_live_log(f"{tree.on_disk(database)}-wal")
 
 
 def warnings_of(status: Status) -> set[str]:

@@ -40,7 +40,7 @@ from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
-from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, above, parent_of
+from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, parent_of
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
 
 log = logging.getLogger(__name__)
@@ -48,6 +48,8 @@ log = logging.getLogger(__name__)
 WRITER_S = 2.0
 """How long a file that is open for writing is given to be closed. A log never is, and is then sent as it stands."""
 _FROM_FOLDER = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE, Do.MODE_REMOTE, Do.MOVE_RECORD
+_IN_FOLDER = Do.ADD_LOCAL, Do.REMOVE_LOCAL, Do.MOVE_LOCAL, Do.MODE_LOCAL, Do.SET_ASIDE, Do.MOVE_ASIDE
+"""A fetch may turn out to change nothing, so it is checked later."""
 
 
 class Steps:
@@ -71,18 +73,23 @@ class Steps:
             Do.MODE_LOCAL: self._mode_local,
             Do.SET_ASIDE: self._set_aside,
             Do.MERGE: self._merge,
-            Do.REFILL: self._refill,
         }
 
     async def run(self, step: Step) -> None:
         self._folder.check_present()
         if step.do in _FROM_FOLDER:
             await _make_durable(*map(self._local.on_disk, paths_of(step)))
+        for path in paths_of(step) if step.do in _IN_FOLDER else ():
+            self._check.unmounted(path)
         await self._methods[step.do](step)
 
     # ---- Changing the grid ----
 
     async def _send(self, step: Step) -> None:
+        async def after_upload() -> None:
+            await self._remote.check_shared(step.path, entry)
+            self._check.still_allowed(step.path)
+
         assert step.local and step.remote
         entry = self._remote.entry(step.path, step.remote)
         with ExitStack() as stack:
@@ -90,10 +97,10 @@ class Steps:
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
             if databases.may_be_database(databases.start_of(self._local.on_disk(step.path))):
                 await self._check.idle_on_grid(step.path, entry)
-            await (check := partial(self._remote.check_shared, step.path, entry))()
+            await self._remote.check_shared(step.path, entry)
             with self._sending(step.path, step.local), self._remote.doubting(step.remote.identity):
                 version = step.remote.content.decode()
-                saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=check)
+                saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=after_upload)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
 
@@ -109,6 +116,7 @@ class Steps:
             yield data
             if size > LARGE_BYTES:  # The directory may have left the share during the upload.
                 await check_holder()
+                self._check.still_allowed(step.path)
 
         assert step.local
         size = step.local.size
@@ -119,6 +127,7 @@ class Steps:
             data, mtime_ns = await self._open(step, stack) if step.local.kind is Kind.FILE else (b"", 0)
             await check_holder()
             self._check.place(step)
+            self._check.wanted(step.path)
             stack.enter_context(self._remote.changing(holder))
             self._begin_sending(step.path, step.local)
             if step.local.kind is Kind.SYMLINK:
@@ -137,19 +146,16 @@ class Steps:
     async def _remove_remote(self, step: Step) -> None:
         assert step.remote
         entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
-        for directory in [self._remote.entries[at] for at in above(step.path)]:
-            if await holder.has_other_names(directory):
-                raise PathError(f"the directory {directory.name!r} has another name, under which this would go too")
+        await self._check.only_name(parent_of(step.path))
         await self._check.no_log_on_grid(step.path, entry)
         await self._remote.check_shared(step.path, entry)
         with self._remote.changing(holder), self._remote.doubting(step.remote.identity):
             now = await holder.get(entry.name)
-            last = now and now.kind is Kind.FILE and not await holder.has_other_names(now)
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
                 raise ChangedError
             self._check.place(step)
             with suppress(FileNotFoundError):  # Another device has removed it too.
-                if last:
+                if entry.kind is Kind.FILE and entry.counted:  # A link's file lives on elsewhere, with any edit.
                     await remove_unless_changed(holder, entry, step.remote.content.decode())
                 else:
                     await holder.remove(entry.name, seen=entry)
@@ -222,7 +228,8 @@ class Steps:
         file = stack.enter_context(open_file(place, buffering=0))
         if stamp_of(found := os.lstat(place)) != seen.stamp and not still_open:
             raise ChangedError
-        return cast(IO[bytes], Checked(file, seen.size, seen.content)), found.st_mtime_ns
+        checked = Checked(file, seen.size, seen.content, partial(self._check.wanted, step.path))
+        return cast(IO[bytes], checked), found.st_mtime_ns
 
     def _may_be_open(self, place: str) -> bool:
         """Where the system does not tell, a write in the last moments is the only sign."""
@@ -341,7 +348,6 @@ class Steps:
         await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
-            self._check.unmounted(step.path)
             self._folder.replace(place, step.local)
         elif step.local.kind is Kind.DIRECTORY:
             os.rmdir(place)
@@ -356,10 +362,9 @@ class Steps:
         if (entry := self._remote.entries.get(step.to)) and await self._check.left_out(step.to, entry):
             return
         await self._check.around(step, step.to)
+        await self._check.movable(step.path)
+        self._check.place(step)
         source, target = self._local.on_disk(step.path), self._new_place(step.to)
-        if step.local and step.local.kind is Kind.FILE:
-            self._folder.check_no_database_in_use(source)
-        self._local.check_movable(source)
         try:
             self._folder.add(source, target)
         except FileExistsError:
@@ -379,20 +384,20 @@ class Steps:
 
     async def _set_aside(self, step: Step) -> None:
         assert step.local
+        await self._check.movable(step.path)
         self._check.place(step)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
             self._folder.check_free(place, step.local)
-        self._local.check_movable(place)
         with self._forgetting(step):
             kept = os.path.basename(self._folder.set_aside(place))
         log.warning("%r was changed on both sides; this device's is now %r", step.path, kept)
 
     async def _move_aside(self, step: Step) -> None:
         await self._check.around(step, TOP)
-        self._folder.check_no_database_in_use(place := self._local.on_disk(step.to))
-        self._local.check_movable(place)
-        await _make_durable(kept := self._folder.set_aside(place))
+        await self._check.movable(step.to)
+        self._check.place(step)
+        await _make_durable(kept := self._folder.set_aside(self._local.on_disk(step.to)))
         self._record.move(step.path, None)
         log.warning("%r was renamed on both sides; this device's is now %r", step.path, os.path.basename(kept))
 
@@ -421,10 +426,6 @@ class Steps:
 
     async def _merge(self, step: Step) -> None:
         self._record.move(step.path, None)
-
-    async def _refill(self, step: Step) -> None:
-        log.warning("every synced file is gone from the folder, so none is deleted, and they are fetched again")
-        self._record.forget_missing(self._local.nodes)
 
     @contextmanager
     def _forgetting(self, step: Step, *outcomes: Synced) -> Iterator[None]:

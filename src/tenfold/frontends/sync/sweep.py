@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from tenfold.base.tasks import until_one_ends
 from tenfold.errors import DeletedError, TenfoldError
+from tenfold.format import pointer
 from tenfold.format.caps import Cap
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
@@ -24,6 +25,7 @@ LAP = 500
 RECENT = 150
 """In a tree too large for one lap, so many of each lap's files are those that changed last."""
 READ_REQUESTS = 10
+MOST_POINTERS = 8
 KEPT_CONNECTIONS = 7
 """Besides those to the change log's holders, and those that the sweep has just used."""
 RETRY_S = 1.0, 20.0
@@ -105,14 +107,24 @@ class Sweep:
     async def _visit(self, identity: str) -> None:
         cap = self._remote.caps.get(identity)
         if cap and identity not in self._remote.failures:
-            headers = await self._glance(cap)
+            headers, is_own = await self._glance_through(cap)
             known = self._remote.stats.get(identity)
-            if known and any(
-                new.sequence >= known.sequence and new.last_change[1].hex() != known.last_change for new in headers
-            ):
+            # The file that a pointer leads to may have been replaced by one with a lower number.
+            later = (new for new in headers if known and (new.sequence >= known.sequence or not is_own))
+            if known and any(new.last_change[1].hex() != known.last_change for new in later):
                 self._remote.suspect(identity, unannounced=True)
                 self._wake()
                 await asyncio.sleep(READ_REQUESTS * GAP_S)
+
+    async def _glance_through(self, cap: Cap) -> tuple[list[Header], bool]:
+        """Of the file that has the content, and whether that is this one. A link may name a file that was replaced."""
+        headers, steps = await self._glance(cap), 0
+        while headers and steps < MOST_POINTERS:
+            if not (successor := pointer.successor(max(headers, key=lambda header: header.sequence), cap)):
+                break
+            await asyncio.sleep(GAP_S)
+            headers, cap, steps = await self._glance(successor), successor, steps + 1
+        return headers, not steps
 
     async def _glance(self, cap: Cap) -> list[Header]:
         """The versions that one holder has."""

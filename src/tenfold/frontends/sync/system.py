@@ -33,14 +33,23 @@ def identity_of(path: str, found: os.stat_result) -> str:
 
     Where no time of birth is kept, the time of the last write takes its place, so a write ends the identity.
     """
-    born = found.st_ctime_ns if sys.platform == "win32" else getattr(found, "st_birthtime", found.st_mtime_ns)
-    attributes = 0
+    born, attributes = _birth(path, found)
+    return f"{found.st_ino}:{found.st_mtime_ns if born is None else born}{MOUNTED if attributes & _MOUNT_ROOT else ''}"
+
+
+def keeps_births(path: str) -> bool:
+    return _birth(path, os.lstat(path))[0] is not None
+
+
+def _birth(path: str, found: os.stat_result) -> tuple[float | None, int]:
+    """And the attributes that statx gives with it."""
+    born = found.st_ctime_ns if sys.platform == "win32" else getattr(found, "st_birthtime", None)
     if statx := getattr(_LIBC, "statx", None):
         answer = ctypes.create_string_buffer(_STATX.size)
         if not statx(_HERE, os.fsencode(path), _NO_FOLLOW, _BIRTH, answer):
             filled, attributes, seconds, nanoseconds = _STATX.unpack(answer.raw)
-            born = seconds * 10**9 + nanoseconds if filled & _BIRTH else born
-    return f"{found.st_ino}:{born}{MOUNTED if attributes & _MOUNT_ROOT else ''}"
+            return seconds * 10**9 + nanoseconds if filled & _BIRTH else born, attributes
+    return born, 0
 
 
 def is_locked(path: str, within: range, *, by_readers: bool) -> bool:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from typing import NamedTuple
 
 from tenfold.base import system
@@ -12,8 +12,8 @@ from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.planner import Do, Step
 from tenfold.frontends.sync.trees import above, is_within
 
-LANES = {"new": 24, "large": 4, "removals": 16, "changes": 8}
-"""Each kind of step has its own workers, so that a heap of new photos does not hold up the save of a document."""
+LANES = {"new": 24, "large": 4, "removals": 16, "changes": 8, "open": 16}
+"""Each kind of step has its own workers, so that a heap of new photos or open logs holds up no document's save."""
 LARGE_BYTES = 1 << 20
 FIRST_PAUSE_S, PASSING_PAUSE_S, LASTING_PAUSE_S = 1.0, 20.0, 120.0
 """The pause before a failed step is repeated doubles, up to one limit or the other."""
@@ -40,27 +40,23 @@ def paths_of(step: Step) -> tuple[str, ...]:
     return (step.path, step.to) if step.to else (step.path,)
 
 
-def _lane_of(step: Step) -> str:
-    if step.do in (Do.REMOVE_LOCAL, Do.REMOVE_REMOTE):
-        return "removals"
-    if step.synced:
-        return "changes"
-    return "large" if step.local and step.local.size > LARGE_BYTES else "new"
-
-
 def _essence(step: Step) -> object:
     return step.do, step.to, step.remote, step.local and (step.local.content, step.local.stamp)
 
 
 class Workers:
-    """`on_ended` is called after each step, whether it worked or not."""
+    """`on_ended` is called after each step, whether it worked or not. Sending one of the `open_files` is slow."""
 
-    def __init__(self, run: Callable[[Step], Awaitable[None]], on_ended: Callable[[Step], None]) -> None:
+    def __init__(
+        self, run: Callable[[Step], Awaitable[None]], on_ended: Callable[[Step], None], open_files: Container[str]
+    ) -> None:
+        self._open_files = open_files
+        self._queued_at: dict[str, float] = {}
         self.failures: dict[str, Failure] = {}
         self.ended: set[str] = set()
         """The paths of steps that have ended since the trees were last read, which may not show them yet."""
         self._run, self._on_ended = run, on_ended
-        self._running: list[Step] = []
+        self.running: list[Step] = []
         self._queues = {lane: deque[Step]() for lane in LANES}
         self._given = asyncio.Event()
 
@@ -69,16 +65,16 @@ class Workers:
         return sum(map(len, self._queues.values()))
 
     def has_more_like(self, step: Step) -> bool:
-        return bool(self._queues[_lane_of(step)])
+        return bool(self._queues[self._lane_of(step)])
 
     @property
     def is_idle(self) -> bool:
-        return not (self._running or self.queued)
+        return not (self.running or self.queued)
 
     @property
     def busy(self) -> set[str]:
         """The paths that steps are changing, or have changed since the trees were last read."""
-        return self.ended.union(*map(paths_of, self._running))
+        return self.ended.union(*map(paths_of, self.running))
 
     def free(self, steps: list[Step]) -> list[Step]:
         """Those that do not touch what another step is changing, or has changed since the plan's trees were read."""
@@ -95,30 +91,41 @@ class Workers:
             del self.failures[path]
 
     def give(self, steps: list[Step]) -> None:
-        """These take the place of all that have not started."""
+        """These take the place of all that have not started. The path that has waited longest goes first."""
         for queue in self._queues.values():
             queue.clear()
         now = system.now()
-        for step in sorted(steps, key=lambda step: step.local.size if step.local else 0):
+        since = self._queued_at = {step.path: self._queued_at.get(step.path, now) for step in steps}
+        for step in sorted(steps, key=lambda step: (since[step.path], step.local.size if step.local else 0)):
             if not (self.has_failed(step) and now < self.failures[step.path].until_s):
-                self._queues[_lane_of(step)].append(step)
+                self._queues[self._lane_of(step)].append(step)
         self._given.set()
 
     async def work(self) -> None:
         await until_one_ends(*(self._serve(self._queues[lane]) for lane, count in LANES.items() for _ in range(count)))
+
+    def _lane_of(self, step: Step) -> str:
+        if step.do in (Do.REMOVE_LOCAL, Do.REMOVE_REMOTE):
+            return "removals"
+        if step.do in (Do.SEND, Do.ADD_REMOTE) and step.path in self._open_files:
+            return "open"
+        if step.synced:
+            return "changes"
+        return "large" if step.local and step.local.size > LARGE_BYTES else "new"
 
     async def _serve(self, queue: deque[Step]) -> None:
         while True:
             while not queue:
                 self._given.clear()
                 await self._given.wait()
-            self._running.append(step := queue.popleft())
+            self.running.append(step := queue.popleft())
+            self._queued_at.pop(step.path, None)
             try:
                 await self._run(step)
                 self.failures.pop(step.path, None)
             except (TenfoldError, OSError) as error:
                 self._note_failure(step, error)
-            self._running.remove(step)
+            self.running.remove(step)
             self.ended.update(paths_of(step))
             self._on_ended(step)
             await asyncio.sleep(0)

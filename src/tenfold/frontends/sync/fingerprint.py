@@ -1,0 +1,44 @@
+"""One number for all that a folder syncs, by which `--status` sees that it has changed since the last scan."""
+
+import os
+import stat
+import zlib
+from collections.abc import Container, Iterator, Mapping
+from pathlib import Path
+
+from tenfold.client.directory.names import fold
+from tenfold.frontends.sync import databases
+from tenfold.frontends.sync.content import stamp_of
+from tenfold.frontends.sync.health import printable
+from tenfold.frontends.sync.ignoring import Rules, read_lists
+from tenfold.frontends.sync.trees import TOP, Local, child_of
+
+
+def of_scan(nodes: Mapping[str, Local]) -> int:
+    return sum(_of(path, node.stamp, node.content) for path, node in nodes.items() if not node.skip)
+
+
+def of_disk(top: Path, left_out: Container[str]) -> int:
+    """It reads no file but lists and side files. `left_out` has paths as the status shows them."""
+    return _of(TOP) + sum(_parts(str(top), Rules(read_lists(top)), left_out))
+
+
+def _parts(top: str, rules: Rules, left_out: Container[str]) -> Iterator[int]:
+    waiting = [(TOP, top)]
+    for directory, at in waiting:
+        for name in os.listdir(at):
+            path, found = child_of(directory, fold(name)), os.lstat(place := os.path.join(at, name))
+            if printable(path) in left_out or rules.rule_for(path, stat.S_ISDIR(found.st_mode)):
+                continue
+            if stat.S_ISDIR(found.st_mode):
+                waiting.append((path, place))
+                yield _of(path)
+            elif stat.S_ISLNK(found.st_mode):
+                yield _of(path, content=os.fsencode(os.readlink(place)))
+            elif stat.S_ISREG(found.st_mode) and not databases.is_companion(place):
+                yield _of(path, stamp_of(found)) + databases.is_live_log(f"{place}-wal")
+
+
+def _of(path: str, stamp: str = "", content: bytes = b"") -> int:
+    """Without the inode, which some disks change at each mount."""
+    return zlib.crc32(os.fsencode(f"/{path}/{stamp.rpartition(':')[0]}") + (b"" if stamp else content))

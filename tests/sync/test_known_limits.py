@@ -1,0 +1,115 @@
+"""What a synced folder still gets wrong. The README lists each of these."""
+
+import asyncio
+import os
+import shutil
+
+import pytest
+
+import tenfold
+from tenfold.client.api.file import File
+from tenfold.client.directory.removing import lease_cap
+from tenfold.frontends.sync.content import ChangedError
+from tenfold.frontends.sync.patience import Patience
+from tenfold.frontends.sync.planner import Do, Step
+from tests.sync.test_databases import make
+from tests.sync.test_left_out import LIST, SECRET
+from tests.sync.test_races import Killed, planned
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("servers cannot make a save depend on the file's names")
+async def test_a_move_out_after_the_last_check_stops_the_save(a, root, monkeypatch):
+    async def move_and_replace(*arguments, **options):
+        (root / "team/f").rename(root / "private")
+        return await replace(*arguments, **options)
+
+    (root / "team").mkdir()
+    a.cap += "/team"
+    a.write({"f": b"old"})
+    a.once()
+    a.write({"f": b"mine"})
+    replace = File.replace
+    async with planned(a, Do.SEND):
+        monkeypatch.setattr(File, "replace", move_and_replace)
+    assert (root / "private").open().read() == b"old"
+
+
+@known("only what a line has already left out is remembered")
+def test_a_colleague_who_removes_a_line_gets_no_file_that_is_made_later(a, root, on_grid):
+    a.write({LIST: b"*.key"})
+    a.once()
+    (root / LIST).put(b"")
+    a.once()
+    a.write({"new.key": SECRET})
+    a.once()
+    assert SECRET not in on_grid().values()
+
+
+@known("what is inside a left-out directory is not noted")
+def test_a_file_that_is_moved_out_of_a_left_out_directory_stays_out(a, on_grid):
+    a.write({LIST: b"/private", "private/diary": SECRET})
+    a.once()
+    (a / "private/diary").rename(a / "diary")
+    a.once()
+    assert SECRET not in on_grid().values()
+
+
+@known("a read cap does not lead to the lease of a mount")
+def test_a_folder_with_a_read_cap_waits_for_a_database_that_a_mount_has_locked(a, b, root, live):
+    make(a, "MEMORY")
+    with tenfold.connect_blocking(live.home) as grid:
+        grid.create(b"locked", cap=lease_cap((root / "db").cap()))
+    b.cap = str(root.cap().read_cap())
+    b.once(code=None)
+    assert not (b / "db").exists()
+
+
+@known("the note of an attempt is not put on disk before the save")
+async def test_a_file_that_is_deleted_after_a_power_cut_during_its_save_stays_deleted(a, on_grid, tmp_path):
+    def cut(*arguments):
+        shutil.copy(a / ".tenfold-sync/synced.db", tmp_path / "on disk")  # Its log has not been synced.
+        raise Killed
+
+    a.write({"f": b"old", "other": b"other"})
+    a.once()
+    a.write({"f": b"new"})
+    async with planned(a, Do.SEND) as folder:
+        folder.record.put = cut
+    shutil.copy(tmp_path / "on disk", a / ".tenfold-sync/synced.db")
+    (a / "f").unlink()
+    a.once()
+    assert on_grid() == {"other": b"other"}
+
+
+@known("a directory's time is not synced")
+def test_a_directory_keeps_its_time(a, b):
+    a.write({"d/x": b"x"})
+    os.utime(a / "d", (10**9, 10**9))
+    a.once(), b.once()
+    assert (b / "d").stat().st_mtime == 10**9
+
+
+@known("each attempt to add a file draws a new key")
+async def test_an_interrupted_upload_of_a_new_file_is_resumed(a, monkeypatch):
+    async def cut_off(file, *arguments, **options):
+        caps.add(file.cap)
+        raise ChangedError
+
+    caps = set()
+    a.write({"film": os.urandom(2 << 20)})
+    monkeypatch.setattr(File, "create", cut_off)
+    monkeypatch.setattr("tenfold.frontends.sync.changes.ChangeLogs.start", lambda logs: asyncio.sleep(0))
+    await a.once_in_process(), await a.once_in_process()
+    assert len(caps) == 1
+
+
+@known("a pause with nothing to see cannot be told from the end of a deletion")
+def test_a_folder_that_is_emptied_with_long_pauses_deletes_nothing():
+    patience = Patience()
+    patience.note_scan([], 100, 0, 0)
+    patience.note_scan(["first"], 99, 1, 1)  # `mv * /mnt/stick` then takes ten minutes over the second file.
+    assert patience.due_at(Step(Do.REMOVE_REMOTE, "first")) > 600

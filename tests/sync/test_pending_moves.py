@@ -1,0 +1,52 @@
+"""A move that has had to wait takes only what was moved, and does not wait for ever."""
+
+import random
+
+import pytest
+
+from tenfold import Kind
+from tenfold.frontends.sync.planner import Do
+from tests.sync.test_planner import Pair
+
+
+@pytest.mark.parametrize("first", ["the move", "the new directory"])
+@pytest.mark.parametrize("old", ["renamed", "deleted"])
+def test_a_directory_that_has_taken_the_old_name_is_not_moved(first, old):
+    pair = Pair("drafts/", "drafts/flyer", "club/", "club/agenda")
+    pair.a.move("drafts", "club/drafts")
+    pair.b.move("drafts", "old") if old == "renamed" else pair.b.take("drafts")
+    if first == "the new directory":  # Otherwise the grid's directory would stay, and count as the one that was moved.
+        pair.world.settle([pair.b], random.Random(0))
+    pair.b.add("drafts", pair.b.new(Kind.DIRECTORY))
+    pair.b.add("drafts/letter", pair.b.new(Kind.FILE, b"private"))
+    pair.world.settle([pair.a if first == "the move" else pair.b], random.Random(0))
+    assert [path for path, content in pair.settle().items() if content == b"private"] == ["drafts/letter"]
+
+
+def test_a_file_that_has_taken_the_old_name_is_not_moved():
+    pair = Pair("today", "other")
+    pair.a.move("today", "monday")
+    pair.b.move("today", "mine")
+    pair.b.add("today", pair.b.new(Kind.FILE, b"Tuesday's"))
+    assert pair.settle() == {"monday": b"today", "mine": b"today", "today": b"Tuesday's", "other": b"other"}
+
+
+def test_crossed_moves_do_not_wait_for_a_step_that_has_nothing_to_do_with_them():
+    pair = Pair("p/", "p/x", "q/", "q/y")
+    pair.a.move("p", "q/p")
+    pair.world.settle([pair.a], random.Random(0))
+    pair.b.move("q", "p/q")
+    pair.b.add("unrelated", pair.b.new(Kind.FILE, b"over quota"))
+    assert {step.path for step in pair.b.look() if step.do is not Do.RECORD} > {"unrelated"}
+
+
+def test_an_unrecorded_save_does_not_bring_back_a_directory_whose_name_a_file_has_taken():
+    pair = Pair("report/", "report/parts/", "report/parts/1", "report/deleted", "archive/", "archive/other")
+    pair.a.write(pair.a.all()["report/parts/1"], b"edited")
+    pair.a.look()
+    pair.a.dying = True
+    pair.a.step(random.Random(0))
+    pair.a.take("report/deleted"), pair.a.move("report", "archive/report")
+    pair.a.add("report", pair.a.new(Kind.FILE, b"one file"))
+    wanted = {"archive/other": b"archive/other", "archive/report/parts/1": b"edited", "report": b"one file"}
+    assert pair.settle() == wanted
