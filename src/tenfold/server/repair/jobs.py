@@ -65,6 +65,8 @@ class Job:
     failing_since: float = 0.0
     in_vain: int = 0
     """How often since its last fetch it found nothing to get, and goes on only because a member waits."""
+    put_off_at: float = _FAR
+    """When it first waited for an upload of the share."""
     twins_since: float = _FAR
     """When it first found twins that no notice had decided between."""
     running: bool = False

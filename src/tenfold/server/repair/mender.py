@@ -23,6 +23,7 @@ from tenfold.server.repair.judging import judge
 from tenfold.server.repair.miscoded import condemning, is_miscoded
 from tenfold.server.repair.patch import Patch
 from tenfold.server.serving.shares import Shares
+from tenfold.server.serving.uploads import QUIET_S
 from tenfold.server.serving.writes import Writes
 from tenfold.store.store import DiskFullError, Urgency
 
@@ -33,7 +34,8 @@ _PRESSING_S = 120.0
 _UNHEARD_S = 60.0
 """Nothing announces that holders which are present answer again. So their silence never lengthens a job's rest beyond
 that of one that has failed for this long."""
-_UPLOAD_QUIET_S = 3.0
+_UPLOAD_CHUNKS_S = 10
+"""A repair waits for an upload only as long as that would take at this rate, which is 1 Mbit/s for all ten shares."""
 _IN_FLIGHT_TRIES = 2
 """A version that few servers have may be on its way to the rest, so it gets this many more looks."""
 
@@ -180,12 +182,19 @@ class Mender:
             if not (job.spare or (state.head and are_twins(header, state.head))):
                 await self._place_spare(job, inquiry, header)
             return False
-        if not job.is_awaited(self._now()) and self._writes.uploads.quiet_s(header, job.share) < _UPLOAD_QUIET_S:
+        if not job.is_awaited(self._now()) and self._gives_way_to_upload(job, header):
             job.failures = 0
             raise Refusal(Reason.BUSY, "the writer is still sending this version")
         self._shares.check_header(state, header)
         await self._begin(job, inquiry, header)
         return True
+
+    def _gives_way_to_upload(self, job: Job, header: Header) -> bool:
+        """Any reader can fetch true parts and send them back slowly, so the wait has an end."""
+        if not self._writes.uploads.is_arriving(header, job.share):
+            return False
+        job.put_off_at = min(job.put_off_at, self._now())
+        return self._now() - job.put_off_at < QUIET_S + header.chunks / _UPLOAD_CHUNKS_S
 
     async def _inquiry(self, job: Job) -> Inquiry:
         """Ask the holders, and others too if those cannot supply the newest version that they know of."""

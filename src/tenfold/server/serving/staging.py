@@ -1,5 +1,6 @@
 """A share that is too large for one message, while its parts arrive. Nothing unproved reaches the disk."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -32,6 +33,8 @@ class Staging:
         self.chosen: dict[int, StagedPart] = {}
         """The parts known to belong to `header`."""
         self.staged_chunks = 0
+        self.grown_at = -math.inf
+        """When it last gained a part that was proved and new."""
         self._shares = shares
         self._closed = False
 
@@ -44,13 +47,14 @@ class Staging:
         count = len(records) // RECORD_BYTES
         leaves, nodes = validate.check_records(header, self.share, first, records, proof)
         part = StagedPart(nodes, await self._shares.store.stage(first, records, leaves))
+        is_new = first not in self.chosen
         self._drop(first)
         self.parts[first] = part
         self.staged_chunks += count
         if self._closed:
             self.close()
         elif header is self.header:
-            self.chosen[first] = part
+            self._choose(first, part, is_new=is_new)
 
     def reuse(self, first: int, proof: bytes) -> None:
         part = self.parts.get(first)
@@ -58,7 +62,12 @@ class Staging:
             raise Refusal(Reason.NOT_HELD, "no such part is staged")
         around = tree.around([(first, part.extent.count)], self.header.chunks)
         validate.check_tiling(self.header, tree.unpack(around, proof) | part.nodes)
+        self._choose(first, part, is_new=first not in self.chosen)
+
+    def _choose(self, first: int, part: StagedPart, *, is_new: bool) -> None:
         self.chosen[first] = part
+        if is_new:
+            self.grown_at = self._shares.peers.host.now()
 
     async def delta(self, base: Copy | None, holes: Sequence[Span]) -> Delta:
         """The version, if the base, the holes and the chosen parts make all of it."""

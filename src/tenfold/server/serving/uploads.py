@@ -14,6 +14,7 @@ from tenfold.server.serving.staging import Staging
 MAX_UPLOADS = 1024
 IDLE_S = 1200.0
 """A large save outlasts an outage of a quarter of an hour, and then reuses its parts."""
+QUIET_S = 3.0
 
 
 class _Key(NamedTuple):
@@ -85,13 +86,14 @@ class Uploads:
         sent = (staging for key, (staging, _) in self._under_way.items() if key.sender == sender)
         return sum(staging.staged_chunks for staging in sent if owner_of(staging.header.deed).key == owner)
 
-    def quiet_s(self, header: Header, share: int) -> float:
-        """How long ago this version's writer last sent a part."""
-        wanted = header.index, header.session, share
-        ends = [
-            timer.when() for key, (_, timer) in self._under_way.items() if (key.file, key.session, key.share) == wanted
-        ]
-        return IDLE_S - (max(ends) - asyncio.get_running_loop().time() if ends else 0.0)
+    def is_arriving(self, header: Header, share: int) -> bool:
+        """Whether somebody, most likely this version's writer, has just sent a new part of it."""
+        wanted, since = (header.index, header.session, share), self._shares.peers.host.now() - QUIET_S
+        return any(
+            staging.grown_at > since
+            for key, (staging, _) in self._under_way.items()
+            if (key.file, key.session, key.share) == wanted
+        )
 
     def end(self, sender: bytes, header: Header, share: int) -> None:
         self._end(_key(sender, header, share))
