@@ -18,6 +18,10 @@ OLD_FILES_ADVICE = (
     "They are read again once seven of their servers have the disks back. If the disks are gone, each file's writer"
     " must run 'tenfold revive'; 'tenfold cp -r --salvage' copies out what is left."
 )
+STRANDED_ADVICE = (
+    " Too much has been saved meanwhile for the servers to carry over to those disks, so keep the data folders that"
+    " are in use now, and put back three disks at a time, waiting in between until the new files have ten shares."
+)
 
 
 def counted(number: int, noun: str) -> str:
@@ -29,16 +33,20 @@ class Losses(NamedTuple):
     """Those that have lost seven disks, and have not begun a new era."""
     files: int
     """Those from before a new era, which are unavailable."""
+    stranded: bool = False
+    """Putting the disks back would take shares of new files away."""
 
     @classmethod
     def of(cls, statuses: Iterable[Status | None]) -> "Losses":
         groups: set[int] = set()
         files: dict[int, int] = {}
+        stranded = False
         for status in filter(None, statuses):
+            stranded |= bool(status.stranded_files)
             groups.update(status.bereft_groups)
             for prefix, count in status.old_files:
                 files[prefix] = max(count, files.get(prefix, 0))
-        return cls(len(groups), sum(files.values()))
+        return cls(len(groups), sum(files.values()), stranded)
 
     @property
     def headline(self) -> str:
@@ -52,7 +60,8 @@ class Losses(NamedTuple):
 
     @property
     def advice(self) -> str:
-        return LOST_DISKS_ADVICE if self.groups else OLD_FILES_ADVICE if self.files else ""
+        advice = LOST_DISKS_ADVICE if self.groups else OLD_FILES_ADVICE if self.files else ""
+        return advice and advice + STRANDED_ADVICE * self.stranded
 
     @property
     def warning(self) -> str:

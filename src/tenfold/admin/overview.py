@@ -71,6 +71,8 @@ class Overview(msgspec.Struct):
     blocked_groups: int = 0
     """Groups whose files wait for servers that are down."""
     features_on: tuple[str, ...] = ()
+    stranded: bool = False
+    """As in `Losses`."""
 
     @classmethod
     def of(cls, serial: int, answers: list[tuple[ServerEntry, Status | None]]) -> Self:
@@ -93,11 +95,12 @@ class Overview(msgspec.Struct):
             repair_bytes=sum(status.repair_bytes for status in statuses),
             bereft_groups=losses.groups,
             old_files=losses.files,
+            stranded=losses.stranded,
         )
 
     @property
     def losses(self) -> Losses:
-        return Losses(self.bereft_groups, self.old_files)
+        return Losses(self.bereft_groups, self.old_files, self.stranded)
 
 
 def what_is_full(status: Status) -> str:
@@ -113,7 +116,7 @@ def state_of(status: Status | None, retired: bool = False) -> str:
     if status.disk_stalled_ms >= STALLED_MS:
         return "disk stalled"
     if status.leaving or retired:
-        return "leaving" if status.groups else "left"
+        return "left" if status.departing and not status.groups else "leaving"
     return "up" if status.ready else "catching up"
 
 

@@ -12,7 +12,7 @@ from typing import cast
 
 import msgspec
 
-from tenfold.admin.census import Census
+from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import Losses
 from tenfold.admin.overview import state_of
 from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
@@ -26,6 +26,7 @@ from tenfold.config.units import show_size
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
+from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.messages import Message, Refused
 from tenfold.protocol.wire.status_messages import GetStatus, Leave, Status
@@ -127,16 +128,45 @@ async def _status(arguments: argparse.Namespace) -> None:
 
 async def _leave(arguments: argparse.Namespace) -> None:
     server = load_server(arguments.dir)
-    staying = [other for other in server.roster.placement.servers if other.key != server.entry.key]
-    if len(staying) < TOTAL_SHARES:
-        raise RefusedError(f"only {len(staying)} servers would stay; the cooperative must admit another one first")
+    status = await _ask_status(server)
+    if status.councils is None:
+        raise RefusedError(
+            f"the running server is of release {status.release}, which cannot tell when its shares have moved; "
+            "restart it first"
+        )
+    if not status.departing and (staying := await _count_staying(server)) < TOTAL_SHARES:
+        raise RefusedError(
+            f"only {staying} servers would stay, not counting those that are down or leaving; "
+            "the cooperative must admit another one first"
+        )
     await _ask(server, Leave())
-    shown = None
-    while groups := (await _ask_status(server)).groups:
-        if groups != shown:
-            print(f"Groups still to hand over: {(shown := groups)}", flush=True)
+    shown = ""
+    while (status := await _ask_status(server)).groups:
+        if (progress := _progress(status)) != shown:
+            print(shown := progress, flush=True)
         await asyncio.sleep(POLL_S)
-    print("Every share is handed over. Stop the server, and ask the cooperative to retire it.")
+    print("Every share is handed over. Stop the server, and ask the cooperative to retire it with --gone.")
+
+
+async def _count_staying(server: ServerFolder) -> int:
+    book = AddressBook(server.roster, server.roster_raw)
+    with closing(Census(server.identity)) as census:
+        await census.exchange_news(book)
+        others = [other for other in listed_servers(book) if other.key != server.entry.key and not other.retired]
+        return sum(status is not None and not status.leaving for status in await census.statuses(others))
+
+
+def _progress(status: Status) -> str:
+    text = f"Groups still to hand over: {status.groups}"
+    if status.owed_files:
+        examples = ", ".join(index.hex()[:16] for index in status.owed_examples)
+        text += f". Files that their new holders still lack: {status.owed_files:,}, such as {examples}"
+    if status.councils:
+        text += (
+            f". In {status.councils}, too few other servers are known to stay; "
+            "if that lasts, ask the cooperative to retire this one without --gone"
+        )
+    return text
 
 
 async def _usage(arguments: argparse.Namespace) -> None:

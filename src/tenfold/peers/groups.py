@@ -76,12 +76,20 @@ class Groups:
         return self.book.roster.placement.councillors(self._of(index).group)[:TOTAL_SHARES]
 
     def stand_ins(self, index: bytes) -> list[bytes]:
-        """Other servers that may have shares: holders that are being replaced, then the rest of the council."""
+        """Holders that are being replaced, then the rest of the council."""
         known = self._of(index)
         council = self.book.roster.placement.councillors(known.group)
         return [key for key in dict.fromkeys((*known.view.everyone, *council)) if key not in known.view.bidders]
 
+    def other_sources(self, index: bytes) -> list[bytes]:
+        """The stand-ins, and the former holders that holders have named because their shares have yet to move."""
+        known = self._of(index)
+        former = (key for holder in known.view.everyone for key in known.named.get(holder, ()) if self.book.find(key))
+        return [key for key in dict.fromkeys((*self.stand_ins(index), *former)) if key not in known.view.bidders]
+
     def learn(self, index: bytes, key: bytes, standing: Standing) -> None:
+        if standing.former:
+            self._of(index).named[key] = standing.former
         if standing.roster != self.book.roster.serial or standing.addresses != self.book.digest:
             self._contacts.compare(key, standing.roster, standing.addresses)
         # Under a newer roster, the view may be of only a part of this group.

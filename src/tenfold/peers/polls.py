@@ -33,6 +33,8 @@ class Known:
         self.view = view
         self.refreshing: asyncio.Task[None] | None = None
         self.pushed_at = -math.inf
+        self.named: dict[bytes, tuple[bytes, ...]] = {}
+        """The former holders that each holder has named: see `Standing`."""
 
     def believe(self, offered: View) -> None:
         if (view := believe(self.view, offered, self.group, self.contacts.book.roster)) is not self.view:

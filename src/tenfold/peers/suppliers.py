@@ -85,7 +85,7 @@ class Suppliers:
         """Each version that the group's servers have, with its sources: this one first, and then from the newest."""
         index, groups = self.header.index, self.peers.groups
         listing = _Listing(self.peers, index)
-        for key in dict.fromkeys((*listing.holders.servers, *groups.stand_ins(index))):
+        for key in dict.fromkeys((*listing.holders.servers, *groups.other_sources(index))):
             listing.send(key, Look(listing.holders.stamp, index))
         await listing.signal.until(lambda: not listing.expects_more(), LATE_S)
         headers = [self.header, *sorted(listing.sources, key=lambda header: header.version, reverse=True)]
@@ -95,7 +95,7 @@ class Suppliers:
         holders = self._pin(self.peers.groups.holders(self.header.index).servers)
         await holders.signal.until(lambda: enough() or not holders.expects_more(), LATE_S)
         if not enough():
-            others = self._pin(self.peers.groups.stand_ins(self.header.index))
+            others = self._pin(self.peers.groups.other_sources(self.header.index))
             await others.signal.until(lambda: enough() or not others.expects_more(), LATE_S)
 
     def _pin(self, servers: Sequence[bytes]) -> Round:

@@ -27,7 +27,7 @@ def families(status: Status) -> Iterator[Metric]:
         ("used_bytes", "Disk in use.", status.used_bytes),
         ("disk_bytes", "Disk that it may use in all.", status.disk_bytes),
         ("disk_stalled_seconds", "How long the oldest unfinished write has waited.", status.disk_stalled_ms / 1000),
-        ("groups", "Groups of files that it holds a share of.", status.groups),
+        ("groups", "Groups of files that it holds a share of, or that need it while it leaves.", status.groups),
         ("bereft_groups", f"Its groups that have lost too many disks. {LOST_DISKS_ADVICE}", losses.groups),
         ("old_files", "Its files that are unavailable since their group lost too many disks.", losses.files),
         ("connections", "Devices and servers connected to it.", status.connections),

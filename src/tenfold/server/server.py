@@ -9,6 +9,7 @@ from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire import messages, status_messages
 from tenfold.protocol.wire.messages import Message
 from tenfold.server.limits.budget import Budget
+from tenfold.server.limits.ledger import Ledger
 from tenfold.server.limits.overload import Overload
 from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Files, Membership
@@ -46,19 +47,22 @@ class Server:
         files = Files(self.shares.learn, self._copy_group, self._is_rotten)
         overload = Overload(host, store)
         self.budget = Budget(host.now, overload, bandwidth_bytes_s)
-        self.membership = Membership(self.peers, store, keys, address, files, self.budget)
+        self.membership = Membership(self.shares, keys, address, files, self.budget)
         relay = Relay(host, identity, self.peers.groups.book.find)
         newest_roster = partial(getattr, self.membership.book, "roster")
         self.connections = Connections(
             host, store, identity.signer.key, newest_roster, relay, self.membership.gate, overload
         )
-        self.reads = reads = Reads(self.shares, self.membership.standing)
-        self.quota = Quota(self.shares, newest_roster)
+        self.reads = reads = Reads(self.shares, self.membership.standing, self.membership.former)
+        self.ledger = Ledger(store, self.membership, lambda: self.repair.surplus.marks)
+        self.quota = Quota(self.shares, self.ledger, newest_roster)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing, self.quota.admit)
-        self.repair = Repair(self.shares, writes, self.membership, self.connections)
-        self.reporter = Reporter(self.peers, store, self.quota, self.membership, self.connections, self.repair.stats)
+        self.repair: Repair = Repair(self.shares, writes, self.membership, self.connections)
+        self.reporter = Reporter(self.peers, store, self.quota, self.membership, self.connections, self.repair)
         self._address = address
         self._listener: Listener | None = None
+        self.shares.on_save = self.ledger.note
+        self.membership.on_change(lambda _: self.ledger.reconsider())
         self.membership.on_roster(lambda _: self.connections.drop_revoked())
         self.handle(messages.Look, reads.look)
         self.handle(messages.Fetch, reads.fetch)
@@ -93,7 +97,10 @@ class Server:
         return self.repair.is_rotten(index)
 
     def _mark_share(self, index: bytes, share: int) -> None:
-        self.repair.surplus.mark(self.membership.seat(index).group, share)
+        seat = self.membership.seat(index)
+        self.repair.surplus.mark(seat.group, share)
+        if share != seat.slot:
+            self.ledger.reconsider()
 
     async def start(self, listen_address: str | None = None) -> None:
         peers = self.peers
@@ -103,6 +110,7 @@ class Server:
         )
         self.membership.start(self.connections.handlers)
         self.repair.start()
+        self.ledger.reconsider()
 
     async def close(self) -> None:
         if self._listener:
@@ -110,6 +118,8 @@ class Server:
         await self.membership.close()
         await self.connections.close()
         await self.repair.close()
+        await self.membership.carrier.catch_up()
         await self.quota.close()
+        await self.ledger.close()
         self.writes.close()
         self.peers.close()

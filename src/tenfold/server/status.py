@@ -1,6 +1,6 @@
 """What a server says of itself, to `tenfold server status`, the status page and Prometheus."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from functools import cache
 from importlib.metadata import version
 
@@ -14,6 +14,7 @@ from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.wire.features import FEATURES
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import (
+    MAX_EXAMPLES,
     GetGroups,
     GetStatus,
     GroupStatus,
@@ -26,7 +27,7 @@ from tenfold.protocol.wire.status_messages import (
 from tenfold.server.limits.pool import Pool
 from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Membership, Seat
-from tenfold.server.repair.service import Stats
+from tenfold.server.repair.service import Repair
 from tenfold.server.serving.connection import Connection, Connections
 from tenfold.server.sync import table
 from tenfold.store.store import Store
@@ -45,7 +46,7 @@ class Reporter:
         quota: Quota,
         membership: Membership,
         connections: Connections,
-        repair: Callable[[Collection[bytes]], Stats],
+        repair: Repair,
     ) -> None:
         self._peers = peers
         self._store = store
@@ -58,9 +59,14 @@ class Reporter:
         self._release = _version("tenfold")  # Now, since an upgrade replaces the files before the restart.
 
     async def status(self, silent: Collection[bytes] = ()) -> Status:
-        store, membership, repair = self._store, self._membership, self._repair(silent)
+        store, membership, repair = self._store, self._membership, self._repair.stats(silent)
         held = membership.held()
         old_files = [(seat.group.prefix, await self._old_files(seat)) for seat in held if seat.witness and seat.since]
+        groups, surplus = {seat.group for seat in membership.seats()}, self._repair.surplus
+        councils = membership.needed_on_councils() if membership.departing else []
+        if membership.departing:
+            groups.update(councils, surplus.owed_groups())
+        owed_files = surplus.owed_files()
         return Status(
             ready=membership.ready,
             leaving=membership.leaving,
@@ -72,7 +78,7 @@ class Reporter:
             list_bytes=store.row_bytes,
             list_limit_bytes=self._quota.max_row_bytes,
             disk_stalled_ms=int(store.stalled_s * 1000),
-            groups=len(membership.seats()),
+            groups=len(groups),
             connections=len(self._connections.admitted),
             files_by_shares=repair.files_by_shares,
             repairs_waiting=repair.waiting,
@@ -86,6 +92,11 @@ class Reporter:
             release=self._release,
             features=tuple(sorted(FEATURES)),
             silent_s=tuple(membership.silent_s().items()),
+            departing=membership.departing,
+            stranded_files=len(membership.carrier.left_behind),
+            councils=len(councils),
+            owed_files=len(owed_files),
+            owed_examples=tuple(owed_files[:MAX_EXAMPLES]),
         )
 
     async def _old_files(self, seat: Seat) -> int:

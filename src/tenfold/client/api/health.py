@@ -89,9 +89,9 @@ class _Inspection:
 
     async def run(self) -> Health:
         inquiry, groups = self.inquiry, self.peers.groups
-        first_asked = [*inquiry.holders.servers, *groups.stand_ins(inquiry.index)]
+        first_asked = [*inquiry.holders.servers, *groups.other_sources(inquiry.index)]
         await asyncio.gather(inquiry.take(first_asked), groups.refresh(inquiry.index, is_repeat=False))
-        await inquiry.take([*groups.holders(inquiry.index).servers, *groups.stand_ins(inquiry.index)])
+        await inquiry.take([*groups.holders(inquiry.index).servers, *groups.other_sources(inquiry.index)])
         if not inquiry.answers and (refusal := inquiry.lasting_refusal()):
             raise refusal
         await self.choose(await self._candidates())

@@ -78,7 +78,7 @@ async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: boo
     """Looks from chunk `start` on. Unless the version is `saved`, servers that lack it may have a sound older one."""
     groups, index = peers.groups, header.index
     holders = groups.holders(index).servers
-    keys = [key for key in dict.fromkeys((*holders, *groups.stand_ins(index))) if key not in groups.roster.barred]
+    keys = [key for key in dict.fromkeys((*holders, *groups.other_sources(index))) if key not in groups.roster.barred]
     pins = await asyncio.gather(*(peers.ask(key, Pin(index, header.id), LATE_S) for key in keys))
     answers = {key: pin.shares for key, pin in zip(keys, pins, strict=True) if isinstance(pin, Pinned)}
     sources = [(key, share) for key, shares in answers.items() for share in set(shares)]

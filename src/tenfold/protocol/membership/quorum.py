@@ -27,6 +27,16 @@ def majority(council: Council) -> int:
     return max(WRITE_QUORUM, len(council.members) // 2 + 1)
 
 
+def poll_size(council: Council) -> int:
+    """Enough to meet every majority."""
+    return len(council.members) - majority(council) + 1
+
+
+def is_robust(council: Council, staying: Container[bytes]) -> bool:
+    """Whether the council could still be polled if it lost all others, and three of these as well."""
+    return sum(member in staying for member in council.members) >= poll_size(council) + ROLLBACKS
+
+
 def is_recorded(view: View, recorders: Collection[bytes], revoked: Collection[bytes]) -> bool:
     """A revoked server is never asked again, so it cannot be among the ignorant who answer a poll."""
     return all(
@@ -52,7 +62,7 @@ def is_polled(
     """
     for council in view.councils:
         answered = [member for member in council.members if member in informed]
-        needed = len(council.members) - majority(council) + 1
+        needed = poll_size(council)
         if sum(informed[member] for member in answered) >= needed:
             continue
         everyone = all(holder in informed or holder in revoked for holder in view.servers)

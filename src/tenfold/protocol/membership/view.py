@@ -19,6 +19,7 @@ NO_SLOT = -1
 NO_VIEW = -1
 """In place of a request's stamp: the reply is to have no view, since other holders send theirs."""
 MAX_COUNCILS = 32
+MAX_FORMER = 2 * TOTAL_SHARES
 _GENERATION_SHIFT = 32
 _ERA_SHIFT = 22
 ERAS = 1 << (_GENERATION_SHIFT - _ERA_SHIFT)
@@ -199,3 +200,5 @@ class Standing(Record, frozen=True):
     """Sent only when the request's stamp was another, and not `NO_VIEW`."""
     since: Era = 0
     """It knows of everything that its slot has acknowledged in this era and the later ones."""
+    former: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_FORMER)] = ()
+    """If it lacks some of its share of the file: servers that the view no longer names, and that may have shares."""

@@ -29,6 +29,8 @@ class Poll(Message):
     view: View | None = None
     receipt_for: SlotOrNone = NO_SLOT
     """The slot that the sender has bid for, if it wants a receipt."""
+    has_shares: bool = False
+    """The sender has no slot in the group, but still has shares of its files."""
 
 
 class Seen(Message):

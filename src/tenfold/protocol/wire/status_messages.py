@@ -12,6 +12,7 @@ from tenfold.protocol.membership.view import Number, Record
 from tenfold.protocol.wire.message import Message
 
 MAX_USAGE_MEMBERS = 8192
+MAX_EXAMPLES = 3
 
 Count = Number
 Word = Annotated[str, msgspec.Meta(max_length=64, pattern=r"^[!-~]*\Z")]
@@ -60,6 +61,7 @@ class Status(Message):
     disk_bytes: Count
     disk_stalled_ms: Count
     groups: Count
+    """Those in which it has a slot. If it is leaving or retired, all that still need its shares or its answers."""
     connections: Count
     files_by_shares: ByShares
     """Item n counts files with n live shares. One holder counts each file, so a grid's totals are plain sums."""
@@ -83,6 +85,15 @@ class Status(Message):
     """Fellow holders that it saw fall silent, and how long ago."""
     address: Address | None = None
     """Where it tells others to reach it."""
+    departing: bool = False
+    """It is leaving or retired, and counts its `groups` accordingly. Release 0.4.0 counted only slots."""
+    councils: Count | None = None
+    """How many of those groups need it on their councils. None from release 0.4.0."""
+    owed_files: Count = 0
+    owed_examples: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_EXAMPLES)] = ()
+    """Files whose slots have moved, and whose new holders have yet to prove their shares."""
+    stranded_files: Count = 0
+    """Saved on a substitute data folder, with no room beside the keys to carry their shares to the real one."""
 
 
 class GroupStatus(Record, frozen=True):

@@ -5,7 +5,7 @@
    versions have piled up on it. A few that change nothing pass even then: they settle edits that were refused.
    An edit that removes bytes may need a chunk for its table of extents, so it gets the overdraft.
 3. Growth leaves a fifth of the disk free, for repair and for versions that are being replaced.
-4. A server holds one share of a file, so it allows a member one share of their whole quota.
+4. A server holds one share of a file, so it allows a member one share of their whole quota (see `ledger.py`).
 5. On more than ten servers that alone would let a member spend the quota many times. A member who has more than
    their fair part of a server is therefore also held to what other servers report (see `audit.py`).
 6. Unfinished uploads are charged to nobody, so one sender's may take at most twice the owner's quota.
@@ -29,6 +29,7 @@ from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.protocol.wire.status_messages import GetUsage, Usage
 from tenfold.server.limits.audit import Audits
+from tenfold.server.limits.ledger import Ledger
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
 
@@ -43,12 +44,13 @@ DELETIONS_PER_S = 5
 
 
 class Quota:
-    def __init__(self, shares: Shares, roster: Callable[[], Roster]) -> None:
+    def __init__(self, shares: Shares, ledger: Ledger, roster: Callable[[], Roster]) -> None:
         peers, store = shares.peers, shares.store
         self._store = store
+        self._ledger = ledger
         self._notices = shares.notices
         self._roster = roster
-        self._audits = Audits(peers, store.usage, roster)
+        self._audits = Audits(peers, ledger.usage, roster)
         self.deletions_at_once: float = DELETIONS_AT_ONCE
         self.deletions_per_s: float = DELETIONS_PER_S
         self.max_row_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // MEMORY_PART
@@ -61,7 +63,7 @@ class Quota:
         if owner.key in roster.barred:
             raise Refusal(Reason.BAD_DEED, "the cooperative has revoked the file's owner")
         if staged_chunks:
-            allowed = 2 * max(_limit(roster, owner, head, header), self._store.usage(owner.key))
+            allowed = 2 * max(_limit(roster, owner, head, header), self._ledger.usage(owner.key))
             if staged_chunks * RECORD_BYTES > allowed:
                 raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
         if not head:
@@ -79,9 +81,9 @@ class Quota:
         else:
             growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
         limit = _limit(roster, owner, head, header)
-        if self._store.usage(owner.key) + growth > limit:
+        if self._ledger.usage(owner.key) + growth > limit:
             self._notices.settle_all(but=header.index)
-        if (used := self._store.usage(owner.key)) + growth > limit:
+        if (used := self._ledger.usage(owner.key)) + growth > limit:
             raise Refusal(Reason.OVER_QUOTA, over_quota_detail(used, limit, growth))
         self._audits.check(owner.key, growth, limit)
         self._check_memory()
@@ -94,8 +96,9 @@ class Quota:
         caller, roster = peer.admission.key, self._roster()
         if request.members != [caller] and caller != roster.cooperative and caller not in roster.by_key:
             raise Refusal(Reason.NOT_ADMITTED, "only servers and the cooperative may ask what another member stores")
+        await self._ledger.settle()
         self._notices.settle_all()
-        return Usage(list(map(self._store.usage, request.members)), max(0, self._wall_us()))
+        return Usage(list(map(self._ledger.usage, request.members)), max(0, self._wall_us()))
 
     async def close(self) -> None:
         await self._audits.close()

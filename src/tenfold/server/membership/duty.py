@@ -29,6 +29,7 @@ _ONLOOKER_S = 1.0
 _ONLOOKER_BURST = 2
 """A witness that only follows what others do polls this many times at once, and then once in `_ONLOOKER_S`."""
 STRAGGLERS_S = 1.0
+_DEPARTING_S = 2.0
 CONTEST_S = 120.0
 """How long a holder gives way to a live server that has bid for its slot."""
 
@@ -127,7 +128,9 @@ class Duty:
         if polls := rest_s <= 0:
             answers = await self._look()
             if seat.slot == NO_SLOT:
-                return None
+                # Nobody tells a server that a council has dropped it.
+                is_counted_on = self._local.departing and self._local.key in seat.view.everyone
+                return _DEPARTING_S + self._backoff_s(REPLACER_S) if is_counted_on else None
             if not seat.witness:
                 return 0.0
             if seat.vouched_since(answers) < seat.since:  # Lost disks have been put back.
@@ -148,7 +151,7 @@ class Duty:
         return rest_s
 
     async def _look(self) -> Answers:
-        patience_s = STRAGGLERS_S if self.seat.term else 0.0
+        patience_s = STRAGGLERS_S if self.seat.term or self._local.departing else 0.0
         return await joining.look(self.seat, patience_s, self._replacer.worth_waiting_for())
 
     async def _examine(self) -> float:

@@ -27,7 +27,11 @@ ENDORSER_S = 1.0
 
 async def look(seat: Seat, patience_s: float = 0.0, awaited: Iterable[bytes] | None = None) -> Answers:
     """Poll the council. Here and in `publish`, current disks are relied on only once no more answers will come."""
+    departing = seat.local.departing  # Of two that leave together, at least one then sees that the other does.
     answers = await seat.poll(seat.is_polled, mend=True, patience_s=patience_s, awaited=awaited)
+    if departing:
+        ends = seat.local.book.roster.ends
+        seat.staying = {key for key, seen in answers.items() if not (seen.leaving or key in ends)}
     if patience_s or not seat.is_polled(answers):
         council = seat.local.book.roster.placement.councillors(seat.group)
         seat.missed = [key for key in dict.fromkeys((*seat.view.everyone, *council)) if key not in answers]

@@ -75,6 +75,11 @@ class Local(Contacts):
     def leaving(self) -> bool:
         return self.store.get_meta(_LEAVING) is not None
 
+    @property
+    def departing(self) -> bool:
+        """Its volunteer has told it to leave, or the cooperative has retired it."""
+        return self.leaving or self.key in self.book.roster.ends
+
     def leave(self) -> None:
         self.store.put_meta(_LEAVING, b"1")
 

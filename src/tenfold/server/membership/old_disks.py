@@ -11,6 +11,7 @@ from tenfold.protocol.membership import adoption
 from tenfold.protocol.membership.rollback import Age, SignedPoint
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.server.membership import doubts
+from tenfold.server.membership.carrier import Carrier
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local
 from tenfold.server.membership.seat import Seat, unfound
@@ -30,10 +31,16 @@ async def _patiently(work: Callable[[], Awaitable[None]]) -> None:
 
 class DiskCheck:
     def __init__(
-        self, local: Local, heartbeat: Heartbeat, seats: Callable[[], list[Seat]], stop_duties: Callable[[], None]
+        self,
+        local: Local,
+        heartbeat: Heartbeat,
+        carrier: Carrier,
+        seats: Callable[[], list[Seat]],
+        stop_duties: Callable[[], None],
     ) -> None:
         self._local = local
         self._heartbeat = heartbeat
+        self._carrier = carrier
         self._seats = seats
         self._stop_duties = stop_duties
         self._age = Age.UNPROVEN
@@ -53,6 +60,7 @@ class DiskCheck:
         with suppress(StoreError):
             await asyncio.gather(_patiently(self._begin), self._heartbeat.greet())
             local.spawn(local.guard.run())
+            local.spawn(self._carrier.run())
             while True:
                 if self._reminded.is_set():
                     self._reminded.clear()
@@ -69,6 +77,7 @@ class DiskCheck:
         elif self._age is not Age.CURRENT:
             for seat in self._seats():
                 seat.distrust(forgotten=self._age is Age.RETURNED and guard.is_superseded(seat.group))
+        await self._carrier.take_in()
         if self._age is Age.RETURNED:
             await self._learn_from_substitute()
         await guard.begin_run(self._age)

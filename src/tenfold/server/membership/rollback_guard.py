@@ -54,6 +54,8 @@ class RollbackGuard:
         self._heard, self._files_changed = asyncio.Event(), asyncio.Event()
         self._noted_change = self._logged_to = self._found.files.changes
         self._writing = asyncio.Lock()
+        self.logged = asyncio.Event()
+        """Set when the log has grown or ended."""
 
     # ---- At the start ----
 
@@ -111,6 +113,7 @@ class RollbackGuard:
     def _begin_log(self, missing: Missing | None) -> None:
         self._notes.begin_log(missing)
         self._joined, self._logged = {}, {}
+        self.logged.set()
 
     # ---- While running ----
 
@@ -150,7 +153,7 @@ class RollbackGuard:
         notes, change = self._notes, self._store.durable_change
         if change <= self._noted_change or not notes.progress:
             return
-        if not (self._is_logging or self._writing.locked()):
+        if not (self.is_logging or self._writing.locked()):
             notes.progress = Progress(Point(self._views.run, change), notes.progress.views)
             if notes.write_at_once():
                 self._noted_change, self._logged_to = change, max(self._logged_to, change)
@@ -164,7 +167,7 @@ class RollbackGuard:
             await self._files_changed.wait()
             self._files_changed.clear()
             if (change := store.durable_change) > self._noted_change:
-                while self._is_logging and (page := store.changes(self._logged_to, _PAGE)):
+                while self.is_logging and (page := store.changes(self._logged_to, _PAGE)):
                     for _, index, _ in page:
                         self._log(index, store.head(index))
                     self._logged_to = page[-1][0]
@@ -186,24 +189,28 @@ class RollbackGuard:
             self._unwritten.set()
 
     @property
-    def _is_logging(self) -> bool:
+    def is_logging(self) -> bool:
         return self._notes.missing is not None and any(self._joined.values())
 
     async def _log_groups(self) -> None:
         """A power cut may have taken the end of the log."""
         for group in [group for group, era in self._joined.items() if era]:
             after = b""
-            while self._is_logging and (page := await self._store.scan(group.lo, group.hi, after, _PAGE)):
+            while self.is_logging and (page := await self._store.scan(group.lo, group.hi, after, _PAGE)):
                 for after, state in page:
                     self._log(after, state)
         self._logged = {}
 
-    def _log(self, index: bytes, state: FileState) -> None:
+    def logs(self, index: bytes, state: FileState) -> bool:
+        """Whether the file has changed on a substitute folder, in a new era."""
         eras = [era for group, era in self._joined.items() if era and group.holds(index)]
         highest = accept.highest(state)
-        recent = eras and highest and highest.sequence >= min(eras) * ERA_SEQUENCES
-        if self._is_logging and recent and (raw := state.encode()) != self._logged.get(index):
+        return bool(self.is_logging and eras and highest and highest.sequence >= min(eras) * ERA_SEQUENCES)
+
+    def _log(self, index: bytes, state: FileState) -> None:
+        if self.logs(index, state) and (raw := state.encode()) != self._logged.get(index):
             self._notes.append(Changed(index, raw))
+            self.logged.set()
 
     async def _keep_notes(self) -> None:
         async def write() -> None:

@@ -17,7 +17,7 @@ from tenfold.protocol.file.reading import READ_QUORUM
 from tenfold.protocol.membership import eras, quorum, succession
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory
-from tenfold.protocol.membership.view import ERAS, NO_SLOT, Council, Standing, Tenure, Term, View
+from tenfold.protocol.membership.view import ERAS, MAX_FORMER, NO_SLOT, Council, Standing, Tenure, Term, View
 from tenfold.protocol.wire.group_messages import Poll, Seen
 from tenfold.server.membership.disk_loss import DiskLoss, Phase
 from tenfold.server.membership.local import Local
@@ -25,7 +25,6 @@ from tenfold.store.store import DiskFullError, Store, StoreError
 
 _ORIGINAL = b"original"
 _PREFIX = b"view/"
-MAX_FORMER = 2 * TOTAL_SHARES
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -104,6 +103,8 @@ class Seat(Known):
         """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
         self.awaited: Collection[bytes] = ()
         """The servers without which a poll, a join or a doubt could not be finished at the last try."""
+        self.staying: Collection[bytes] = ()
+        """Those that answered the last poll that this server began while departing, and are not departing too."""
         self.wake = asyncio.Event()
         self._closed = False
         self._on_rise = on_rise
@@ -159,6 +160,12 @@ class Seat(Known):
         return [set(council.members) for council in councils] == [wanted] and councils[0].serial >= self.generation
 
     @property
+    def needs_councillor(self) -> bool:
+        """Whether a council would be at risk without this departing server. Revoking its key would not mend that."""
+        key = self.local.key
+        return any(key in one.members and not quorum.is_robust(one, self.staying) for one in self.view.councils)
+
+    @property
     def has_lost_states(self) -> bool:
         """Whether damage has destroyed the record of some file. This server is no witness for that file alone."""
         return any(map(self.group.holds, self.local.store.lost))
@@ -204,6 +211,18 @@ class Seat(Known):
                 self.rests[slot] = self.rests[slot].after_move(now)
         self.restate()
         self._on_rise(self, before)
+
+    def note_former(self, key: bytes) -> None:
+        """A server that lost its slot before this one knew the group, or many moves ago, says that it has shares."""
+        if key not in (*self.holders, *self.former) and self.local.book.roster.has_sat(key, self.group):
+            self._store(former=(key, *self.former)[:MAX_FORMER])
+
+    async def offer_shares(self) -> None:
+        """For a former holder, whom nobody tells of new holders, and of whom those may never have heard."""
+        await self.poll(self.is_polled)
+        request = Poll(self.group, self.local.book.roster.serial, self.view.mark, has_shares=True)
+        for key in self.holders:
+            self.local.send(key, request, lambda _: None)
 
     def inform(self) -> None:
         """A poll has finished, so this server has every view that was published."""

@@ -12,7 +12,6 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.channel import Accepted
 from tenfold.net.link import REDIAL_S
 from tenfold.peers.contacts import Contacts
-from tenfold.peers.peers import Peers
 from tenfold.protocol.membership import succession
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
@@ -23,6 +22,7 @@ from tenfold.protocol.wire.group_messages import AMPLE_ROOM
 from tenfold.protocol.wire.messages import Done, Message
 from tenfold.server.limits.budget import Budget
 from tenfold.server.membership import doubts, endorsing
+from tenfold.server.membership.carrier import Carrier
 from tenfold.server.membership.duty import Duty, has_loose_ends
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Files, Local
@@ -31,9 +31,10 @@ from tenfold.server.membership.old_disks import DiskCheck
 from tenfold.server.membership.seat import Seat, stored_groups
 from tenfold.server.serving.connection import Handler
 from tenfold.server.serving.gate import Gate
+from tenfold.server.serving.shares import Shares
 from tenfold.server.sync import table
 from tenfold.store.disk import Disk
-from tenfold.store.store import DiskFullError, Store, StoreError
+from tenfold.store.store import DiskFullError, StoreError
 
 HURRY_S = 20.0
 
@@ -52,8 +53,9 @@ def _is_waiting(seat: Seat) -> bool:
 
 
 class Membership:
-    def __init__(self, peers: Peers, store: Store, keys: Disk, address: str, files: Files, budget: Budget) -> None:
+    def __init__(self, shares: Shares, keys: Disk, address: str, files: Files, budget: Budget) -> None:
         """`address` is where this server can be reached, which may not be what the roster says."""
+        peers, store = shares.peers, shares.store
         self.book = peers.groups.book
         self.gate = Gate()
         self.budget = budget
@@ -61,7 +63,10 @@ class Membership:
         peers.groups.share(self._local, self.seat)
         self._heartbeat = Heartbeat(self._local, self.held, self._on_beat)
         self._newsroom = Newsroom(self._local, self._heartbeat, address, self._on_news)
-        self._disk_check = DiskCheck(self._local, self._heartbeat, lambda: list(self._seats.values()), self._restaff)
+        self.carrier = Carrier(shares, self._local.guard, keys)
+        self._disk_check = DiskCheck(
+            self._local, self._heartbeat, self.carrier, lambda: list(self._seats.values()), self._restaff
+        )
         self._serial = self.roster.serial
         self._bits = self.roster.placement.bits
         self._seats: dict[int, Seat] = {}
@@ -94,6 +99,10 @@ class Membership:
     def leaving(self) -> bool:
         return self._local.leaving
 
+    @property
+    def departing(self) -> bool:
+        return self._local.departing
+
     async def open(self) -> None:
         """Call it before listening."""
         await self._disk_check.judge()
@@ -124,9 +133,18 @@ class Membership:
         standing = seat.standing if stamp in (seat.standing.stamp, NO_VIEW) else seat.standing_with_view
         return replace(standing, witness=False) if index in self._local.store.lost else standing
 
+    def former(self, index: bytes) -> tuple[bytes, ...]:
+        """As in `Standing`."""
+        seat = self.seat(index)
+        return tuple(key for key in seat.former if key not in seat.view.everyone and key not in self.roster.barred)
+
     def seats(self) -> list[Seat]:
         """The groups in which this server holds a slot, or is about to."""
         return [seat for seat in self._seats.values() if seat.share is not None]
+
+    def needed_on_councils(self) -> list[Group]:
+        """For a departing server, the groups whose councils cannot do without it yet."""
+        return [seat.group for seat in self._seats.values() if seat.needs_councillor]
 
     def seat(self, index: bytes) -> Seat:
         """The file's group, whether or not this server has a slot in it."""
@@ -154,10 +172,10 @@ class Membership:
         self._on_roster.append(callback)
 
     async def leave(self) -> None:
-        """Hand every slot over, for good. That is done when `seats` is empty."""
+        """Hand every slot over, for good. The shares may follow much later: see `repair/surplus.py`."""
         self._local.leave()
         await self._local.store.sync()
-        for seat in self.held():
+        for seat in self._seats.values():
             seat.wake.set()
 
     async def hurry(self, index: bytes) -> None:
@@ -242,6 +260,8 @@ class Membership:
     def _on_rise(self, seat: Seat, before: View) -> None:
         self._staff(seat)
         key, view = self._local.key, seat.view
+        if view.councils != before.councils and self.departing:
+            seat.wake.set()
         if view.servers != before.servers:
             self._heartbeat.reconsider()
             if key in view.servers or key in before.servers:
@@ -284,7 +304,7 @@ class Membership:
             self._local.spawn(self._take_new_seats(self.roster))
         else:
             self._take_seats()
-        for seat in self.held():
+        for seat in self._seats.values() if self.departing else self.held():
             seat.wake.set()
         for callback in self._on_roster:
             callback(self.roster)
@@ -359,6 +379,8 @@ class Membership:
         if request.view and request.group == seat.group:
             with suppress(Refusal):
                 seat.believe(request.view)
+        if server and request.has_shares:
+            seat.note_former(server)
         seen = seat.seen(request.mark, self._room())
         if server and request.receipt_for != NO_SLOT:
             seen.receipt = endorsing.receipt(seat, server, request.receipt_for)

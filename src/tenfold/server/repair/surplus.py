@@ -8,24 +8,30 @@ share afterwards, so a liar is simply one of the three that a file can do withou
 A server with two shares is still only one disk. So if that holder has another share as well, the same must be true of
 that one, and so on. All these holders then have their own shares and no share that is not covered among them, so the
 copy here adds nothing to the number of different servers that hold different shares.
+
+A server that departs may be switched off only when it has no mark left, or none but for copies that nobody can need.
 """
 
 import asyncio
+from collections.abc import Collection
 from contextlib import suppress
 
 from tenfold.base.tasks import stop
 from tenfold.base.waiting import together
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.possession import proves
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import accept, recovery
 from tenfold.protocol.file.danger import LAST_SHARE
+from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.file.summary import Summary
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.messages import Done
-from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Verify
+from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Verify
 from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import Jobs
 from tenfold.server.repair.review import Reviews
@@ -66,6 +72,8 @@ class Surplus:
         self._marks: dict[Mark, tuple[float, float]] = {}
         """Since when each has been surplus, and when to look at it next."""
         self._used: dict[Mark, None] = {}
+        self._needed: dict[Mark, list[bytes]] = {}
+        """While departing: the files whose copies the grid could not do without, at the last sweep of each mark."""
         self._task: asyncio.Task[None] | None = None
         for key, _ in self._store.meta_items(_MARK):
             self._restart((Group(key[-4], int.from_bytes(key[-2:])), key[-3]))
@@ -73,7 +81,20 @@ class Surplus:
     def mark(self, group: Group, share: int) -> None:
         self._store.put_meta(_key((group, share)), b"1")
         self._used[group, share] = None
+        self._needed.pop((group, share), None)
         self._restart((group, share))
+
+    @property
+    def marks(self) -> Collection[Mark]:
+        return self._marks.keys()
+
+    def owed_groups(self) -> set[Group]:
+        """Those that would lose something with this disk."""
+        return {mark[0] for mark in self._marks if self._needed.get(mark, True)}
+
+    def owed_files(self) -> list[bytes]:
+        """Of the slots that have moved."""
+        return [index for indexes in self._needed.values() for index in indexes]
 
     def reconsider(self, group: Group) -> None:
         for mark in self._marks:
@@ -119,13 +140,14 @@ class Surplus:
     def _unmark(self, mark: Mark) -> None:
         self._store.put_meta(_key(mark), None)
         self._marks.pop(mark, None)
+        self._needed.pop(mark, None)
 
     def _is_surplus(self, mark: Mark) -> bool:
         (group, share), seat = mark, self._membership.seat_of(mark[0])
         if seat.group != group or seat.share == share or seat.holders[share] == self._key:
             return False
         preferred = any(server.key == self._key for server in self._membership.roster.placement.preferred(group))
-        returning = preferred and seat.share is None and not self._membership.leaving
+        returning = preferred and seat.share is None and not self._membership.departing
         return not returning or self._peers.host.now() - self._marks[mark][0] > RETURN_S
 
     async def _sweep_all(self, marks: list[Mark]) -> None:
@@ -145,40 +167,72 @@ class Surplus:
         """Whether any copies are left, or may be about to arrive."""
         group, share = mark
         seat = self._membership.seat_of(group)
+        needless: set[bytes] = set()
         if not self._membership.is_absent(seat.holders[share]):
-            await self._free_all(mark, seat.view)
-        left = False
+            await self._free_all(mark, seat.view, needless)
+        left = []
         async for index, _ in table.scan(self._store, group):
             state = self._store.head(index)
             if header := state.held(share):
-                left = True
+                left.append(index)
                 # Summaries do not tell share numbers apart, so they cannot show that this server lacks its own.
                 own = state.held(seat.slot)
                 if seat.slot != NO_SLOT and (not own or own.version < header.version):
                     self._jobs.want(index, seat.slot, LAST_SHARE)
-        return left or any(job.share == share and job.running for job in self._jobs.jobs.values())
+        jobs = self._jobs.jobs.values()
+        arriving = any(job.share == share and job.running and group.holds(job.index) for job in jobs)
+        if self._membership.departing and not (arriving or mark in self._used) and mark in self._marks:
+            self._needed[mark] = [index for index in left if index not in needless]
+        if left and seat.slot == NO_SLOT:
+            await seat.offer_shares()
+        return bool(left) or arriving
 
-    async def _free_all(self, mark: Mark, view: View) -> None:
+    async def _free_all(self, mark: Mark, view: View, needless: set[bytes]) -> None:
+        """Adds to `needless` the files whose copies stay here, although the grid can do without them."""
         holder = view.servers[mark[1]]
         theirs: dict[bytes, bytes] = {}
 
         async def note(differences: list[Difference]) -> None:
             theirs.update((one.file, one.theirs.get(holder, b"")) for one in differences)
 
+        async def free(index: bytes, summary: bytes) -> None:
+            await asyncio.sleep(0)
+            covered = await self._free(mark, view, index, summary)
+            if self._membership.departing and await self._hand_over(mark, view, index, covered):
+                needless.add(index)
+
         if await self._reviews.compare(mark[0], [holder], note):
             heads = [(index, theirs.get(index, own)) async for index, own in table.scan(self._store, mark[0])]
-            await together((self._free(mark, view, index, summary) for index, summary in heads), _AT_ONCE)
+            await together((free(index, summary) for index, summary in heads), _AT_ONCE)
 
-    async def _free(self, mark: Mark, view: View, index: bytes, summary: bytes) -> None:
-        await asyncio.sleep(0)
+    async def _free(self, mark: Mark, view: View, index: bytes, summary: bytes) -> list[Copy]:
+        """Returns the copies that are covered."""
         share, sequence = mark[1], Summary.unpack(summary).sequence
         own = [copy for copy in self._store.head(index).copies if copy.share == share]
         if not any(copy.header.sequence <= sequence or (summary and copy.missing) for copy in own):
-            return
-        inquiry = Inquiry(self._peers, index)
+            return []
+        inquiry, covered = Inquiry(self._peers, index), []
         for copy in own:
             if await self._is_covered(inquiry, view, copy):
+                covered.append(copy)
                 await self._drop(mark, view, copy, inquiry)
+        return covered
+
+    async def _hand_over(self, mark: Mark, view: View, index: bytes, covered: list[Copy]) -> bool:
+        """Whether nobody can need a file's copies here. Seven witnesses deny a version that was never saved."""
+        (group, share), state, inquiry = mark, self._store.head(index), Inquiry(self._peers, index)
+        for copy in () if state.final_deletion() else state.copies:
+            if copy.share != share or copy in covered:
+                continue
+            if copy.header.version > state.floor():
+                await inquiry.take(view.servers)
+                if await inquiry.is_denied(copy.header, WRITE_QUORUM, False):
+                    continue
+            if view.servers[share] not in self._membership.roster.placement.councillors(group)[:TOTAL_SHARES]:
+                # A stand-in would otherwise wait for this server to return.
+                await self._peers.ask(view.servers[share], Mend(index, share, awaited=False), LATE_S)
+            return False
+        return True
 
     async def _is_covered(self, inquiry: Inquiry, view: View, surplus: Copy) -> bool:
         """Whether the slot's holder has this copy, and each other share that it has is covered in the same way."""

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.peers.fetch import INLINE_CHUNKS
@@ -37,8 +39,9 @@ def _mark(state: FileState) -> int:
 
 
 class Reads:
-    def __init__(self, shares: Shares, standing: StandingOf) -> None:
+    def __init__(self, shares: Shares, standing: StandingOf, former: Callable[[bytes], tuple[bytes, ...]]) -> None:
         self._shares = shares
+        self._former = former
         self._store = shares.store
         self._standing = standing
         self._pins = Pins(shares.store)
@@ -62,6 +65,8 @@ class Reads:
             incomplete=bool(state.copies and state.copies[-1].missing),
             votes=state.votes,
         )
+        if (state.doubts or report.incomplete) and (former := self._former(index)):
+            report.standing = replace(report.standing, former=former)
         if state.grant:
             standing = self._standing(index, grants.WITH_VIEW)
             report.late = grants.late(state.grant, state.headers(), state.floor(), standing)

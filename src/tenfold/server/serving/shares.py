@@ -66,6 +66,7 @@ class Shares:
         """How many have been found since the start."""
         self.notices = Notices(self._believe)
         """Whoever tells of a file's state, or compares it, settles its notice first."""
+        self.on_save: Callable[[bytes, FileState, FileState], None] = lambda index, old, new: None
         self._mark = mark
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
 
@@ -135,7 +136,9 @@ class Shares:
             self._save(notice.index, new, None, lazy=not new.final_deletion())
 
     def _save(self, index: bytes, state: FileState, delta: Delta | None, *, lazy: bool) -> None:
+        old = self.store.head(index)
         self.store.save(index, state, delta, lazy=lazy)
+        self.on_save(index, old, state)
         for waiter in self._waiters.pop(index, ()):
             _wake(waiter)
 

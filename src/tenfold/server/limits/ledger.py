@@ -1,0 +1,87 @@
+"""What each member is charged for on this server: the copies of the slots that it holds now.
+
+Shares that wait to be freed, spare copies and copies made ahead of a planned move are the grid's cost. The slot's
+holder charges for the same share, so counting them would charge it twice.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from tenfold.base.tasks import Tasks
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership.placement import Group
+from tenfold.server.membership import Membership
+from tenfold.server.sync import table
+from tenfold.store.store import Store, StoreError
+
+
+def _waived(state: FileState, slot: int) -> Counter[bytes]:
+    own = replace(state, copies=tuple(copy for copy in state.copies if copy.share == slot))
+    return Counter(state.charges()) - Counter(own.charges()) if own.copies != state.copies else Counter()
+
+
+@dataclass(slots=True, eq=False)
+class _Waiver:
+    """For one group that has copies of other shares than its slot's."""
+
+    slot: int
+    charges: Counter[bytes] = field(default_factory=Counter)
+    counted_up_to: bytes | None = b""
+    """The last storage index, or None once all are counted."""
+
+
+class Ledger:
+    """`marks` gives each group and share number that the disk may have copies of."""
+
+    def __init__(
+        self, store: Store, membership: Membership, marks: Callable[[], Collection[tuple[Group, int]]]
+    ) -> None:
+        self._store = store
+        self._membership = membership
+        self._marks = marks
+        self._waivers: dict[Group, _Waiver] = {}
+        self._counting: Tasks[_Waiver] = Tasks()
+
+    def usage(self, member: bytes) -> int:
+        waived = sum(waiver.charges[member] for waiver in self._waivers.values())
+        return max(0, self._store.usage(member) - waived)
+
+    def note(self, index: bytes, old: FileState, new: FileState) -> None:
+        """Call it with every change to a file."""
+        for group, waiver in self._waivers.items():
+            if group.holds(index) and (waiver.counted_up_to is None or index <= waiver.counted_up_to):
+                waiver.charges.update(_waived(new, waiver.slot))
+                waiver.charges.subtract(_waived(old, waiver.slot))
+
+    def reconsider(self) -> None:
+        """Call it when slots or marks may have changed."""
+        slots: dict[Group, int] = {}
+        for whole, share in self._marks():
+            for group in whole.at(self._membership.roster.placement.bits):
+                if (slot := self._membership.seat_of(group).slot) != share:
+                    slots[group] = slot
+        self._waivers = {group: waiver for group, waiver in self._waivers.items() if slots.get(group) == waiver.slot}
+        for group, slot in slots.items():
+            if group not in self._waivers:
+                waiver = self._waivers[group] = _Waiver(slot)
+                self._counting.start(waiver, self._count(group, waiver))
+
+    async def settle(self) -> None:
+        """Wait until `usage` is right for the present slots."""
+        self.reconsider()
+        for waiver in list(self._waivers.values()):
+            await self._counting.wait(waiver)
+
+    async def close(self) -> None:
+        await self._counting.close()
+
+    async def _count(self, group: Group, waiver: _Waiver) -> None:
+        with suppress(StoreError):
+            async for index, _ in table.scan(self._store, group):
+                waiver.charges.update(_waived(self._store.head(index), waiver.slot))
+                waiver.counted_up_to = index
+            waiver.counted_up_to = None

@@ -1,0 +1,75 @@
+"""What is saved while eight or more disks are missing is still there when they are all put back at once."""
+
+import asyncio
+
+import pytest
+
+from tenfold.admin.groups import STRANDED_ADVICE, Losses
+from tenfold.format.chunks import CHUNK_BYTES
+from tests.repair.scripts import restored
+from tests.simulation.planted import swap
+from tests.simulation.test_eras import empty, unrecorded
+from tests.simulation.test_membership_schedules import stored_everywhere
+from tests.simulation.test_returning_disks import put_back
+from tests.simulation.world import simulated
+
+
+async def saved_meanwhile(world, missing):
+    old, holders = await stored_everywhere(world, b"old")
+    await asyncio.sleep(5)
+    for server in holders[:missing]:
+        server.kill()
+    disks = {server: server.snapshot() for server in holders[:missing]}
+    await empty(world, disks)
+    content = world.random.randbytes(300 * CHUNK_BYTES)
+    new = await world.device(timeout_s=30).create(content)
+    await new.append(b"!")
+    await asyncio.sleep(10)
+    return old, new, content + b"!", disks
+
+
+def carried(server):
+    return [name for name in server.key_drive.files if name.startswith("share-")]
+
+
+@pytest.mark.parametrize("power", [False, True])
+@pytest.mark.parametrize("missing", [8, 10])
+@simulated()
+async def test_new_files_outlast_the_return_of_the_disks(world, missing, power):
+    old, new, content, disks = await saved_meanwhile(world, missing)
+    for server in disks:
+        assert len(carried(server)) == 1
+        server.kill(power=power)
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") == content
+    assert await unrecorded(world, old, "read") == b"old"
+    await restored(world, old, new)
+    assert not any(map(carried, disks))
+
+
+@simulated(converges=False)
+async def test_a_file_that_was_saved_anew_meanwhile_keeps_its_new_content(world):
+    old, _, _, disks = await saved_meanwhile(world, 10)
+    assert await unrecorded(world, old, "revive", b"anew") is True
+    await asyncio.sleep(1)
+    await put_back(world, disks)
+    assert await unrecorded(world, old, "read") == b"anew"
+
+
+@simulated()
+async def test_a_damaged_copy_is_left_out(world):
+    _, new, content, disks = await saved_meanwhile(world, 10)
+    for at, server in enumerate(list(disks)[:6]):
+        server.kill()
+        copy = server.key_drive.files[carried(server)[0]]
+        copy.write(at * 30 if at < 3 else at * 50_000, b"damage") if at < 5 else copy.truncate(400_000)
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") == content
+
+
+@simulated(converges=False)
+async def test_the_advice_changes_when_the_shares_cannot_be_carried(world):
+    world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 100_000)())
+    await saved_meanwhile(world, 8)
+    statuses = [await server.run(server.server.reporter.status()) for server in world.servers]
+    assert Losses.of(statuses).advice.endswith(STRANDED_ADVICE)
