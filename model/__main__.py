@@ -6,7 +6,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from model import doubts, protocol
+from model import changes, doubts, protocol
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
 from model.setups import FULL, LARGER, SMALL
@@ -16,13 +16,16 @@ SETUPS = SMALL | FULL | LARGER
 SCRIPTED = "councillors forget"
 DOUBTS = "inherited doubts"
 LIAR = "doubts and a liar"
-NAMES = [SCRIPTED, DOUBTS, LIAR, *SETUPS]
-RULES = protocol.RULES | doubts.RULES
+CHANGES = "absent servers"
+NAMES = [SCRIPTED, DOUBTS, LIAR, CHANGES, *SETUPS]
+RULES = protocol.RULES | doubts.RULES | changes.RULES
 
 
 def search(name, schedules, without=""):
     if name == SCRIPTED:
         return councillors_forget(without, hasty=without == "margin")
+    if name == CHANGES:
+        return changes.exhaust_changes(without)
     if name == DOUBTS:
         return doubts.exhaust_doubts(3, without)
     if name == LIAR:
@@ -36,6 +39,8 @@ def break_rule(rule, names, schedules):
         if (name == SCRIPTED and rule not in ("steady", "margin")) or (name in (DOUBTS, LIAR)) != (
             rule in doubts.RULES
         ):
+            continue
+        if (name == CHANGES) != (rule in changes.RULES):
             continue
         if (result := search(name, schedules, rule)).failure:
             return f"{result.failure} in {name!r}, {len(result.trace)} steps"
@@ -62,7 +67,7 @@ def main():
             return 0
         failed = False
         for name, result in zip(names, pool.map(partial(search, schedules=args.schedules), names), strict=True):
-            unit = "schedules" if name in (*FULL, SCRIPTED) else "states"
+            unit = "schedules" if name in (*FULL, SCRIPTED, CHANGES) else "states"
             print(f"{name:24} {result.count:10,} {unit}, {result.saves:,} saved: {result.failure or 'ok'}", flush=True)
             print(*(f"    {step}\n" for step in result.trace), sep="", end="")
             failed |= bool(result.failure)
