@@ -131,6 +131,17 @@ def make_pointers(grid):
     return {"pointer": caps["letter"], "unshared": caps["private"]}
 
 
+def make_trash_and_counts(grid):
+    """A removed file, a removed tree, and a file with the count of an edit that may be repeated."""
+    grid.aliases.add("bin", grid.create(directory=True).cap)
+    grid.path("bin:tree/inner").mkdir(parents=True)
+    for place in "bin:tree/inner/leaf", "bin:single", "bin:till":
+        grid.path(place).create(place.encode())
+    grid.open("bin:till").append(b"+1", once="till:1")
+    grid.path("bin:single").remove()
+    grid.path("bin:tree").remove(recursive=True)
+
+
 def make_synced_folder(servers):
     """Leaves a directory with a change log, and its local folder with a database."""
     (folder := servers.folder / "synced" / "inner").mkdir(parents=True)
@@ -206,10 +217,11 @@ def fill(servers):
     with tenfold.connect_blocking(servers.home) as grid:
         contents, expected["symlinks"] = make_files(grid)
         expected |= make_names(grid) | make_spliced_files(grid) | make_pointers(grid)
+        make_trash_and_counts(grid)
         make_synced_folder(servers)
         (deleted := grid.create(b"gone")).delete()
         expected["deleted"] = str(deleted.cap)
-        for alias in "home:", "names:", "saves:", "synced:":
+        for alias in "home:", "names:", "saves:", "synced:", "bin:":
             servers.cli("repair", "-r", alias)
         leave_a_receipt(servers, "home:empty")
         time.sleep(QUIET_S)
