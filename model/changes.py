@@ -14,6 +14,7 @@ RULES = {
     "old-council": "a change begins only if the councils that the view has can publish it",
     "new-council": "a hand-over begins only if a majority of the new council answers",
     "spare": "and only if that council can lose as many servers as the old one, or three",
+    "newcomer": "and only if one of its newcomers answers",
 }
 _TEN = Setup(10, 7, 10, (tuple(range(10)),), least_majority=7, outvoted=3, key_notes=True)
 
@@ -28,7 +29,8 @@ def may_bid(setup, running):
 
 def may_hand_over(setup, running):
     wanted = 0 if setup.without == "spare" else max(0, min(setup.outvoted, _spare(setup, 0, running)))
-    return may_bid(setup, running) and (setup.without == "new-council" or _spare(setup, 1, running) >= wanted)
+    gains = setup.without == "newcomer" or running[-1] >= _TEN.slots
+    return may_bid(setup, running) and gains and (setup.without == "new-council" or _spare(setup, 1, running) >= wanted)
 
 
 def _abilities(schedule, running):
@@ -51,8 +53,8 @@ def _harms(setup, running, change):
     for lost in range(setup.outvoted + 1):
         left = [n for n in running if not 1 < n <= 1 + lost]
         (read, restarted), (reads, restarts) = _abilities(before, left), _abilities(after, left)
-        # A larger council needs a larger poll, so reads are compared only while nothing else fails.
-        if restarted > restarts or (read > reads and not lost):
+        # A grid that has grown needs a larger poll, so its reads are compared only while nothing else fails.
+        if restarted > restarts or (read > reads and not (lost and running[-1] >= _TEN.slots)):
             return tuple(after.trace)
     return ()
 

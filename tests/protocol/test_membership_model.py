@@ -2,6 +2,7 @@
 
 import pytest
 
+from model import changes
 from model.doubts import exhaust_doubts
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
@@ -72,3 +73,12 @@ def test_a_doubt_is_refuted_exactly_when_it_should_be(without, failure):
 def test_a_liar_cannot_have_a_save_refuted():
     assert exhaust_doubts(2, liar=True).failure == ""
     assert exhaust_doubts(2, "seven-denials", liar=True).failure == "a save is refuted"
+
+
+def test_no_change_that_may_begin_harms_the_servers_that_run():
+    assert changes.exhaust_changes().failure == ""
+
+
+@pytest.mark.parametrize("rule", changes.RULES)
+def test_a_change_causes_an_outage_without_a_rule(rule):
+    assert changes.exhaust_changes(rule).failure.startswith("an outage")

@@ -52,7 +52,7 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
         device = load_device(path)
         yield _privacy(path)
         with closing(Census(device.identity)) as census:
-            book = AddressBook(device.roster, device.roster_raw)
+            book = device.book()
             yield await _roster(census, book, device)
             answers = await census.all_statuses(book)
             servers = [server for server in answers if not server.retired]

@@ -307,6 +307,7 @@ async def _publish(arguments: argparse.Namespace) -> None:
     except Refusal:
         raise BadInputError("this roster revokes this very device; publish it from another member's") from None
     book = AddressBook(roster, raw)
+    book.take_moves(device.moves())
     with closing(Census(device.identity)) as census:
         await census.exchange_news(book)
         statuses = await census.all_statuses(book)

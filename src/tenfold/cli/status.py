@@ -3,7 +3,6 @@
 import argparse
 from collections import Counter
 from contextlib import closing
-from functools import partial
 
 import msgspec
 
@@ -17,7 +16,6 @@ from tenfold.config.device import load_device
 from tenfold.config.text import parse_address
 from tenfold.config.units import show_size
 from tenfold.errors import UnavailableError
-from tenfold.protocol.membership.addresses import AddressBook
 
 PAGE_ADDRESS = "127.0.0.1:7380"
 
@@ -40,7 +38,13 @@ def add_status(parser: argparse.ArgumentParser) -> None:
 async def _status(arguments: argparse.Namespace) -> int:
     device = load_device(arguments.home)
     with closing(Census(device.identity)) as census:
-        look = partial(take_overview, census, AddressBook(device.roster, device.roster_raw))
+        book = device.book()
+
+        async def look() -> Overview:
+            overview = await take_overview(census, book)
+            device.keep(book)
+            return overview
+
         if arguments.serve:
             await serve(arguments.serve, look, lambda: print(f"Open http://{arguments.serve}/", flush=True))
             return 0

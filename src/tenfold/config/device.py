@@ -1,14 +1,19 @@
 """A member's device folder."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from tenfold.config.keys import ROSTER_FILE, Keys, create_keys, read_keys, read_roster
+from tenfold.config.keys import ROSTER_FILE, Keys, create_keys, keep_roster, read_keys, read_roster
+from tenfold.config.private import locked, write_private
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.deed import Role
+from tenfold.protocol.membership.addresses import AddressBook, Move
 from tenfold.protocol.membership.roster import Identity, Roster
+
+MOVES_FILE = "moves"
 
 
 class Device(msgspec.Struct, frozen=True):
@@ -18,6 +23,30 @@ class Device(msgspec.Struct, frozen=True):
     roster_raw: bytes
     keys: Keys
     """`keys.secret` is the same on all of a member's devices, and known to nobody else."""
+
+    def moves(self) -> list[Move]:
+        """The changes of address that it has heard of. They are signed, and checked when they are taken."""
+        try:
+            return msgspec.msgpack.decode((self.path / MOVES_FILE).read_bytes(), type=list[Move])
+        except (OSError, msgspec.DecodeError):
+            return []
+
+    def book(self) -> AddressBook:
+        book = AddressBook(self.roster, self.roster_raw)
+        book.take_moves(self.moves())
+        return book
+
+    def keep(self, book: AddressBook) -> None:
+        """Otherwise it would find no server once all had moved. A read-only folder only means asking again."""
+        with suppress(OSError):
+            if book.roster.serial > self.roster.serial:
+                keep_roster(self.path, book.roster, book.roster_raw)
+            if book.moves and not {*book.moves.values()} <= {*self.moves()}:
+                with locked(self.path):
+                    both = AddressBook(book.roster)
+                    both.take_moves(book.moves.values())
+                    both.take_moves(self.moves())
+                    write_private(self.path / MOVES_FILE, msgspec.msgpack.encode(list(both.moves.values())))
 
 
 def default_home() -> Path:

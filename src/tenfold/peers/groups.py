@@ -35,10 +35,9 @@ class Holders(NamedTuple):
 
 class Groups:
     def __init__(self, host: Host, links: Links, roster: Roster, roster_raw: bytes = b"") -> None:
-        self.on_roster: Callable[[Roster, bytes], object] = lambda roster, raw: None
+        self.on_news: Callable[[AddressBook], object] = lambda book: None
         self.book = AddressBook(roster, roster_raw)
         self._contacts = Contacts(host, links, self.book, self._on_news)
-        self._serial = roster.serial
         self._bits = roster.placement.bits
         self._groups: dict[int, Known] = {}
         self._refreshed_at = host.now()
@@ -147,7 +146,9 @@ class Groups:
     def _refreshing(self, index: bytes, *, is_repeat: bool = True) -> asyncio.Task[None]:
         async def refresh() -> None:
             now = (host := self._contacts.host).now()
-            if not is_repeat or host.budget.take(budget.POLL) or now > self._refreshed_at + _UNFUNDED_GAP_S:
+            # The view that a device begins with may name only servers that are long gone.
+            is_first, known.polled = not known.polled, True
+            if is_first or not is_repeat or host.budget.take(budget.POLL) or now > self._refreshed_at + _UNFUNDED_GAP_S:
                 self._refreshed_at = now
                 await self._poll(index, thorough=True)
 
@@ -182,10 +183,7 @@ class Groups:
 
     def _on_news(self) -> None:
         roster = self.book.roster
-        if roster.serial == self._serial:
-            return
-        self._serial = roster.serial
         if roster.placement.bits != self._bits:
             self._bits = roster.placement.bits
             self._groups = {}
-        self.on_roster(roster, self.book.roster_raw)
+        self.on_news(self.book)

@@ -33,6 +33,7 @@ class Known:
         self.view = view
         self.refreshing: asyncio.Task[None] | None = None
         self.pushed_at = -math.inf
+        self.polled = False
         self.named: dict[bytes, tuple[bytes, ...]] = {}
         """The former holders that each holder has named: see `Standing`."""
 

@@ -74,7 +74,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
             folder.roster_raw,
             store,
             keys,
-            folder.address,
+            settings.address,
             folder.settings.bandwidth_bytes_s,
         )
         stack.push_async_callback(server.close)
@@ -87,6 +87,8 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
                 extra={"data": settings.data},
             )
         server.membership.on_roster(lambda _: _keep_roster(folder, server))
+        if server.membership.roster.serial > folder.roster.serial:  # The key folder is from a backup.
+            _keep_roster(folder, server)
         if settings.metrics:
             from tenfold.server.metrics import serve_metrics
 

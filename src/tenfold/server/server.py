@@ -25,8 +25,9 @@ from tenfold.store.store import Store
 
 
 class Server:
-    """`address` is where others reach it. The caller opens the store, and closes it after the server.
+    """`address` is where others reach it, if not as in the roster.
 
+    The caller opens the store, and closes it after the server.
     `keys` is a folder beside the server's keys, where it notes how far the store has got.
     """
 
@@ -38,7 +39,7 @@ class Server:
         roster_raw: bytes,
         store: Store,
         keys: Disk,
-        address: str,
+        address: str | None,
         bandwidth_bytes_s: int | None = None,
     ) -> None:
         self.store = store
@@ -59,7 +60,6 @@ class Server:
         self.writes = writes = Writes(self.shares, reads, self.membership.standing, self.quota.admit)
         self.repair: Repair = Repair(self.shares, writes, self.membership, self.connections)
         self.reporter = Reporter(self.peers, store, self.quota, self.membership, self.connections, self.repair)
-        self._address = address
         self._listener: Listener | None = None
         self.shares.on_save = self.ledger.note
         self.membership.on_change(lambda _: self.ledger.reconsider())
@@ -106,7 +106,7 @@ class Server:
         peers = self.peers
         await self.membership.open()
         self._listener = await peers.host.listen(
-            listen_address or self._address, peers.identity, self.connections.accept
+            listen_address or self.membership.address, peers.identity, self.connections.accept
         )
         self.membership.start(self.connections.handlers)
         self.repair.start()

@@ -5,7 +5,6 @@ import contextlib
 import os
 from collections import deque
 from collections.abc import AsyncIterator
-from contextlib import suppress
 from pathlib import Path
 from weakref import WeakValueDictionary
 
@@ -25,12 +24,11 @@ from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.finder import Finder
 from tenfold.client.write.announcer import Announcer
 from tenfold.config.device import load_device
-from tenfold.config.keys import add_checksum, keep_roster
+from tenfold.config.keys import add_checksum
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.net.host import Host
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S, Peers
-from tenfold.protocol.membership.roster import Roster
 
 _KEPT_WARM = 64
 
@@ -126,12 +124,8 @@ async def connect(
     grid = Grid(
         Peers(Host(), device.identity, device.roster, device.roster_raw, timeout_s), device.path, device.keys.secret
     )
-
-    def keep(roster: Roster, raw: bytes) -> None:
-        with suppress(OSError):  # A read-only folder only means fetching it again next time.
-            keep_roster(device.path, roster, raw)
-
-    grid.peers.groups.on_roster = keep
+    grid.peers.groups.book.take_moves(device.moves())
+    grid.peers.groups.on_news = device.keep
     expiring = asyncio.create_task(grid.trash.keep_expiring())
     try:
         yield grid

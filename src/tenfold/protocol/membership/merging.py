@@ -1,6 +1,7 @@
 """Joining two rosters of which neither descends from the other, because one was signed from an outdated folder.
 
-Nobody can tell which of them is right where they differ, so the result shuts out whoever either shuts out.
+Nobody can tell which of them is right where they differ, so the result shuts out whoever either shuts out. A server
+that only one of them had ended has gone on signing in the other, so it ends only with the result.
 """
 
 from collections.abc import Mapping
@@ -29,7 +30,7 @@ def merged(own: Roster, grid: Roster, device_keys: Mapping[bytes, bytes], salt: 
         serial=max(own.serial, grid.serial),
         least_bits=max(own.placement.bits, grid.placement.bits),
         reaches=_larger(own.reaches_so_far(), grid.reaches_so_far()),
-        ends={key: end for key, end in _larger(own.ends, grid.ends).items() if key in grid.ends},
+        ends={key: end for key, end in _larger(own.ends, grid.ends).items() if key in own.ends and key in grid.ends},
     )
     roster = both.amended(
         salt,

@@ -45,6 +45,28 @@ def is_recorded(view: View, recorders: Collection[bytes], revoked: Collection[by
     )
 
 
+def may_hand_over(
+    view: View, council: Council, answers: Mapping[bytes, Seen], revoked: Collection[bytes], *, pressing: bool
+) -> bool:
+    """A view only rises, so a council that it names is needed from then on, even if its members have never run.
+
+    Those that answer must be able to finish the hand-over. They must also include one of its newcomers, and have as
+    many to spare as before, or three, unless it is `pressing` because it shuts out a retired or revoked key.
+    `model/changes.py` checks this.
+    """
+
+    def spare(one: Council) -> int:
+        return sum(key in answers and not answers[key].leaving for key in one.members) - majority(one)
+
+    if not (
+        is_recorded(view, answers, revoked) and sum(key in answers for key in council.members) >= majority(council)
+    ):
+        return False
+    newcomers = set(council.members).difference(view.councils[0].members)
+    gains = not newcomers or not newcomers.isdisjoint(answers)
+    return pressing or (gains and spare(council) >= min(ROLLBACKS, spare(view.councils[0])))
+
+
 def is_widely_recorded(view: View, recorders: Collection[bytes]) -> bool:
     """Whether a majority is left even if three have since gone back to old disks. Nobody need then be asked twice."""
     return all(

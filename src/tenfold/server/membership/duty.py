@@ -13,6 +13,7 @@ from tenfold.protocol.wire.group_messages import Invite
 from tenfold.server.membership import doubts, joining
 from tenfold.server.membership.credit import wait_for_credit
 from tenfold.server.membership.heartbeat import Heartbeat
+from tenfold.server.membership.inviters import Inviters
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.renewal import Renewal
 from tenfold.server.membership.replacing import HOLDER_S, REPLACER_S, Replacer
@@ -45,6 +46,7 @@ class Duty:
         self._local = seat.local
         self._replacer = Replacer(seat, heartbeat)
         self._renewal = Renewal(seat, self._replacer.is_lively, self._look)
+        self._inviters = Inviters(seat.local.host.now)
         self._changed = changed
         self._is_absent = heartbeat.is_absent
         self._stuck: tuple[int, float] | None = None
@@ -57,15 +59,18 @@ class Duty:
         self._copying: asyncio.Future[None] | None = None
         self.task = seat.local.spawn(self._run())
 
-    def invite(self, request: Invite) -> None:
+    def invite(self, inviter: bytes, request: Invite) -> None:
         seat = self.seat
         if seat.slot != NO_SLOT or self._local.leaving:
             return
         invitation = Invitation(request.slot, request.urgent, seat.view.holders[request.slot])
-        if self._copying and request.urgent:
+        if self._copying and request.urgent and self._inviters.may_interrupt(inviter):
             self._copying.cancel()
         elif seat.invitation:
+            if invitation != seat.invitation:
+                self._inviters.queue(inviter, invitation)
             return
+        self._inviters.serve(inviter)
         seat.invitation = invitation
         seat.wake.set()
 
@@ -200,7 +205,7 @@ class Duty:
                 await self._copy_shares(invitation.slot)
             if seat.invitation is not invitation:
                 raise Setback("invited to another slot")
-            answers = await joining.look(seat, 0.0 if invitation.urgent else STRAGGLERS_S)
+            answers = await joining.look(seat, 0.0 if invitation.urgent else STRAGGLERS_S, to_bid=True)
             if seat.slot != NO_SLOT or seat.view.holders[invitation.slot].rank != invitation.incumbent.rank:
                 raise Setback("the slot has changed hands")
             await self._join(invitation.slot, answers)
@@ -209,7 +214,9 @@ class Duty:
                 await self._copy_shares(invitation.slot)
         finally:
             if seat.invitation is invitation:
-                seat.invitation = None
+                seat.invitation = self._inviters.end_turn(joined=seat.slot != NO_SLOT)
+                if seat.invitation:
+                    seat.wake.set()
                 if seat.slot == NO_SLOT:
                     self._changed(seat.group)
 

@@ -20,7 +20,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callabl
     council = Council.of(seat.local.book.roster, seat.group)
     if request.slot == NO_SLOT:
         subject = certificates.about_council(council)
-        agreed = request.number == council.serial
+        agreed = request.number == council.serial and seat.may_hand_over(await seat.poll(seat.may_hand_over))
     elif request.holding:
         tenure = Tenure(request.number, asker)
         subject, agreed = certificates.about_holder(request.slot, tenure), await _may_hold(seat, request, tenure)

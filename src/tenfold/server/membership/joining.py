@@ -25,10 +25,19 @@ ENDORSER_S = 1.0
 """How long some endorsers get before more are asked."""
 
 
-async def look(seat: Seat, patience_s: float = 0.0, awaited: Iterable[bytes] | None = None) -> Answers:
-    """Poll the council. Here and in `publish`, current disks are relied on only once no more answers will come."""
+async def look(
+    seat: Seat, patience_s: float = 0.0, awaited: Iterable[bytes] | None = None, *, to_bid: bool = False
+) -> Answers:
+    """Poll the council. Here and in `publish`, current disks are relied on only once no more answers will come.
+
+    A server that is about `to_bid` needs enough answers to publish. Its bid alone ends the holder's standing.
+    """
+
+    def is_enough(answers: Answers) -> bool:
+        return seat.is_polled(answers) and (not to_bid or seat.could_publish(answers))
+
     departing = seat.local.departing  # Of two that leave together, at least one then sees that the other does.
-    answers = await seat.poll(seat.is_polled, mend=True, patience_s=patience_s, awaited=awaited)
+    answers = await seat.poll(is_enough, mend=True, patience_s=patience_s, awaited=awaited)
     if departing:
         ends = seat.local.book.roster.ends
         seat.staying = {key for key, seen in answers.items() if not (seen.leaving or key in ends)}
@@ -42,6 +51,8 @@ async def look(seat: Seat, patience_s: float = 0.0, awaited: Iterable[bytes] | N
     seat.count_disks(answers)
     if seat.witness:
         seat.awaited = ()
+    if to_bid and not seat.could_publish(answers):
+        raise Setback("too few of the council answered to publish a bid")
     return answers
 
 
@@ -215,12 +226,12 @@ async def _next_term(seat: Seat, slot: int, era: int, answered: Collection[bytes
     return replace(term, certificate=Certificate(seat.group, ((local.key, signature),)))
 
 
-async def hand_over(seat: Seat) -> None:
-    """Move the group's view to the council that the newest roster gives it, in the present generation."""
+async def hand_over(seat: Seat, answers: Answers) -> None:
+    """Move the group's view to the newest roster's council, in the present generation, if this poll allows that."""
     council = Council.of(seat.local.book.roster, seat.group)
     if len(seat.view.councils) == 1:
         present = seat.view.councils[0]
-        if present.serial >= council.serial or seat.has_council():
+        if present.serial >= council.serial or seat.has_council() or not seat.may_hand_over(answers):
             return
         if len(council.members) < len(seat.view.servers):
             raise Setback("the roster has fewer than ten servers")

@@ -41,13 +41,13 @@ class _Record(msgspec.Struct, array_like=True):
     """A log that ends before this has been damaged, and not merely cut short by a power cut."""
 
 
-def _frame(value: object) -> bytes:
+def framed(value: object) -> bytes:
     body = msgspec.msgpack.encode(value)
     length = len(body).to_bytes(4, "little")
     return length + zlib.crc32(length + body).to_bytes(4, "little") + body
 
 
-def _bodies(raw: bytes) -> Iterator[bytes]:
+def bodies_in(raw: bytes) -> Iterator[bytes]:
     """Of the frames before the first unsound one."""
     at = 0
     while length := int.from_bytes(raw[at : at + 4], "little"):
@@ -70,11 +70,11 @@ class KeyNotes:
 
     def load(self) -> list[Entry]:
         """Blocks. Returns the log."""
-        raw = next(_bodies(self._read(_RECORD)), None)
+        raw = next(bodies_in(self._read(_RECORD)), None)
         if not raw:
             return []
         record = msgspec.msgpack.decode(raw, type=_Record)
-        bodies = list(_bodies(self._read(_LOG))) if record.missing else []
+        bodies = list(bodies_in(self._read(_LOG))) if record.missing else []
         length = sum(8 + len(body) for body in bodies)
         self.progress = record.progress
         if length < record.synced_log_bytes:
@@ -92,7 +92,7 @@ class KeyNotes:
 
     def append(self, entry: Entry) -> None:
         """Once the log is full, the missing folder is given up."""
-        self._unwritten.append(frame := _frame(entry))
+        self._unwritten.append(frame := framed(entry))
         self._log_bytes += len(frame)
         if self._log_bytes > MAX_LOG_BYTES:
             self.begin_log(None)
@@ -115,7 +115,7 @@ class KeyNotes:
         return not self._unwritten and self._disk.write_cached(_RECORD, 0, self._record())
 
     def _record(self) -> bytes:
-        record = _frame(_Record(self.progress, self.missing, self._synced_bytes)) if self.progress else b""
+        record = framed(_Record(self.progress, self.missing, self._synced_bytes)) if self.progress else b""
         return record.ljust(_RECORD_BYTES, b"\0")
 
     async def trim(self) -> None:

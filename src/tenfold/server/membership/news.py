@@ -26,7 +26,7 @@ STRANGERS = 3
 
 
 class Newsroom:
-    def __init__(self, local: Local, heartbeat: Heartbeat, address: str, on_move: Callable[[], None]) -> None:
+    def __init__(self, local: Local, heartbeat: Heartbeat, address: str | None, on_move: Callable[[], None]) -> None:
         self._local = local
         self._heartbeat = heartbeat
         self.whereabouts = Whereabouts(local, address, on_move)
@@ -85,6 +85,7 @@ class Newsroom:
                 local.send(key, News(local.book.roster.serial, b"", (local.book.moves[local.key],)), lambda _: None)
 
     def _correct_own_address(self) -> bool:
+        self.whereabouts.follow_roster()
         local, book, address = self._local, self._local.book, self.whereabouts.address
         entry = book.find(local.key)
         if not entry or entry.address == address:

@@ -66,14 +66,18 @@ class Renewal:
         # A turn that has just ended well shows the group sound, unless another is still under way.
         settled = sum(view.bids[slot].tenure.rank == view.holders[slot].rank for slot in present)
         follows = len(due) < len(present) == settled and now < seat.moved_at + TURN_S
-        if not (follows or await self._is_sound()):
-            return math.inf, True
+        if not (follows and queue is due):
+            answers = await self._look()
+            if not self._is_sound(answers):
+                return math.inf, True
         self._due_since = math.inf
-        await (joining.join(seat, seat.slot) if queue is due else joining.hand_over(seat))
-        return 0.0, False
+        if queue is due:
+            await joining.join(seat, seat.slot)
+            return 0.0, False
+        await joining.hand_over(seat, answers)
+        return (0.0, False) if seat.view.councils[0].serial >= generation else (math.inf, True)
 
-    async def _is_sound(self) -> bool:
-        seat, answers = self._seat, await self._look()
+    def _is_sound(self, answers: Answers) -> bool:
+        seat = self._seat
         witnesses = sum(seen.witness for seen in quorum.holders_among(seat.view, answers).values())
-        recorded = quorum.is_recorded(seat.view, answers, seat.local.book.roster.barred)
-        return seat.witness and witnesses >= WRITE_QUORUM and recorded
+        return seat.witness and witnesses >= WRITE_QUORUM and seat.could_publish(answers)

@@ -99,6 +99,8 @@ class Replacer:
         vacant, rest_s = self._vacancies(answers, hurried)
         joinable = seat.may_adopt_from(answers) or (seat.loss.is_wanted and seat.has_lost_disks(answers))
         changes = succession.plan(view, council, answers, vacant, seat.homes) if joinable else []
+        if not seat.could_publish(answers):  # A bid would only unseat a holder that still counts for reads.
+            changes = [change for change in changes if change.slot in vacant]
         urgent = any(change.urgent for change in changes)
         self._vacant_since = (self._vacant_since or now) if urgent else None
         if not (urgent or seat.wake.is_set()):  # A request that came during the poll gets a poll of its own.
@@ -112,7 +114,7 @@ class Replacer:
         ):
             return DEPUTY_S if urgent else min(rest_s, REPLACER_S)
         if not urgent:
-            await joining.hand_over(seat)
+            await joining.hand_over(seat, answers)
             if changes and (early_s := seat.moved_at + PLANNED_S - now) > 0:
                 return early_s
         # A preferred server that was silent or had no room may be able to take its slot at any time.

@@ -98,7 +98,8 @@ class Seat(Known):
         self.adopting = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0
-        self.loss = DiskLoss(local.host)
+        self.loss = DiskLoss(local.host, local.eras.at_start(group))
+        local.eras.note(group, self.view.era)
         self.missed: list[bytes] = []
         """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
         self.awaited: Collection[bytes] = ()
@@ -191,6 +192,17 @@ class Seat(Known):
     def may_adopt_from(self, answers: Answers) -> bool:
         return quorum.may_adopt_from(self.view, answers, self.local.book.roster.barred)
 
+    def could_publish(self, answers: Answers) -> bool:
+        return quorum.is_recorded(self.view, answers, self.local.book.roster.barred)
+
+    def may_hand_over(self, answers: Answers) -> bool:
+        """To the newest roster's council."""
+        roster = self.local.book.roster
+        pressing = self.view.councils[0].serial < self.generation
+        return quorum.may_hand_over(
+            self.view, Council.of(roster, self.group), answers, roster.barred, pressing=pressing
+        )
+
     def has_lost_disks(self, answers: Answers) -> bool:
         return eras.has_lost_disks(self.view, answers, self.local.book.roster.barred)
 
@@ -202,6 +214,7 @@ class Seat(Known):
         former = tuple(key for key in dict.fromkeys((*replaced, *self.former)) if key not in view.servers)
         preferred = self.local.book.roster.placement.councillors(self.group)[:TOTAL_SHARES]
         self._store(view=view, former=former[:MAX_FORMER], homes=succession.homes_after(before, preferred, self.homes))
+        self.local.eras.note(self.group, view.era)
         now = self.local.host.now()
         if view.holders != before.holders:
             self.moved_at = now

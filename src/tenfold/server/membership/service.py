@@ -53,8 +53,8 @@ def _is_waiting(seat: Seat) -> bool:
 
 
 class Membership:
-    def __init__(self, shares: Shares, keys: Disk, address: str, files: Files, budget: Budget) -> None:
-        """`address` is where this server can be reached, which may not be what the roster says."""
+    def __init__(self, shares: Shares, keys: Disk, address: str | None, files: Files, budget: Budget) -> None:
+        """`address` is where this server can be reached, if not where the roster says."""
         peers, store = shares.peers, shares.store
         self.book = peers.groups.book
         self.gate = Gate()
@@ -116,6 +116,7 @@ class Membership:
         self._take_seats()
         self._open_gate()
         self._local.spawn(self.gate.run())
+        self._local.spawn(self._local.eras.run())
         self._local.spawn(self._disk_check.run())
         self._local.spawn(self._heartbeat.run())
         self._local.spawn(self._newsroom.run(self._neighbours))
@@ -361,7 +362,7 @@ class Membership:
             case asked.Invite() if request.group.bits == self._bits and server in self._seat(request.group).holders:
                 self._staff(self._seat(request.group), always=True)
                 if self._room() >= min(request.room, AMPLE_ROOM):
-                    self._duties[request.group.prefix].invite(request)
+                    self._duties[request.group.prefix].invite(server, request)
                 return Done()
         raise Refusal(Reason.STALE, "this server has another roster or view")
 

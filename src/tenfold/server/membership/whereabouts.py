@@ -28,15 +28,26 @@ FAILURES = 3
 
 
 class Whereabouts:
-    def __init__(self, local: Local, configured: str, on_move: Callable[[], None]) -> None:
-        self.address = self._configured = configured
+    """Without an address in the `settings`, the newest roster's takes its place."""
+
+    def __init__(self, local: Local, settings: str | None, on_move: Callable[[], None]) -> None:
         self._local = local
+        self._follows_roster = not settings
+        self.address = self._configured = settings or self._listed()
         self._on_move = on_move
         self._told: dict[bytes, str] = {}
         """What the peers that answered last have seen, as addresses with this server's port."""
         self._seen: list[str] = []
         self._failures = 0
         self._news = asyncio.Event()
+
+    def follow_roster(self) -> None:
+        if self._follows_roster and (listed := self._listed()) != self._configured:
+            self.address = self._configured = listed
+            self._told, self._seen = {}, []
+
+    def _listed(self) -> str:
+        return self._local.book.roster.by_key[self._local.key].address
 
     def hear(self, key: bytes, origin: str) -> None:
         if not (host := _host(origin)):

@@ -1,0 +1,47 @@
+"""Whose invitation a stand-in follows next. Any holder may send one, and only trying shows whether it was true.
+
+So holders take turns, and one whose invitations come to nothing may interrupt a planned move ever more rarely.
+"""
+
+from collections.abc import Callable
+
+from tenfold.server.membership.seat import Invitation
+
+FRESH_S = 30.0
+PAUSE_S = (10.0, 24 * 3600.0)
+
+
+class Inviters:
+    def __init__(self, now: Callable[[], float]) -> None:
+        self._now = now
+        self._served = b""
+        self._waiting: dict[bytes, tuple[float, Invitation]] = {}
+        """Each holder's latest, in the order of their turns."""
+        self._failed: dict[bytes, tuple[float, float]] = {}
+        """When each holder's last invitation failed, and for how long it may then not interrupt."""
+
+    def may_interrupt(self, inviter: bytes) -> bool:
+        return inviter not in self._failed or self._now() > sum(self._failed[inviter])
+
+    def queue(self, inviter: bytes, invitation: Invitation) -> None:
+        if inviter != self._served:
+            self._waiting[inviter] = self._now(), invitation
+
+    def serve(self, inviter: bytes) -> None:
+        self._served = inviter
+        self._waiting.pop(inviter, None)
+
+    def end_turn(self, *, joined: bool) -> Invitation | None:
+        """Returns the next invitation."""
+        now = self._now()
+        if joined:
+            self._waiting.clear()
+            self._failed.pop(self._served, None)
+            return None
+        _, pause_s = self._failed.get(self._served, (now, 0.0))
+        self._failed[self._served] = now, min(max(2 * pause_s, PAUSE_S[0]), PAUSE_S[1])
+        for inviter, (at, invitation) in list(self._waiting.items()):
+            self.serve(inviter)
+            if now - at < FRESH_S:
+                return invitation
+        return None

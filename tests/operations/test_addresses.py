@@ -1,0 +1,35 @@
+"""Changes of address last: the keeper's on the server, and the servers' on devices."""
+
+import json
+
+from tenfold.config.device import load_device
+from tenfold.grid import ports
+from tests.live_grid import wait_for
+
+
+def test_a_running_server_takes_the_address_that_a_new_roster_gives_it(make_grid):
+    grid = make_grid()
+    cooperative, new = grid.folder / "cooperative", grid.servers[0].address.replace("127.0.0.1", "localhost")
+    grid.cli("coop", "change", "server-0", "--address", new, "--dir", cooperative)
+    grid.cli("publish", cooperative / "roster")
+
+    def own():
+        return json.loads(grid.cli("server", "status", "--json", "--dir", grid.settings_folder(0)).stdout)
+
+    wait_for(lambda: own()["roster"] == 2)
+    assert own()["address"] == new
+
+
+def test_a_device_remembers_where_a_server_has_moved(make_grid):
+    grid = make_grid()
+    cap = grid.cli("put", "-", stdin=b"diary").text
+    settings, server = grid.settings_folder(0) / "server.conf", grid.servers[0]
+    new = f"127.0.0.1:{ports.reserve_new(grid.folder, 1)[0]}"
+    settings.write_text(f"{settings.read_text().replace(server.address, new)}address = {new}\n")
+    grid.restart(0)
+
+    def is_remembered():
+        grid.cli("check", cap)
+        return load_device(grid.home).book().find(bytes.fromhex(server.id)).address == new
+
+    wait_for(is_remembered)

@@ -1,0 +1,80 @@
+"""No change of council or slot begins unless it can be finished."""
+
+import asyncio
+
+import pytest
+
+from tests.repair.test_leaving import publish
+from tests.simulation.test_membership_schedules import read_from, stored_everywhere
+from tests.simulation.world import simulated
+
+
+async def admit_without_starting(world, count):
+    newcomers = await world.add_servers(count, wait=False)
+    for server in newcomers:
+        server.kill()
+    await publish(world)
+    await asyncio.sleep(30)
+    return newcomers
+
+
+async def restart_in_turn(world, servers):
+    for server in servers:
+        server.kill()
+        server.start()
+        await world.until(lambda server=server: server.server and server.server.membership.ready, 20)
+
+
+def council_sizes(world, file):
+    return {len(council.members) for view in world.views(file) for council in view.councils}
+
+
+@pytest.mark.parametrize("admitted_first", [False, True])
+@simulated(converges=False)
+async def test_ten_servers_read_with_six_down_although_another_has_been_admitted(world, admitted_first):
+    file, holders = await stored_everywhere(world, b"minutes")
+    if admitted_first:
+        await admit_without_starting(world, 1)
+    for server in holders[:6]:
+        server.kill()
+    if not admitted_first:
+        await admit_without_starting(world, 1)
+    assert await read_from(world, file, holders[6:]) == b"minutes"
+
+
+@pytest.mark.parametrize(("admitted", "started"), [(10, 0), (11, 0), (11, 1), (9, 1)])
+@simulated()
+async def test_servers_restart_while_admitted_ones_have_never_run(world, admitted, started):
+    file, holders = await stored_everywhere(world, b"minutes")
+    newcomers = await admit_without_starting(world, admitted)
+    for server in newcomers[:started]:
+        server.start()
+    await asyncio.sleep(90)
+    holders[9].kill()
+    await restart_in_turn(world, holders[:7])
+    await file.append(b"!")
+    world.calm()
+    await world.until(lambda: council_sizes(world, file) == {10 + admitted}, 400)
+
+
+@simulated(group_bits=0, converges=False)
+async def test_endorsers_refuse_a_hand_over_that_an_older_release_would_begin(world):
+    file, holders = await stored_everywhere(world, b"minutes")
+    for seat in (server.server.membership.seat(file.cap.index) for server in holders[:3]):
+        seat.may_hand_over = lambda answers: True
+    await admit_without_starting(world, 10)
+    assert council_sizes(world, file) == {10}
+
+
+@simulated(group_bits=16, converges=False)
+async def test_newcomers_leave_four_survivors_their_slots(world):
+    device = world.device()
+    files = [await device.create(b"minutes") for _ in range(8)]
+    await asyncio.sleep(5)
+    for server in world.servers[:6]:
+        server.kill()
+    await world.add_servers(6, wait=False)
+    await asyncio.sleep(60)
+    assert all(server.server.membership.ready for server in world.servers[6:10])
+    for file in files:
+        assert await read_from(world, file, world.servers) == b"minutes"
