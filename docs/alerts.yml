@@ -3,7 +3,7 @@ groups:
   - name: tenfold-grid
     rules:
       - alert: FilesUnreadable
-        expr: sum(tenfold_files{shares=~"[0-2]"}) > 0
+        expr: sum(tenfold_files{shares=~"[0-2]"}) > 0 or (max(tenfold_unrecoverable_files) and count(tenfold_unrecoverable_files > 0) > 3)
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -132,13 +132,12 @@ def make_pointers(grid):
 
 
 def make_trash_and_counts(grid):
-    """A removed file, a removed tree, and a file with the count of an edit that may be repeated."""
+    """A removed tree, and a file with the count of an edit that may be repeated."""
     grid.aliases.add("bin", grid.create(directory=True).cap)
     grid.path("bin:tree/inner").mkdir(parents=True)
-    for place in "bin:tree/inner/leaf", "bin:single", "bin:till":
+    for place in "bin:tree/inner/leaf", "bin:till":
         grid.path(place).create(place.encode())
     grid.open("bin:till").append(b"+1", once="till:1")
-    grid.path("bin:single").remove()
     grid.path("bin:tree").remove(recursive=True)
 
 

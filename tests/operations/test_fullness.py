@@ -6,7 +6,8 @@ import os
 import pytest
 
 from tenfold import RefusedError
-from tenfold.admin.overview import Overview, what_is_full
+from tenfold.admin.groups import what_is_full
+from tenfold.admin.overview import Overview
 from tenfold.admin.status_page.render import verdict
 from tests.live_grid import wait_for
 from tests.simulation.world import simulated

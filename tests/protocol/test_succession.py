@@ -70,3 +70,8 @@ def test_a_stand_in_that_has_taken_too_much_is_relieved_only_by_one_with_room():
     assert changes(holders, away=[0], room={10: -1, 11: 0, 12: 1, 13: 0}) == [Change(0, KEYS[12], False)]
     assert changes(holders, away=[0], room={10: -1, 11: 0, 12: 0, 13: 0}, kept={11: 0}) == []
     assert changes(room={0: -1}) == []
+
+
+def test_a_server_that_returns_with_its_shares_does_not_wait_for_one_that_is_refilling():
+    found = changes(holders=[10, 11, *range(2, 10)], homes={0: 0, 1: 1}, aim={0: 0}, kept={1: 1})
+    assert found == [Change(1, KEYS[1], False)]

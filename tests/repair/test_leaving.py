@@ -10,6 +10,7 @@ from tenfold.protocol.wire.repair_messages import Supply
 from tests.history.convergence import eventually
 from tests.repair.scripts import KIB, head, restored
 from tests.simulation.by_hand import Hand
+from tests.simulation.test_eras import empty
 from tests.simulation.world import simulated
 
 
@@ -97,6 +98,19 @@ async def test_a_version_that_was_never_saved_holds_no_leaver_up(world):
     await leave(leaver)
     await until_left(leaver)
     assert await head(leaver, file) == failed.header
+
+
+@simulated(converges=False, group_bits=0)
+async def test_leavers_whose_group_has_lost_its_disks_need_no_member_to_reopen_it(world):
+    await stored(world)
+    leavers = world.servers[:8]
+    await empty(world, leavers)
+    await world.add_servers(8, wait=False)
+    await leave(*leavers)
+    world.retire(*leavers)
+    await publish(world)
+    for server in leavers:
+        await until_left(server, 600)
 
 
 @pytest.mark.parametrize("together", [False, True])

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping, Sequence
 
-from tenfold.admin.groups import Blockage, find_blockage
+from tenfold.admin.groups import Blockage, find_blockage, is_hung
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
@@ -51,10 +51,14 @@ class Census:
         return dict(zip(servers, await self.statuses(servers), strict=True))
 
     async def blockage(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Blockage:
-        answering = [server for server, status in statuses.items() if status]
-        replies = zip(answering, await self.ask_all(answering, GetGroups()), strict=True)
-        answers = {server.key: reply.groups for server, reply in replies if isinstance(reply, GroupStatuses)}
-        return find_blockage(roster, answers) if answers and roster.founded else Blockage(0, [])
+        answering = {server: status for server, status in statuses.items() if status and not is_hung(status)}
+        replies = zip(answering.items(), await self.ask_all(list(answering), GetGroups()), strict=True)
+        answers = {
+            server.key: (status, reply.groups)
+            for (server, status), reply in replies
+            if isinstance(reply, GroupStatuses)
+        }
+        return find_blockage(roster, answers) if answers and roster.founded else Blockage()
 
     async def exchange_news(self, book: AddressBook) -> None:
         """Brings the book up to date."""

@@ -8,8 +8,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.admin.census import Census, listed_servers
-from tenfold.admin.groups import Losses, counted
-from tenfold.admin.overview import STALLED_MS, what_is_full
+from tenfold.admin.groups import Blockage, Losses, count_unrecoverable, counted, is_hung, what_is_full
+from tenfold.admin.overview import STALLED_MS
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import KEYS_FILE
@@ -57,12 +57,13 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
             answers = await census.all_statuses(book)
             servers = [server for server in answers if not server.retired]
             statuses = [answers[server] for server in servers]
-            for finding in _grid(servers, statuses), *_witnesses(statuses), *_room(answers):
+            blockage = await census.blockage(book.roster, answers)
+            for finding in _grid(servers, statuses), *_witnesses(statuses), *_hung(answers), *_room(answers, blockage):
                 yield finding
             async for finding in _ports(census, [server for server in servers if answers[server]]):
                 yield finding
-            if blockage := await _blockage(census, book, answers):
-                yield blockage
+            for finding in _blockage(book, blockage):
+                yield finding
     except (TenfoldError, OSError) as error:
         yield _problem(str(error))
 
@@ -76,7 +77,7 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
         with closing(Census(server.identity)) as census:
             status = await census.ask(server.local_entry, GetStatus())
             if isinstance(status, Status):
-                for finding in _running(status):
+                for finding in _running(status, server):
                     yield finding
             else:
                 yield await _not_answering(server)
@@ -142,6 +143,11 @@ def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
         yield _problem(warning)
     elif renewed := {prefix for status in statuses if status for prefix, _ in status.old_files}:
         yield _note(f"{counted(len(renewed), 'group')} began afresh after losing disks; older files may be gone")
+    if lost := count_unrecoverable(statuses):
+        yield _problem(
+            f"repair finds fewer than three shares of {counted(lost, 'file')}. Start any servers that are down; if that"
+            " does not help, members find the files with 'tenfold check -r', and 'tenfold revive' them from a copy"
+        )
     ready = [status.ready for status in statuses if status]
     if not all(ready):
         text = f"{ready.count(False)} servers are catching up, and do not count until they have"
@@ -149,22 +155,36 @@ def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
         yield _note(text) if ready.count(False) <= LIARS else _problem(f"{text}; {advice}")
 
 
-def _room(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
+def _hung(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
+    if hung := [server for server, status in statuses.items() if status and is_hung(status)]:
+        yield _note(f"the disks of {_names(hung, NAMED_SERVERS)} have hung, so those servers count as down")
+
+
+def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Iterator[Finding]:
     causes = {server: cause for server, status in statuses.items() if status and (cause := what_is_full(status))}
-    grade = _problem if len(causes) > TOTAL_SHARES - WRITE_QUORUM else _note
+    grade = _problem if blockage.full or len(causes) > TOTAL_SHARES - WRITE_QUORUM else _note
     for cause in sorted(set(causes.values())):
         names = _names([server for server in causes if causes[server] == cause], NAMED_SERVERS)
         yield grade(f"no new files fit in the {cause} of {names}; add {cause} or servers, or delete files")
 
 
-async def _blockage(census: Census, book: AddressBook, statuses: dict[ServerEntry, Status | None]) -> Finding | None:
-    groups, keys = await census.blockage(book.roster, statuses)
-    if needed := [server for key in keys if (server := book.find(key))]:
-        return _problem(
-            f"files in {counted(groups, 'group')} wait for some of these servers: {_names(needed, COUNCIL_SIZE)}. "
-            "Start them, or have the cooperative retire with --gone those that will not return"
+def _blockage(book: AddressBook, blockage: Blockage) -> Iterator[Finding]:
+    if needed := [server for key in blockage.servers if (server := book.find(key) or book.roster.by_key.get(key))]:
+        advice = "Start them, or have the cooperative retire with --gone those that will not return"
+        if blockage.unpolled:
+            advice = (
+                "Start them. For those that will not return, --gone is not enough: their keys must run once more, after"
+                " 'tenfold coop recall' if they are revoked. See 'When many servers are lost' in the handbook"
+            )
+        names = _names(needed, COUNCIL_SIZE)
+        yield _problem(
+            f"files in {counted(blockage.groups, 'group')} wait for some of these servers: {names}. {advice}"
         )
-    return None
+    elif blockage.unsavable:
+        yield _problem(
+            f"files in {counted(blockage.unsavable, 'group')} cannot be saved: fewer than {WRITE_QUORUM} of their"
+            " servers are up and have caught up. Start the others, or admit servers that can stand in"
+        )
 
 
 def _names(servers: list[ServerEntry], most: int) -> str:
@@ -185,7 +205,7 @@ def _data_folder(server: ServerFolder) -> Finding:
     return _ok(f"the data folder {data} is there")
 
 
-def _running(status: Status) -> Iterator[Finding]:
+def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
     if status.ready:
         yield _ok("the server runs and has caught up")
     else:
@@ -194,6 +214,8 @@ def _running(status: Status) -> Iterator[Finding]:
         yield _problem(f"on this server, {warning}")
     if status.disk_stalled_ms >= STALLED_MS:
         yield _problem(f"the disk has not finished a write for {status.disk_stalled_ms // 1000} s")
+    if status.twin_address:
+        yield _problem(f"another machine runs with this server's key, at {status.twin_address}; stop one of the two")
     if status.damage_found:
         yield _note(f"the disk was found damaged in {status.damage_found} places; if that grows, replace it")
     use = f"{show_size(status.used_bytes)} of {show_size(status.disk_bytes)} are in use"
@@ -202,7 +224,12 @@ def _running(status: Status) -> Iterator[Finding]:
             f"its list of files has reached {show_size(status.list_bytes)} of memory, so no new files fit here;"
             " add memory, or have the cooperative add servers"
         )
-    if what_is_full(status) == "disk":
+    if status.used_bytes > server.disk_bytes:
+        yield _problem(
+            f"{show_size(status.used_bytes)} are in use, which is more than the {show_size(server.disk_bytes)} allowed;"
+            " shares move away only when the cooperative lowers this server's size with 'tenfold coop change --disk'"
+        )
+    elif what_is_full(status) == "disk":
         yield _problem(f"{use}, so files cannot grow here; free some disk or raise 'disk' in the settings")
     else:
         yield _ok(use)

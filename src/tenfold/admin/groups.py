@@ -1,15 +1,20 @@
 """Which groups of files are out of reach and why, from what their holders say."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.protocol.file.reading import READ_QUORUM
+from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
+from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.protocol.wire.status_messages import GroupStatus, Status
 
+HUNG_MS = 10_000
+NEARLY_FULL = 0.8
+CATCH_UP_S = 20
+"""A server that has just started is given this long."""
 LOST_DISKS_ADVICE = (
     "The files there are unavailable. Put the disks back, and nothing is lost. If the disks are gone, each file's"
     " writer must run 'tenfold revive'."
@@ -38,15 +43,10 @@ class Losses(NamedTuple):
 
     @classmethod
     def of(cls, statuses: Iterable[Status | None]) -> "Losses":
-        groups: set[int] = set()
-        files: dict[int, int] = {}
-        stranded = False
-        for status in filter(None, statuses):
-            stranded |= bool(status.stranded_files)
-            groups.update(status.bereft_groups)
-            for prefix, count in status.old_files:
-                files[prefix] = max(count, files.get(prefix, 0))
-        return cls(len(groups), sum(files.values()), stranded)
+        heard = list(filter(None, statuses))
+        groups = {prefix for status in heard for prefix in status.bereft_groups}
+        files = sum(dict(sorted(pair for status in heard for pair in status.old_files)).values())  # Each one's most.
+        return cls(len(groups), files, any(status.stranded_files for status in heard))
 
     @property
     def headline(self) -> str:
@@ -68,25 +68,65 @@ class Losses(NamedTuple):
         return self.headline and f"{self.headline}. {self.advice}"
 
 
+def count_unrecoverable(statuses: Iterable[Status | None]) -> int:
+    """The files of which repair finds fewer than three shares. Four must say so: one may only have a bad line."""
+    counts: dict[int, list[int]] = defaultdict(list)
+    for prefix, count in (pair for status in statuses if status for pair in dict(status.unrecoverable).items()):
+        counts[prefix].append(count)
+    return sum(sorted(told)[-LIARS - 1] for told in counts.values() if len(told) > LIARS)
+
+
+def is_hung(status: Status) -> bool:
+    """Such a server still reports its status, and answers nothing else."""
+    return status.disk_stalled_ms > HUNG_MS
+
+
+def what_is_full(status: Status) -> str:
+    """Why a server refuses new files and growth: "disk", "memory", or nothing."""
+    if status.used_bytes + MAX_RUN_CHUNKS * RECORD_BYTES >= NEARLY_FULL * status.disk_bytes:
+        return "disk"
+    return "memory" if status.list_bytes > status.list_limit_bytes else ""
+
+
 class Blockage(NamedTuple):
-    groups: int
-    servers: list[bytes]
+    groups: int = 0
+    servers: Sequence[bytes] = ()
     """The silent servers that those groups wait for, the most needed first."""
+    unpolled: bool = False
+    """Too few of some council are left for a poll. Revoking the others does not mend that."""
+    unreadable: int = 0
+    unsavable: int = 0
+    full: int = 0
+    """The groups that have fewer than four witnesses, fewer than seven, and fewer than seven with room."""
 
 
-def find_blockage(roster: Roster, answers: Mapping[bytes, list[GroupStatus]]) -> Blockage:
-    """`answers` has an item for each server that answered."""
-    reports: dict[Group, list[GroupStatus]] = defaultdict(list)
-    for statuses in answers.values():
+def find_blockage(roster: Roster, answers: Mapping[bytes, tuple[Status, list[GroupStatus]]]) -> Blockage:
+    """`answers` has an item for each server that answered, unless it is hung."""
+    reports: dict[Group, dict[bytes, GroupStatus]] = defaultdict(dict)
+    for key, (_, statuses) in answers.items():
         for status in statuses:
-            reports[status.group].append(status)
-    needed, groups = Counter[bytes](), 0
+            for group in status.group.at(roster.placement.bits):
+                reports[group][key] = status
+    needed, counts = Counter[bytes](), Counter[str]()
     for group in Group(0, 0).at(roster.placement.bits):
-        awaited = [key for status in reports[group] for key in status.awaited]
-        if sum(status.witness for status in reports[group]) < READ_QUORUM:
-            holders = [key for status in reports[group] for key in status.holders]
+        told = reports[group].values()
+        awaited = [key for status in told for key in status.awaited]
+        if sum(status.witness for status in told) < READ_QUORUM:
+            holders = [key for status in told for key in status.holders]
             awaited += holders or roster.placement.councillors(group)[:TOTAL_SHARES]
-        if silent := [key for key in dict.fromkeys(awaited) if key not in answers and key not in roster.barred]:
+        unpolled = not all(status.polled for status in told)
+        gone = () if unpolled else roster.barred
+        if silent := [key for key in dict.fromkeys(awaited) if key not in answers and key not in gone]:
             needed.update(silent)
-            groups += 1
-    return Blockage(groups, [key for key, _ in needed.most_common()])
+            counts.update(groups=1, unpolled=unpolled)
+        able = [answers[key][0] for key, one in reports[group].items() if one.witness or _is_starting(answers[key][0])]
+        counts.update(unreadable=len(able) < READ_QUORUM, unsavable=len(able) < WRITE_QUORUM)
+        counts.update(full=len(able) >= WRITE_QUORUM > sum(not what_is_full(status) for status in able))
+    servers = [key for key, _ in needed.most_common()]
+    return Blockage(
+        counts["groups"], servers, bool(counts["unpolled"]), counts["unreadable"], counts["unsavable"], counts["full"]
+    )
+
+
+def _is_starting(status: Status) -> bool:
+    return status.uptime_s < CATCH_UP_S

@@ -7,15 +7,15 @@ from typing import Self
 import msgspec
 
 from tenfold.admin.census import Census
-from tenfold.admin.groups import Losses
+from tenfold.admin.groups import Blockage, Losses, count_unrecoverable, is_hung, what_is_full
 from tenfold.errors import UnavailableError
-from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.wire.status_messages import Status
 
 STALLED_MS = 5000
-NEARLY_FULL = 0.8
+_NO_BLOCKAGE = Blockage()
 
 
 class ServerLine(msgspec.Struct):
@@ -73,9 +73,17 @@ class Overview(msgspec.Struct):
     features_on: tuple[str, ...] = ()
     stranded: bool = False
     """As in `Losses`."""
+    unreadable_groups: int = 0
+    unsavable_groups: int = 0
+    full_groups: int = 0
+    """These three are as in `Blockage`."""
+    unrecoverable_files: int = 0
+    """Repair has found fewer than three shares of each."""
 
     @classmethod
-    def of(cls, serial: int, answers: list[tuple[ServerEntry, Status | None]]) -> Self:
+    def of(
+        cls, serial: int, answers: list[tuple[ServerEntry, Status | None]], blockage: Blockage = _NO_BLOCKAGE
+    ) -> Self:
         """Retired servers that have gone quiet are left out."""
         statuses = [status for _, status in answers if status]
         losses = Losses.of(statuses)
@@ -89,13 +97,18 @@ class Overview(msgspec.Struct):
             servers_full=sum(bool(what_is_full(status)) for status in statuses),
             used_bytes=sum(status.used_bytes for status in statuses),
             disk_bytes=sum(status.disk_bytes for status in statuses),
-            files_by_shares=[sum(status.files_by_shares[n] for status in statuses) for n in range(TOTAL_SHARES + 1)],
+            files_by_shares=_by_shares(statuses),
             repairs_waiting=sum(status.repairs_waiting for status in statuses),
             repairs_done=sum(status.repairs_done for status in statuses),
             repair_bytes=sum(status.repair_bytes for status in statuses),
             bereft_groups=losses.groups,
             old_files=losses.files,
+            blocked_groups=blockage.groups,
+            unreadable_groups=blockage.unreadable,
+            unsavable_groups=blockage.unsavable,
+            full_groups=blockage.full,
             stranded=losses.stranded,
+            unrecoverable_files=count_unrecoverable(statuses),
         )
 
     @property
@@ -103,11 +116,14 @@ class Overview(msgspec.Struct):
         return Losses(self.bereft_groups, self.old_files, self.stranded)
 
 
-def what_is_full(status: Status) -> str:
-    """Why a server refuses new files and growth: "disk", "memory", or nothing."""
-    if status.used_bytes >= NEARLY_FULL * status.disk_bytes:
-        return "disk"
-    return "memory" if status.list_bytes > status.list_limit_bytes else ""
+def _by_shares(statuses: list[Status]) -> list[int]:
+    """The estimate takes holders that lack many files to lack different ones. Repair has counted the lost ones."""
+    counts = [sum(status.files_by_shares[n] for status in statuses) for n in range(TOTAL_SHARES + 1)]
+    hidden = max(0, count_unrecoverable(statuses) - sum(counts[:NEEDED_SHARES]))
+    counts[NEEDED_SHARES - 1] += hidden
+    for shares in range(NEEDED_SHARES, TOTAL_SHARES + 1):
+        counts[shares], hidden = max(0, counts[shares] - hidden), max(0, hidden - counts[shares])
+    return counts
 
 
 def state_of(status: Status | None, retired: bool = False) -> str:
@@ -124,11 +140,9 @@ async def take_overview(census: Census, book: AddressBook) -> Overview:
     with contextlib.suppress(UnavailableError):
         await census.exchange_news(book)
     statuses = await census.all_statuses(book)
-    if silent := [server.key for server, status in statuses.items() if not status]:
+    if silent := [server.key for server, status in statuses.items() if not status or is_hung(status)]:
         answering = [server for server, status in statuses.items() if status]
         statuses.update(zip(answering, await census.statuses(answering, silent), strict=True))
-    overview = Overview.of(book.roster.serial, list(statuses.items()))
+    overview = Overview.of(book.roster.serial, list(statuses.items()), await census.blockage(book.roster, statuses))
     overview.features_on = book.roster.features
-    if silent:
-        overview.blocked_groups = (await census.blockage(book.roster, statuses)).groups
     return overview

@@ -59,6 +59,12 @@ class ServerFolder(msgspec.Struct, frozen=True):
             raise TenfoldError(
                 f"no disk is mounted at {mount}; mount it, or correct 'mount' in {self.path / SETTINGS_FILE}"
             )
+        data = self.settings.data
+        if mount and not data.resolve().is_relative_to(mount.resolve()) and not (data.is_dir() and any(data.iterdir())):
+            raise TenfoldError(
+                f"the data folder {data} is empty, and is not on the disk at {mount}; "
+                f"mount its own disk, or correct 'mount' in {self.path / SETTINGS_FILE}"
+            )
 
 
 def load_server(path: Path) -> ServerFolder:

@@ -19,7 +19,7 @@ GetStatus = Callable[[], Coroutine[Any, Any, Status]]
 
 
 def families(status: Status) -> Iterator[Metric]:
-    losses = Losses.of([status])
+    losses, unrecoverable = Losses.of([status]), sum(count for _, count in status.unrecoverable)
     for name, meaning, value in (
         ("ready", "1 once the server has caught up in every group that has its disks.", status.ready),
         ("leaving", "1 while the server hands its shares over.", status.leaving),
@@ -30,6 +30,7 @@ def families(status: Status) -> Iterator[Metric]:
         ("groups", "Groups of files that it holds a share of, or that need it while it leaves.", status.groups),
         ("bereft_groups", f"Its groups that have lost too many disks. {LOST_DISKS_ADVICE}", losses.groups),
         ("old_files", "Its files that are unavailable since their group lost too many disks.", losses.files),
+        ("unrecoverable_files", "Its files of which repair finds under three shares.", unrecoverable),
         ("connections", "Devices and servers connected to it.", status.connections),
         ("repairs_waiting", "Files that it has yet to repair.", status.repairs_waiting),
     ):

@@ -7,7 +7,7 @@ import os
 import resource
 import signal
 from collections.abc import Callable, Iterator
-from contextlib import AsyncExitStack, closing, contextmanager
+from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 import uvloop
@@ -16,19 +16,20 @@ from tenfold.config.keys import keep_roster
 from tenfold.config.running import lock_for_this_process
 from tenfold.config.server import ServerFolder, load_server
 from tenfold.config.text import cannot_listen
-from tenfold.errors import TenfoldError
+from tenfold.errors import BadInputError, TenfoldError
 from tenfold.net.host import Host
 from tenfold.net.listener import MAX_STREAMS
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.membership import found
 from tenfold.server.server import Server
 from tenfold.store.disk import FolderDisk, Stalls
-from tenfold.store.errors import ForgottenError, StoreError
+from tenfold.store.errors import DiskFullError, ForgottenError, StoreError
 from tenfold.store.store import Store
 
 log = logging.getLogger(__name__)
 
 PROGRESS_FOLDER = "progress"
+_OWNER = b"owner"
 OPEN_FILES = 2 * MAX_STREAMS
 
 
@@ -62,6 +63,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
     async with AsyncExitStack() as stack:
         store = Store.open(FolderDisk(settings.data, stalls), folder.disk_bytes)
         stack.push_async_callback(store.close)
+        _claim(store, folder)
         opened = _identity_of(settings.data)
         keys = stack.enter_context(closing(FolderDisk(folder.path / PROGRESS_FOLDER, stalls)))
         host = Host()
@@ -106,6 +108,20 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
                 # Its disk may be gone, and reopening would fill the one underneath.
                 raise StoreError(f"the data folder {settings.data} has been removed or replaced")
             raise failure.result()
+
+
+def _claim(store: Store, folder: ServerFolder) -> None:
+    """Another server's views, and its mark for leaving, must not pass for this one's."""
+    key, owner = folder.entry.key, store.get_meta(_OWNER)
+    if not owner:
+        with suppress(DiskFullError):
+            store.put_meta(_OWNER, key)
+    elif owner != key:
+        other = folder.roster.by_key.get(owner)
+        whose = other.name if other else "a server that this one's roster does not list"
+        raise BadInputError(
+            f"the data folder {folder.settings.data} belongs to {whose}; mount the right disk, or empty the folder"
+        )
 
 
 def _identity_of(folder: Path) -> tuple[int, int] | None:

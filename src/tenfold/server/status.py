@@ -94,6 +94,8 @@ class Reporter:
             silent_s=tuple(membership.silent_s().items()),
             departing=membership.departing,
             stranded_files=len(membership.carrier.left_behind),
+            unrecoverable=tuple(self._repair.unrecoverable().items()),
+            twin_address=membership.twin_address,
             councils=len(councils),
             owed_files=len(owed_files),
             owed_examples=tuple(owed_files[:MAX_EXAMPLES]),
@@ -110,7 +112,9 @@ class Reporter:
 
     async def get_groups(self, peer: Connection, request: GetGroups) -> GroupStatuses:
         held = self._membership.held()
-        return GroupStatuses([GroupStatus(s.group, s.witness, s.holders, tuple(s.awaited)) for s in held])
+        return GroupStatuses(
+            [GroupStatus(s.group, s.witness, s.holders, tuple(s.awaited), not s.unpolled) for s in held]
+        )
 
     async def get_status(self, peer: Connection, request: GetStatus) -> Status:
         return await self.status(frozenset(request.silent))

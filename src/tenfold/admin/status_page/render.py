@@ -40,19 +40,30 @@ def verdict(overview: Overview) -> tuple[str, str]:
     """The worst news in one sentence, and its tone."""
     files = overview.files_by_shares
     down = len(overview.servers) - overview.servers_up
+    leaving = any(server.state == "leaving" for server in overview.servers)
     if not overview.servers_up:
         return "bad", "No server answers"
     if headline := overview.losses.headline:
         return "bad", headline
-    if lost := sum(files[:NEEDED_SHARES]):
+    # The count of shares leaves out those on former holders. With all servers up, repair knows whether any are lost.
+    if (lost := sum(files[:NEEDED_SHARES])) and (down or overview.unrecoverable_files or not leaving):
         return "bad", f"{counted(lost, 'file')} cannot be read until servers return"
     if overview.servers_up < WRITE_QUORUM:
-        return "bad", f"Saves need {WRITE_QUORUM} servers, and {overview.servers_up} can be reached"
+        unread = "; files cannot be read either" if overview.unreadable_groups else ""
+        return "bad", f"Saves need {WRITE_QUORUM} servers, and {overview.servers_up} can be reached{unread}"
     if overview.blocked_groups:
         return "bad", f"Files in {counted(overview.blocked_groups, 'group')} wait for servers that are down"
+    if groups := overview.unreadable_groups or overview.unsavable_groups:
+        verb = "read" if overview.unreadable_groups else "saved"
+        return "bad", f"Files in {counted(groups, 'group')} cannot be {verb}; 'tenfold doctor' says why"
     full = overview.servers_full
     if overview.servers_up - full < WRITE_QUORUM:
         return "bad", f"No new files fit, with {counted(full, 'server')} full"
+    if overview.full_groups:
+        return (
+            "bad",
+            f"No new files fit in {counted(overview.full_groups, 'group')}, with {counted(full, 'server')} full",
+        )
     if weak := sum(files[:WRITE_QUORUM]):
         return "weak", f"{counted(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
     if full:

@@ -120,14 +120,17 @@ class _Planner:
         return moves | _pair(view, sorted(vacant - {*moves})[: len(vacant) - len(moves)], others)
 
     def improvements(self) -> list[tuple[int, bytes]]:
-        """The moves that can wait, with those that have begun first. None while a new holder is still copying."""
+        """The moves that can wait. None while a new holder is still copying.
+
+        First come servers that still have the slot's shares, and so are quick, and then those that have begun.
+        """
         if any(seen.aim != NO_SLOT for key, seen in self._answers.items() if key in self._staying):
             return []
         view, returning = self._view, self._returning
         best = self._best(returning.values())
         unwanted = [slot for slot, key in enumerate(view.servers) if key not in best and slot not in returning]
         moves = [*returning.items(), *_pair(view, unwanted, self._new_stand_ins(best)).items()]
-        return sorted(moves, key=lambda move: self._free[move[1]].aim == NO_SLOT)
+        return sorted(moves, key=lambda move: (self._free[move[1]].kept != move[0], self._free[move[1]].aim == NO_SLOT))
 
     def _order(self, stand_in: ServerEntry) -> tuple[bool, bool, int]:
         """Those that hold a slot go first, since a move would copy every share. Then those on their way in."""

@@ -94,6 +94,10 @@ class Status(Message):
     """Files whose slots have moved, and whose new holders have yet to prove their shares."""
     stranded_files: Count = 0
     """Saved on a substitute data folder, with no room beside the keys to carry their shares to the real one."""
+    unrecoverable: tuple[tuple[Count, Count], ...] = ()
+    """For each group, the prefix and the number of saved files of which repair finds fewer than three shares."""
+    twin_address: Address | None = None
+    """Where another process keeps announcing itself with this server's key."""
 
 
 class GroupStatus(Record, frozen=True):
@@ -102,6 +106,8 @@ class GroupStatus(Record, frozen=True):
     holders: tuple[Key, ...]
     awaited: tuple[Key, ...]
     """Silent servers without which it cannot go on, for some files or for all."""
+    polled: bool = True
+    """Enough of the council answered at its last try."""
 
 
 class GroupStatuses(Message):

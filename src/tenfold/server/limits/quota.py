@@ -12,10 +12,9 @@
 7. A deleted file leaves a header on the disk for ever, which is charged to nobody. So a member who deletes files faster
    than any honest program, for long enough, has to wait before making more.
 8. The headers of files that exist stay in memory, and a quota has room for millions. So new files and growth stop once
-   they take a quarter of the machine's. A server that ran out could not even start again.
+   they take a quarter of what it has. A server that ran out could not even start again.
 """
 
-import os
 from collections.abc import Callable
 
 from tenfold.format.chunks import RECORD_BYTES
@@ -30,6 +29,7 @@ from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.protocol.wire.status_messages import GetUsage, Usage
 from tenfold.server.limits.audit import Audits
 from tenfold.server.limits.ledger import Ledger
+from tenfold.server.limits.memory import memory_bytes
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
 
@@ -53,7 +53,7 @@ class Quota:
         self._audits = Audits(peers, ledger.usage, roster)
         self.deletions_at_once: float = DELETIONS_AT_ONCE
         self.deletions_per_s: float = DELETIONS_PER_S
-        self.max_row_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // MEMORY_PART
+        self.max_row_bytes = memory_bytes() // MEMORY_PART
         self._now, self._wall_us = peers.host.now, peers.host.wall_us
         self._deleting_until: dict[bytes, float] = {}
         """For each member, when their deletions so far would have ended at the allowed rate."""

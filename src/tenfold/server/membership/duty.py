@@ -6,10 +6,11 @@ import math
 from collections.abc import Callable, Collection
 
 from tenfold.base.waiting import wait
+from tenfold.format.chunks import HASH_BYTES
 from tenfold.peers.polls import Answers
 from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.view import NO_SLOT
-from tenfold.protocol.wire.group_messages import Invite
+from tenfold.protocol.wire.group_messages import Invite, Reopen
 from tenfold.server.membership import doubts, joining
 from tenfold.server.membership.credit import wait_for_credit
 from tenfold.server.membership.heartbeat import Heartbeat
@@ -124,6 +125,9 @@ class Duty:
         seat = self.seat
         if self._local.stalled:
             raise Setback("the disk has hung")
+        if self._local.leaving and seat.awaits_disks and seat.slot != NO_SLOT:
+            for key in seat.holders:  # Nobody can take a slot over until a new era has begun.
+                self._local.send(key, Reopen(seat.group.lo.to_bytes(2).ljust(HASH_BYTES, b"\0")), lambda _: None)
         if seat.invitation:
             await self._accept(seat.invitation)
         if seat.slot != NO_SLOT and not seat.witness:

@@ -45,7 +45,7 @@ async def look(
         council = seat.local.book.roster.placement.councillors(seat.group)
         seat.missed = [key for key in dict.fromkeys((*seat.view.everyone, *council)) if key not in answers]
     if not seat.is_remembered(answers):
-        seat.awaited = seat.missed.copy()
+        seat.awaited, seat.unpolled = seat.missed.copy(), True
         raise Setback("too few of the council answered")
     seat.inform()
     seat.count_disks(answers)
@@ -117,7 +117,7 @@ async def publish(
         else:
             push = view
     seat.missed = [key for key in seat.view.everyone if key not in answers]
-    seat.awaited = seat.missed.copy()
+    seat.awaited, seat.unpolled = seat.missed.copy(), not seat.is_remembered(answers)
     raise Setback("too few of the council recorded the view")
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -21,6 +22,7 @@ _ROSTER = b"roster"
 _MOVES = b"moves"
 STRANGER_S = (0.5, 120.0)
 """The first and the longest gap between greetings to servers drawn at random."""
+TWIN_S = 300.0
 STRANGERS = 3
 """One may be down, or be on no council and have nobody to pass the news to."""
 
@@ -29,6 +31,8 @@ class Newsroom:
     def __init__(self, local: Local, heartbeat: Heartbeat, address: str | None, on_move: Callable[[], None]) -> None:
         self._local = local
         self._heartbeat = heartbeat
+        self._signed: Move | None = None
+        self._overruled: deque[tuple[float, str]] = deque(maxlen=2)
         self.whereabouts = Whereabouts(local, address, on_move)
         if raw := local.store.get_meta(_ROSTER):
             try:
@@ -40,6 +44,12 @@ class Newsroom:
         if raw := local.store.get_meta(_MOVES):
             local.book.take_moves(msgspec.msgpack.decode(raw, type=list[Move]))
         self._moved = self._correct_own_address()
+
+    @property
+    def twin_address(self) -> str | None:
+        """Of a process with the same key that keeps overruling this one's address. Once may be an earlier run."""
+        recent = [address for at, address in self._overruled if at > self._local.host.now() - TWIN_S]
+        return recent[-1] if len(recent) > 1 else None
 
     def keep(self) -> None:
         book, store = self._local.book, self._local.store
@@ -93,4 +103,9 @@ class Newsroom:
         log.info("new address", extra={"address": address})
         earlier = book.moves.get(local.key)
         number = max(local.host.wall_us(), earlier.number + 1 if earlier else 0)
-        return book.take_moves([Move.sign(local.signer, number, book.roster.by_key[local.key].address, address)])
+        if self._signed and earlier and earlier != self._signed:
+            self._overruled.append((local.host.now(), earlier.address))
+            if self.twin_address:
+                log.error("another process runs with this server's key", extra={"address": earlier.address})
+        self._signed = Move.sign(local.signer, number, book.roster.by_key[local.key].address, address)
+        return book.take_moves([self._signed])

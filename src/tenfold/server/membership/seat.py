@@ -104,6 +104,8 @@ class Seat(Known):
         """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
         self.awaited: Collection[bytes] = ()
         """The servers without which a poll, a join or a doubt could not be finished at the last try."""
+        self.unpolled = False
+        """Too few of the council answered the last poll."""
         self.staying: Collection[bytes] = ()
         """Those that answered the last poll that this server began while departing, and are not departing too."""
         self.wake = asyncio.Event()
@@ -241,7 +243,7 @@ class Seat(Known):
         """A poll has finished, so this server has every view that was published."""
         if self.memory < Memory.VIEW:
             self._store(memory=Memory.VIEW)
-        self.informed, self.polled_in = True, self.generation
+        self.informed, self.polled_in, self.unpolled = True, self.generation, False
 
     def keep(self, slot: int, since: int) -> None:
         """The disk has caught up for this slot."""

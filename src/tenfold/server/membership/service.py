@@ -83,6 +83,10 @@ class Membership:
         return self._newsroom.whereabouts.address
 
     @property
+    def twin_address(self) -> str | None:
+        return self._newsroom.twin_address
+
+    @property
     def contacts(self) -> Contacts:
         return self._local
 

@@ -59,6 +59,8 @@ class Job:
     """Get only what a waiting write needs, and leave the share incomplete."""
     rotten: bool = False
     """It has failed to mend a chunk that an unsaved version changed."""
+    unrecoverable: bool = False
+    """At its last try, every holder that is present answered, and three shares of the saved file could not be had."""
     waited_at: float = -_FAR
     """When a member last waited for it."""
     failures: int = 0

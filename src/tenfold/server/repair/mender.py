@@ -94,6 +94,7 @@ class Mender:
                 continue
             state = await self._store.load(job.index)
             job.rotten = any(accept.has_lost_change(state, copy) for copy in accept.to_fill(state, job.share))
+            job.unrecoverable = bool(job.failures) and self._is_unrecoverable(job, inquiry)
             if failure:
                 raise failure
             if self._filler.window(job, 0):
@@ -188,6 +189,13 @@ class Mender:
         self._shares.check_header(state, header)
         await self._begin(job, inquiry, header)
         return True
+
+    def _is_unrecoverable(self, job: Job, inquiry: Inquiry) -> bool:
+        """Call it after filling. Copies that are listed may all lack the same chunks."""
+        holders = self._others(self._membership.seat(job.index).holders)
+        if not (recovery.saved_header(inquiry.heard) and all(key in inquiry.answers for key in holders)):
+            return False
+        return not inquiry.newest_recoverable() or bool(self._filler.window(job, 0))
 
     def _gives_way_to_upload(self, job: Job, header: Header) -> bool:
         """Any reader can fetch true parts and send them back slowly, so the wait has an end."""

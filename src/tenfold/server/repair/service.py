@@ -1,6 +1,7 @@
 """A server's repair: its parts, wired together."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 
@@ -90,6 +91,11 @@ class Repair:
             self.scrubber.scrubbed_bytes,
             self._shares.rotten_chunks,
         )
+
+    def unrecoverable(self) -> Counter[int]:
+        """How many files have fewer than three shares within reach, by their group's prefix."""
+        jobs = (job for job in self.jobs.jobs.values() if job.unrecoverable and not job.spare)
+        return Counter(self._membership.seat(job.index).group.prefix for job in jobs)
 
     async def _run(self) -> None:
         await asyncio.sleep(TICK_S * self._shares.peers.host.random.random())

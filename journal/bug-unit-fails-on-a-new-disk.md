@@ -1,0 +1,13 @@
+# The systemd unit could not start on a new disk
+
+**Found by** an independent tester of volunteers' mishaps.
+
+**How it showed.** By systemd's rules the unit fails before its first command if a writable path is missing.
+
+**Cause.** `ReadWritePaths` required the folder that the unit was to make.
+
+**Fix.** The path is optional. I did not run it under systemd.
+
+**Cost.** Installed units must be printed again.
+
+**Test.** `tests/operations/test_mishaps.py`

@@ -1,0 +1,105 @@
+"""`status` and `doctor` agree with what a read or a save would do."""
+
+import asyncio
+
+from tenfold.admin.doctor import _blockage
+from tenfold.admin.groups import find_blockage, is_hung
+from tenfold.admin.overview import Overview
+from tenfold.admin.status_page.render import verdict
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.protocol.wire.status_messages import GetGroups
+from tests.repair.scripts import KIB
+from tests.repair.test_former_holders import moved_without_shares
+from tests.repair.test_leaving import publish, stored
+from tests.simulation.machines import outcome
+from tests.simulation.world import simulated
+
+
+async def reports(world):
+    """What `status` says, and what `doctor` says of the groups."""
+    statuses, answers = {}, {}
+    for server in world.servers:
+        statuses[server.key] = status = server.server and await server.run(server.server.reporter.status())
+        if status and not is_hung(status):
+            answers[server.key] = (
+                status,
+                (await server.run(server.server.reporter.get_groups(None, GetGroups()))).groups,
+            )
+    roster, blockage = world.roster, find_blockage(world.roster, answers)
+    overview = Overview.of(
+        1, [(entry, statuses[entry.key]) for entry in roster.servers if entry.key not in roster.barred], blockage
+    )
+    return *verdict(overview), " ".join(finding.text for finding in _blockage(AddressBook(roster), blockage))
+
+
+@simulated(converges=False)
+async def test_lost_files_are_counted_however_many_they_are(world):
+    device = world.device()
+    for _ in range(40):
+        await device.create(world.random.randbytes(8 * KIB))
+    await asyncio.sleep(10)
+    copying = world.hold(Supply, Fetch)
+    for four in world.servers[:4], world.servers[4:8]:
+        for server in four:
+            server.wipe()
+            server.start()
+        await asyncio.sleep(10)
+        for _ in range(50):
+            await device.create()
+    copying.lift()
+    await asyncio.sleep(120)
+    assert (await reports(world))[:2] == ("bad", "40 files cannot be read until servers return")
+
+
+@simulated(group_bits=0, converges=False)
+async def test_files_whose_shares_are_on_leavers_are_not_called_unreadable(world):
+    await moved_without_shares(world, await stored(world))
+    assert (await reports(world))[0] == "weak"
+
+
+@simulated(converges=False)
+async def test_three_servers_cannot_serve_a_read(world):
+    await stored(world)
+    for server in world.servers[:7]:
+        server.kill()
+    await asyncio.sleep(30)
+    assert "cannot be read" in (await reports(world))[1]
+
+
+@simulated(converges=False)
+async def test_hung_disks_count_as_down(world):
+    file = await stored(world)
+    for server in world.servers[:4]:
+        server.drive.hung_until = world.clock() + 600
+    await outcome(file.append(b"!"))
+    await asyncio.sleep(30)
+    tone, _, advice = await reports(world)
+    assert tone == "bad" and advice
+
+
+@simulated(servers=24, group_bits=0, converges=False)
+async def test_one_group_with_four_full_holders_takes_no_new_files(world):
+    file = await stored(world)
+    await asyncio.sleep(120)  # A row counts once a checkpoint has written it.
+    for server in world.holders(file)[:4]:
+        server.server.quota.max_row_bytes = 1
+    assert (await reports(world))[:2] == ("bad", "No new files fit in 1 group, with 4 servers full")
+
+
+@simulated(servers=12, group_bits=0, converges=False)
+async def test_a_council_that_cannot_be_polled_needs_its_lost_keys_and_no_revocation(world):
+    file = await stored(world)
+    lost = [server for server in world.servers if server not in world.holders(file)[:5]]
+    for server in lost:
+        server.bury()
+    await world.add_servers(5, wait=False)
+    await asyncio.sleep(60)
+    assert "--gone is not enough" in (await reports(world))[2]
+    world.retire(*lost)
+    world.amend(revoked=tuple(server.key for server in lost))
+    await publish(world)
+    await asyncio.sleep(60)
+    tone, _, advice = await reports(world)
+    assert tone == "bad" and "tenfold coop recall" in advice and lost[0].name in advice
