@@ -75,3 +75,33 @@ async def test_an_edit_that_does_not_fit_is_refused_alone(world):
     told = [type(result) if isinstance(result, Exception) else result.repeated for result in results]
     assert told == [False, True, False, RefusedError, False, RefusedError]
     assert await file.read() == b"ac" + bytes(8) + b"1"
+
+
+@simulated()
+async def test_a_slow_edit_whose_base_a_rival_has_superseded_runs_again(world):
+    rival = await created(world, world.random.randbytes(100 * CHUNK_BYTES))
+    file = await opened(world, rival.cap)
+
+    async def slow(draft):
+        await asyncio.sleep(8)
+        await draft.write(50 * CHUNK_BYTES + 1, b"slow")
+
+    editing = file.edit(slow)
+    while not editing.done():
+        await rival.append(b"line")
+        await asyncio.sleep(1)
+    await editing
+    assert await file.read(50 * CHUNK_BYTES + 1, 4) == b"slow"
+
+
+@pytest.mark.xfail(strict=True, reason="a version that settled a failed edit is forgotten after two more of those")
+@simulated()
+async def test_a_retry_with_the_same_condition_works_after_any_number_of_refusals(world):
+    file = await created(world, b"text")
+    await set_quota(world, 0)
+    version = None
+    for _ in range(3):
+        with pytest.raises(RefusedError, match="quota"):
+            await file.append(bytes(2 * CHUNK_BYTES), if_version=version)
+        version = version or (await file.stat()).version
+    await file.write(0, b"T", if_version=version)

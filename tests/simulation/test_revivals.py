@@ -98,3 +98,15 @@ async def test_a_list_of_aliases_that_may_be_on_missing_disks_is_not_taken_for_e
     else:
         assert await use("revive") is True
         assert await use("all") == {}
+
+
+@simulated(converges=False)
+async def test_a_file_keeps_its_owner_and_its_time(world):
+    owner = world.device(name="colleague")
+    file = await owner.run(owner.grid.create(b"ledger"))
+    before = file.latest.header
+    await asyncio.sleep(10)
+    await empty(world, world.holders(file)[:7])
+    assert await unrecorded(world, file, "revive") is True
+    after = await unrecorded(world, file, "own_header")
+    assert (after.deed, after.modified_us) == (before.deed, before.modified_us)

@@ -21,6 +21,10 @@ from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 
 FIRST_SAVE_S = 5
+_UNCONFIRMED = (
+    "Too few servers answered to confirm that the invitation is used. Do not use it again: other devices join with"
+    " the recovery code."
+)
 
 
 def add_join(parser: argparse.ArgumentParser) -> None:
@@ -47,9 +51,11 @@ async def _join(arguments: argparse.Namespace) -> None:
     print(f"This device has joined. Its folder is {arguments.home}.")
     if not keys.secret:
         print("Now run 'tenfold recovery-code' and keep what it prints: the invitation will not bring your files back.")
-        with suppress(TenfoldError):  # The list is also made when it is first needed.
+        try:
             async with connect(arguments.home, timeout_s=FIRST_SAVE_S) as grid:
-                await grid.aliases.make()
+                await grid.aliases.make(new_secret=True)
+        except TenfoldError:  # The list is also made when it is first needed.
+            print(_UNCONFIRMED, file=sys.stderr)
     if arguments.rekey:
         _say_rekeyed(arguments.home)
 

@@ -342,10 +342,12 @@ class File(Reader):
                     last = await check_lost(self._peers, self.cap.index, snapshot.header if snapshot else None)
                 await draft.truncate(0)
                 if last:
+                    draft.revives = last
                     draft.sections |= {tag: last.section(tag) for tag in (Tag.ONCE, Tag.CONFLICTS)}
                 draft.sections[Tag.REVIVAL] = self._peers.host.random.randbytes(8)
                 if not snapshot:
                     return await source.write_to(draft.write, 0)
+                draft.modified_us = snapshot.header.modified_us
                 draft.sections |= {tag: snapshot.header.section(tag) for tag in (Tag.SUCCESSOR, Tag.ONCE)}
                 with self.pinned(snapshot):
                     async with contextlib.aclosing(snapshot.stream()) as parts:

@@ -76,10 +76,10 @@ class Aliases:
 
         return await self._changing(lambda: self.directory.edit(remove))
 
-    async def make(self) -> None:
-        """Makes the list, empty, unless it exists."""
+    async def make(self, *, new_secret: bool = False) -> None:
+        """Makes the list, empty, unless it exists. With a new secret, it is sent without a claim."""
         with preparing():
-            await self.directory.file.create(b"", None, new_key=False)
+            await self.directory.file.create(b"", None, new_key=new_secret, shared=True)
 
     async def revive(self) -> bool:
         """As `File.revive`, for the list itself. If no trace of it is left, it begins an empty one."""

@@ -36,7 +36,7 @@ class Author:
             size=draft.size,
             chunks=draft.chunks,
             root=root,
-            deed=self._deed(None if draft.take_over else base),
+            deed=self._deed(None if draft.take_over else base or draft.revives),
             session=session,
             parent=base.id if base else NO_ID,
             saved=saved,

@@ -21,6 +21,7 @@ from tenfold.errors import BadInputError
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS, chunk_count
 from tenfold.format.extents import Layout, Place, spans_under
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 
 _READ_TOGETHER_BYTES = 64 << 10
 
@@ -63,6 +64,8 @@ class Draft(ChunkDraft):
     """A large change asks this before it has a server commit it."""
     take_over = False
     """The file is to be charged to this member from now on."""
+    revives: Header | None = None
+    """Without a base: the last version that is left of the file. Its owner stays the owner."""
     sequence = 0
     """The number under which it will be signed."""
 

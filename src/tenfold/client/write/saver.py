@@ -45,6 +45,8 @@ _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
 _REPLACEMENT_TIMEOUTS = 2
 """How much longer a save waits while enough holders are left to replace the others."""
+_SUPERSEDED_S = 4.0
+"""Servers drop a superseded version soon after this. A base that is gone by then has most likely met a rival."""
 _HASTY_LOSSES = 8
 _UNCHECKED_LOSSES = 3
 """After so many in a row, a save makes sure that it is not in an outage."""
@@ -297,10 +299,15 @@ class Saver:
                 return Event.OVERTAKEN
             if base:
                 self._finder.note_failure(base)
-            if attempt.standing and isinstance(error, GoneError):
+            if (attempt.standing and isinstance(error, GoneError)) or self._has_outlasted_base(save, error):
                 return Event.OVERTAKEN
             raise
         return Event.DONE
+
+    def _has_outlasted_base(self, save: _Save, error: FetchError) -> bool:
+        """The next attempt then asks for a turn that is long enough. If that one fails too, no rival was the cause."""
+        is_first_slow = save.work_s <= _SUPERSEDED_S < self._host.now() - save.attempt.started_at
+        return is_first_slow and type(error) is FetchError and timing.responsive(self._finder.links()) >= WRITE_QUORUM
 
     async def _keep_twin(self, save: _Save, twin: Snapshot, draft: Draft) -> None:
         began_at = self._host.now()

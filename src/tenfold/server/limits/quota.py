@@ -4,7 +4,7 @@
 2. Deleting and cutting short always pass. So do other edits that make the file no larger, unless unconfirmed
    versions have piled up on it. A few that change nothing pass even then: they settle edits that were refused.
    An edit that removes bytes may need a chunk for its table of extents, so it gets the overdraft.
-3. Growth leaves a fifth of the disk free, for repair and for versions that are being replaced.
+3. Growth, and filling holes, leave a fifth of the disk free (see `reserve.py`).
 4. A server holds one share of a file, so it allows a member one share of their whole quota (see `ledger.py`).
 5. On more than ten servers that alone would let a member spend the quota many times. A member who has more than
    their fair part of a server is therefore also held to what other servers report (see `audit.py`).
@@ -23,19 +23,17 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.file.accounting import over_quota_detail, share_bytes
-from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, FileState
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, SPARE_VERSIONS, FileState
 from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.protocol.wire.status_messages import GetUsage, Usage
+from tenfold.server.limits import reserve
 from tenfold.server.limits.audit import Audits
 from tenfold.server.limits.ledger import Ledger
 from tenfold.server.limits.memory import memory_bytes
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
 
-RESERVED_PART = 5
 MEMORY_PART = 4
-SPARE_VERSIONS = 8
 OVERDRAFT_BYTES = 1 << 20
 """How far a version that asks for it may pass the quota. Devices ask for directories, so that names can still move."""
 DELETIONS_AT_ONCE = 1_000_000
@@ -72,12 +70,14 @@ class Quota:
         if header.deleted and not (head and head.deleted):
             self._count_deletion(owner.key)
             return
-        if head and header.chunks < head.chunks and added_chunks <= 1:
-            return  # Cutting a file short rewrites at most its last chunk.
         if head and (head.deed == header.deed or owner_of(head.deed).key == owner.key):
-            if (header.chunks <= head.chunks and not _piled_up(state, head)) or _settles(state, header, added_chunks):
+            if header.chunks < head.chunks and added_chunks <= 1:
+                return  # Cutting a file short rewrites at most its last chunk.
+            if (header.chunks <= head.chunks and not state.is_piled_up()) or _settles(state, header, added_chunks):
                 return
-            growth = max(header.chunks - head.chunks, added_chunks) * RECORD_BYTES + FILE_OVERHEAD_BYTES
+            growth = (header.chunks - head.chunks) * RECORD_BYTES
+            if state.is_piled_up():
+                growth = max(growth, added_chunks * RECORD_BYTES) + FILE_OVERHEAD_BYTES
         else:
             growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
         limit = _limit(roster, owner, head, header)
@@ -87,10 +87,7 @@ class Quota:
             raise Refusal(Reason.OVER_QUOTA, over_quota_detail(used, limit, growth))
         self._audits.check(owner.key, growth, limit)
         self._check_memory()
-        # Parts of an upload that are already on disk count as used, so only the latest is still to come.
-        free = self._store.free_bytes
-        if free - min(added_chunks, MAX_RUN_CHUNKS) * RECORD_BYTES < (self._store.used_bytes + free) // RESERVED_PART:
-            raise Refusal(Reason.DISK_FULL, "what is left of this disk is kept for repair")
+        reserve.check_room(self._store, added_chunks)
 
     async def usage(self, peer: Connection, request: GetUsage) -> Usage:
         caller, roster = peer.admission.key, self._roster()
@@ -126,11 +123,3 @@ def _settles(state: FileState, header: Header, added_chunks: int) -> bool:
     """Whether it only repeats a version that is held here, and few of the others do."""
     repeats = any((copy.header.root, copy.header.chunks) == (header.root, header.chunks) for copy in state.copies)
     return repeats and not added_chunks and sum(not copy.added_chunks for copy in state.copies) < SPARE_VERSIONS
-
-
-def _piled_up(state: FileState, head: Header) -> bool:
-    """Whether the file's versions take more than three times the file, and a few small ones."""
-    if len(state.copies) <= 2:
-        return False
-    spare = SPARE_VERSIONS * (FILE_OVERHEAD_BYTES + RECORD_BYTES)
-    return sum(state.charges().values()) > 3 * head.chunks * RECORD_BYTES + spare

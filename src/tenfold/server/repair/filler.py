@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import aclosing, closing
-from functools import cache
+from functools import cache, partial
 
 from tenfold.format import tree
 from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, SEGMENT_CHUNKS
@@ -19,6 +19,7 @@ from tenfold.server.repair.jobs import Job, Jobs
 from tenfold.server.repair.miscoded import condemning, is_miscoded
 from tenfold.server.repair.patch import Patch
 from tenfold.server.repair.pull import Pull, window_of
+from tenfold.server.repair.room import Room
 from tenfold.server.serving.shares import Shares
 
 _OTHERS = 4
@@ -31,13 +32,15 @@ IsNeeded = Callable[[int], bool]
 class _Turn:
     """A pull goes before all other repair while a save needs it, and otherwise by its file's danger."""
 
-    def __init__(self, jobs: Jobs, job: Job, is_needed: IsNeeded) -> None:
+    def __init__(self, jobs: Jobs, job: Job, is_needed: IsNeeded, take_room: Callable[[int], None]) -> None:
+        self._take_room = take_room
         self._jobs = jobs
         self._job = job
         self._is_needed = is_needed
         self._chunks = 0
 
     def start(self, chunks: int) -> None:
+        self._take_room(chunks)
         self._chunks = chunks
         if not self._is_needed(chunks):
             self._jobs.demote(self._job)
@@ -53,6 +56,7 @@ class Filler:
         self._peers = shares.peers
         self._transfers = transfers
         self._jobs = jobs
+        self._room = Room(shares.store)
 
     async def verify(self, job: Job, start: int) -> int | None:
         """Read the share from a chunk on. A copy can list only so much rot, so this may stop early, and says where."""
@@ -80,8 +84,7 @@ class Filler:
 
     def window(self, job: Job, start: int) -> list[Span]:
         """The next chunks that any copy lacks."""
-        missing = tree.merge(span for copy in self._to_fill(job) for span in copy.missing)
-        return window_of(tree.clip(missing, start, MAX_CHUNKS))
+        return window_of(tree.clip(self._missing(job), start, MAX_CHUNKS))
 
     async def fill(self, job: Job, inquiry: Inquiry, window: list[Span]) -> None:
         """The oldest copy goes first: most servers have that version, and later ones mostly lack the same chunks."""
@@ -115,7 +118,14 @@ class Filler:
                 if key != self._peers.key and recovery.is_current(answer, header)
             )
             job.rank = min(job.rank, danger.rank(job.index, job.share, max(live, NEEDED_SHARES), ()))
-        return Pull(self._shares, self._transfers, patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
+        turn = _Turn(self._jobs, job, is_needed, partial(self._take_room, job))
+        return Pull(self._shares, self._transfers, patch, job.index, job.share, turn)
+
+    def _take_room(self, job: Job, chunks: int) -> None:
+        self._room.take(job, chunks, max(chunks, tree.total(self._missing(job))))
+
+    def _missing(self, job: Job) -> list[Span]:
+        return tree.merge(span for copy in self._to_fill(job) for span in copy.missing)
 
     def _postponed(self, inquiry: Inquiry, copies: list[Copy]) -> set[bytes]:
         """Each version costs round trips, and a writer that kept trying leaves many. So of those that others list, the

@@ -12,6 +12,7 @@ from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.staging import Staging
 
 MAX_UPLOADS = 1024
+_DROPPED_S = 5.0
 IDLE_S = 1200.0
 """A large save outlasts an outage of a quarter of an hour, and then reuses its parts."""
 QUIET_S = 3.0
@@ -47,13 +48,19 @@ class Uploads:
 
         They are proved again before they count, so nothing rests on its being a repeat of the same change.
         """
+
+        def is_given_up(upload: tuple[Staging, asyncio.TimerHandle], sent_on: Connection) -> bool:
+            """A process makes one upload of a file at a time. A line that has dropped still looks open for a while."""
+            quiet_s = IDLE_S - upload[1].when() + asyncio.get_running_loop().time()
+            return upload[0].header.sequence < header.sequence and (sent_on is peer or quiet_s > _DROPPED_S)
+
         key = _key(peer.admission.key, header, share)
         left = [
             other
             for other, gone in self._sent_on.items()
             if other._replace(session=key.session) == key
             and gone.device_key == peer.device_key
-            and not gone.channel.is_attached()
+            and (not gone.channel.is_attached() or is_given_up(self._under_way[other], gone))
         ]
         if peer.closed or not left:
             return []

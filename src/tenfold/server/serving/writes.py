@@ -30,6 +30,7 @@ from tenfold.protocol.wire.messages import (
     Withdraw,
     Write,
 )
+from tenfold.server.limits import reserve
 from tenfold.server.serving.bases import Admit, Bases
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.reads import Reads, StandingOf
@@ -113,6 +114,9 @@ class Writes:
             state = await self._store.load(index)
             if refused := self._wrong_share(header, share, request.stamp):
                 return refused
+            if isinstance(request, Write):
+                spans = [(first, len(records) // RECORD_BYTES) for first, records in request.runs]
+                state = await reserve.prepare(self._store, state, header, share, spans)
             if isinstance(request, Write) and (not request.base or state.copy(request.base, share)):
                 rule: Rule = partial(self._written, request, header)
             else:
@@ -156,7 +160,12 @@ class Writes:
                     self._shares.peers.host, len(request.records) // RECORD_BYTES, partial(check, request.proof)
                 )
             return Done()  # Its commit needs no parts, and any reader could send these.
-        sender = peer.admission.key
+        sender, spans = peer.admission.key, [(request.first, len(request.records) // RECORD_BYTES)]
+        try:
+            state = await reserve.prepare(self._store, state, header, request.share, spans)
+        except Refusal:
+            self.uploads.end(sender, header, request.share)
+            raise
         upload = self.uploads.find(sender, header, request.share)
         # An upload that has begun goes on even if it is overtaken, because its next attempt reuses the parts.
         if not upload or upload.header.id != header.id:

@@ -1,0 +1,77 @@
+"""Only live data fills a disk, and it never takes the room that repair and overwrites need."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from tenfold.errors import RefusedError
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.refusal import Refusal
+from tenfold.server.repair.jobs import Job
+from tenfold.server.repair.room import Room
+from tests.simulation.machines import outcome
+from tests.simulation.splicing import created
+from tests.simulation.world import simulated
+
+DISK_BYTES = 16 << 20
+
+
+async def shrink_disks(world):
+    for server in world.servers:
+        server.kill()
+        server.drive.capacity_bytes = DISK_BYTES
+        server.start()
+    await asyncio.sleep(20)
+
+
+@simulated(converges=False)
+async def test_a_share_that_a_returning_server_has_no_room_for_does_not_keep_the_others_from_it(world):
+    await shrink_disks(world)
+    away, step = world.servers[0], 2 << 20
+    large, small = [await created(world, world.random.randbytes(size)) for size in (10 * step, step)]
+    away.kill()
+    for at in range(0, 10 * step, step):
+        await large.write(at, world.random.randbytes(step))
+    away.start()
+    await asyncio.sleep(60)
+    await small.write(0, world.random.randbytes(step))
+    await asyncio.sleep(60)
+    [copy] = (await away.state(small.cap.index)).copies
+    assert copy.header == small.header and not copy.missing
+
+
+def test_repairs_begin_only_as_far_as_they_can_all_end():
+    room = Room(SimpleNamespace(free_bytes=2500 * RECORD_BYTES, used_bytes=7500 * RECORD_BYTES))
+    first, second, third = (Job(bytes([number]), 0, running=True) for number in range(3))
+    room.take(first, 500, 1000)
+    room.take(second, 500, 1000)
+    with pytest.raises(Refusal, match="must end first"):
+        room.take(third, 500, 1000)
+    room.take(first, 500, 500)
+    second.running = False
+    room.take(third, 500, 1000)
+
+
+@simulated(converges=False)
+async def test_filling_holes_stops_where_growth_does_and_overwrites_go_on(world):
+    await shrink_disks(world)
+    ledger, image = await created(world, world.random.randbytes(1 << 20)), await created(world, b"")
+    await image.truncate(1 << 30)
+    at = 0
+    for step in 1 << 20, 64 << 10:
+        while not isinstance(await outcome(image.write(at, world.random.randbytes(step))), RefusedError):
+            at += step
+        await asyncio.sleep(10)
+    assert min(server.server.store.free_bytes for server in world.servers) > DISK_BYTES // 10
+    for file in ledger, image:
+        await file.write(0, world.random.randbytes(512 << 10))
+
+
+@simulated(converges=False)
+async def test_a_new_file_waits_for_the_room_of_a_deleted_one(world):
+    await shrink_disks(world)
+    device = world.device()
+    for _ in range(3):
+        file = await device.run(device.grid.create(world.random.randbytes(18 << 20)))
+        await device.run(file.delete())
