@@ -68,3 +68,15 @@ async def test_numbered_appends_go_on_through_rotations(world, by_name):
     await rotating
     await asyncio.sleep(30)
     assert not (await file.device.run(append(number + 1))).repeated
+
+
+@pytest.mark.xfail(strict=True, reason="a header has room for one record, and names are hashed with that record's salt")
+@simulated(converges=False)
+async def test_a_file_with_counts_of_its_own_also_takes_over_those_of_the_one_that_it_replaces(world):
+    log = await Log().make(world)
+    file = await opened(world, log.cap)
+    await file.append(b"a", once="till:1")
+    await log.device.run((log.folder / "new").create(b""))
+    await log.device.run((await log.device.run((log.folder / "new").open())).append(b"b", once="shop:1"))
+    await log.device.run((log.folder / "new").rename(log.folder / "log"))
+    assert (await file.append(b"a", once="till:1")).repeated

@@ -75,3 +75,18 @@ async def test_a_new_file_waits_for_the_room_of_a_deleted_one(world):
     for _ in range(3):
         file = await device.run(device.grid.create(world.random.randbytes(18 << 20)))
         await device.run(file.delete())
+
+
+@pytest.mark.xfail(strict=True, reason="a directory's save brings records, for which the ballast is not given up")
+@simulated(converges=False)
+async def test_a_name_can_be_removed_while_another_program_has_filled_four_disks(world):
+    device = world.device()
+    path = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "large"
+    await device.run(path.create(world.random.randbytes(1 << 20)))
+    await asyncio.sleep(70)
+    for server in world.servers[:4]:
+        server.kill()
+        server.drive.fill()
+        server.start()
+    await asyncio.sleep(20)
+    await device.run(path.remove(final=True))

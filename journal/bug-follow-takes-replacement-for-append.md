@@ -1,0 +1,15 @@
+# No fix is possible: `follow` takes a replacement for an append if it keeps the last 32 KiB in place
+
+Found by a reading of the journal.
+
+**How it showed.** A `replace` whose content has the old file's last 32 KiB at the same offsets, and more after them, is followed
+as an append.
+
+**Cause.** Take a file A+T, and replace it by B+T+N, with B as long as A. Overwriting A by B in place and appending N gives the
+same bytes in the same chunks. `follow` must go on after the second, as the manual says and a test holds. A follower may see only
+the last version of either.
+
+**Fix.** None. Marking replacements in the header would end the followers of a synced folder's growing log, which it sends by
+`replace`.
+
+**Test.** `tests/simulation/test_follow.py`: `test_it_goes_on_after_edits_that_leave_the_end_in_place` holds the other side.
