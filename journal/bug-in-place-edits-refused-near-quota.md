@@ -6,8 +6,8 @@ Found by an independent tester of the core.
 
 **Cause.** Servers allowed a file's versions three times its size, and a device keeps four in flight above the saved one.
 
-**Fix.** The allowance has room for two more of the batches that can follow each other.
+**Fix.** The allowance has room for one more of the batches that can follow each other.
 
-**Cost.** Up to 1 MiB more of a greedy member's data for each file.
+**Cost.** Up to half a MiB more of a greedy member's data for each file.
 
 **Test.** `tests/simulation/test_exact_quotas.py`: `test_overwrites_that_follow_each_other_pass_a_full_quota`.

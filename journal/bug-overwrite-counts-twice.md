@@ -6,8 +6,11 @@ Found by an independent tester of the core.
 
 **Cause.** Both versions were charged, so servers refused the appends, and the device made room.
 
-**Fix.** Unconfirmed versions are charged only beyond what honest saves take. For the same reason a replacement needs room only
+**Fix.** Unconfirmed versions are charged only once they pass what honest saves take. For the same reason a replacement needs room only
 for what it adds; it had needed room for all that it wrote.
+
+**Tried or weighed in vain.** Charging only the part of a pile beyond that allowance let a greedy member store one version more,
+which an existing test caught. A pile that passes it is charged in full.
 
 **Cost.** A greedy member could already pile three versions on each file at a full quota. Those are now uncharged below it too.
 

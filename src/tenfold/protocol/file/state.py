@@ -19,11 +19,10 @@ FILE_OVERHEAD_BYTES = 2048
 """Charged for every file and version besides its records, so that empty ones are not free."""
 
 
-def _spare_bytes(chunks: int) -> int:
-    """Two whole overwrites, two more of those that a device sends without waiting, and a few small versions."""
-    return (
-        2 * chunks + 2 * min(chunks, _FOLLOWING_CHUNKS) + SPARE_VERSIONS
-    ) * RECORD_BYTES + SPARE_VERSIONS * FILE_OVERHEAD_BYTES
+def _allowed_bytes(chunks: int) -> int:
+    """A file, two overwrites of it, a third of those that a device sends without waiting, and a few small versions."""
+    copies_bytes = (3 * chunks + min(chunks, _FOLLOWING_CHUNKS)) * RECORD_BYTES
+    return copies_bytes + SPARE_VERSIONS * (FILE_OVERHEAD_BYTES + RECORD_BYTES)
 
 
 class Copy(msgspec.Struct, frozen=True, gc=False):
@@ -136,21 +135,22 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         return next((copy.header for copy in reversed(self.copies) if copy.share == share), None)
 
     def charges(self) -> dict[bytes, int]:
-        """Bytes of this server's disk, by the member who pays: the largest copy, and any versions that have piled up.
+        """Bytes of this server's disk, by the member who pays: the largest copy, or all of them if they have piled up.
 
         A deletion is free if it is the newest or saved. `server/limits/quota.py` bounds how fast those can be made.
         """
         charges: dict[bytes, int] = {}
-        for (owner, _), (chunks, piled_bytes) in self._piles().items():
-            charges[owner] = charges.get(owner, 0) + max(chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES, piled_bytes)
+        for (owner, _), (chunks, size) in self._piles().items():
+            charged = size if size > _allowed_bytes(chunks) else chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
+            charges[owner] = charges.get(owner, 0) + charged
         return charges
 
     def is_piled_up(self) -> bool:
         """Whether unconfirmed versions take more than the saves of honest devices do while they are under way."""
-        return any(piled > chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES for chunks, piled in self._piles().values())
+        return any(size > _allowed_bytes(chunks) for chunks, size in self._piles().values())
 
     def _piles(self) -> dict[tuple[bytes, int], tuple[int, int]]:
-        """By owner and share: the chunks of the largest copy, and the bytes of all, less what is allowed for saves."""
+        """By owner and share: the chunks of the largest copy, and the bytes that all of them take."""
         piles: dict[tuple[bytes, int], tuple[int, int]] = {}
         for copy in self.copies:
             if copy.header.deleted and copy.header in (self.head, self.final_deletion()):
@@ -159,7 +159,7 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
             stored = copy.added_chunks if key in piles else copy.header.chunks
             chunks, size = piles.get(key, (0, 0))
             piles[key] = max(chunks, copy.header.chunks), size + stored * RECORD_BYTES + FILE_OVERHEAD_BYTES
-        return {key: (chunks, size - _spare_bytes(chunks)) for key, (chunks, size) in piles.items()}
+        return piles
 
     def encode(self, before: "FileState | None" = None) -> bytes:
         """Copies that the state `before` has too get only their ids. `changed_to` undoes that."""
