@@ -14,15 +14,15 @@ from tenfold.protocol.file.grants import Grant
 from tenfold.protocol.file.twins import Votes, votes_by_order
 
 SPARE_VERSIONS = 8
-_FOLLOWING_CHUNKS = 128
+_FOLLOWING_CHUNKS = 256
 FILE_OVERHEAD_BYTES = 2048
 """Charged for every file and version besides its records, so that empty ones are not free."""
 
 
 def _allowed_bytes(chunks: int) -> int:
-    """A file, two overwrites of it, a third of those that a device sends without waiting, and a few small versions."""
-    copies_bytes = (3 * chunks + min(chunks, _FOLLOWING_CHUNKS)) * RECORD_BYTES
-    return copies_bytes + SPARE_VERSIONS * (FILE_OVERHEAD_BYTES + RECORD_BYTES)
+    """A file with two overwrites and a few small versions, or with the four that a device sends without waiting."""
+    overwritten = 3 * chunks * RECORD_BYTES + SPARE_VERSIONS * (FILE_OVERHEAD_BYTES + RECORD_BYTES)
+    return max(overwritten, (chunks + 4 * min(chunks, _FOLLOWING_CHUNKS)) * RECORD_BYTES + 5 * FILE_OVERHEAD_BYTES)
 
 
 class Copy(msgspec.Struct, frozen=True, gc=False):
