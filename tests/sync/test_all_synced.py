@@ -11,11 +11,15 @@ import pytest
 import tenfold
 from tenfold import Kind
 from tenfold.base import system
+from tenfold.client.directory.upkeep import Upkeep
 from tenfold.frontends.sync import folder, scanning, workers
-from tenfold.frontends.sync.health import Health, State
+from tenfold.frontends.sync.health import Health, Pulse, State
+from tenfold.frontends.sync.ignoring import Rules
 from tenfold.frontends.sync.planner import Do, Step
+from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.status import describe
 from tenfold.frontends.sync.steps import Steps
+from tenfold.frontends.sync.sweep import Sweep
 from tenfold.frontends.sync.trees import Local, Remote, Synced
 from tests.live_grid import wait_for
 from tests.sync.test_databases import make
@@ -88,6 +92,29 @@ async def test_a_deletion_does_not_go_by_a_register_that_a_finished_move_has_dro
     run = Steps.run
     monkeypatch.setattr(Steps, "run", as_it_was)
     assert not (await a.once_in_process()).problems and on_grid() == {"d/y": b"y"}
+
+
+async def test_a_name_that_is_added_while_its_directory_is_being_listed_is_found(a, root, monkeypatch):
+    async def overtaken(directory, entries):
+        monkeypatch.setattr(Upkeep, "_settled_each", settled_each)
+        (root / "new").create(b"new")
+        await directory.session.file(directory.cap).stat()  # As a step does to check its path.
+        return await settled_each(directory, entries)
+
+    async def glance(sweep, cap):
+        return [await sweep._remote.grid.file(cap).own_header()]
+
+    monkeypatch.setattr("tenfold.frontends.sync.sweep.READ_REQUESTS", 0)
+    monkeypatch.setattr(Sweep, "_glance", glance)  # A single holder may lag.
+    settled_each = Upkeep._settled_each
+    async with tenfold.connect(a.home) as grid:
+        remote = RemoteTree(grid, [await grid.path(a.cap).cap()], {}, ())
+        monkeypatch.setattr(Upkeep, "_settled_each", overtaken)
+        while not remote.is_current:
+            await remote.refresh(Rules())
+        await Sweep(remote, lambda: None, lambda: True, Pulse(a.top))._visit(remote.nodes[""].identity)
+        await remote.refresh(Rules())
+    assert "new" in remote.nodes
 
 
 def test_a_change_that_has_no_step_yet_is_waiting(tmp_path):

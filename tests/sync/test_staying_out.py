@@ -105,11 +105,18 @@ async def test_an_upload_ends_when_its_file_is_left_out(a, on_grid, monkeypatch,
     assert on_grid().get("film") == before
 
 
-@pytest.fixture(params=["no times of birth", "copied"])
+@pytest.fixture(params=["no times of birth", "copied", "overlaid"])
 def fickle(request, tmp_path, monkeypatch):
     """A scanned folder whose identities do not last."""
     if request.param == "no times of birth":
         monkeypatch.setattr(system, "_LIBC", None)
+    if request.param == "overlaid":
+
+        def birth(place, found):
+            """Whatever the test gives the time 1 has been copied up by that."""
+            return (5, system._MOUNT_ROOT) if place == str(tmp_path) else (9 if found.st_mtime == 1 else 2, 0)
+
+        monkeypatch.setattr(system, "_birth", birth)
     (top := tmp_path / "folder").mkdir()
     for path in "private/diary", "project/.env":
         (top / path).parent.mkdir(), (top / path).write_bytes(SECRET)

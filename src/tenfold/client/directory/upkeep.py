@@ -83,9 +83,12 @@ class Upkeep:
 
     async def entries(self) -> list[Entry]:
         """As of one version, in order of their names."""
-        _, entries, hidden = await self._table.listing()
+        return (await self.entries_with_version())[0]
+
+    async def entries_with_version(self) -> tuple[list[Entry], str]:
+        version, entries, hidden = await self._table.listing()
         self._watch_each(hidden)
-        return await self._settled_each(entries)
+        return await self._settled_each(entries), version
 
     # ---- Changing ----
 

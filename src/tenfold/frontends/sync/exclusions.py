@@ -28,8 +28,8 @@ from tenfold.frontends.sync.displaced import Hideout
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, is_temporary, read_lists
 from tenfold.frontends.sync.likeness import Likeness
 from tenfold.frontends.sync.record import UnwritableError
-from tenfold.frontends.sync.system import keeps_births
-from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, child_of, is_within, name_of, parent_of
+from tenfold.frontends.sync.system import keeps_births, mount_above
+from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, birth_of, child_of, is_within, name_of, parent_of
 
 MOST_GONE = 10_000
 """Of the things that are no longer there and that the list still names, so many are remembered.
@@ -137,10 +137,14 @@ class Exclusions:
     def _likeness_if_needed(self) -> Likeness | None:
         inode, old = str(self._file.parent.stat().st_ino), self._inode
         self._inode, self._unsaved = inode, self._unsaved or inode != old
-        if old in ("", inode) and keeps_births(str(self._file.parent)):
-            return None
         noted = {path: (one.identity, one.is_directory) for path, one in self._noted.items() if one.identity}
-        others = [was.local.identity for was in list(self._synced.values())] if noted else []
+        if noted and old in ("", inode) and keeps_births(str(self._file.parent)):
+            # Only what is older than its mount can be in a lower layer.
+            mounted = birth_of(root) if (root := mount_above(self._file.parent)) else 0
+            noted = {path: one for path, one in noted.items() if birth_of(one[0]) < mounted}
+        if not noted:
+            return None
+        others = [was.local.identity for was in list(self._synced.values())]
         return Likeness(self._top, noted, others, same_inodes=self._has_scanned)
 
     def keep_hideouts(self, hideouts: dict[str, Hideout]) -> None:

@@ -1,14 +1,15 @@
 """Knowing a left-out thing again where identities do not last.
 
 On a disk with no time of birth, such as exFAT, each write changes an identity. A copy, or FAT's next mount, changes all
-of them. So when something that was left out has vanished, whatever is new and resembles it stays out.
+of them, and overlayfs that of whatever it copies up from a lower layer.
+So when something that was left out has vanished, whatever is new and resembles it stays out.
 """
 
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
-from tenfold.frontends.sync.trees import footing_of, name_of, parent_of
+from tenfold.frontends.sync.trees import birth_of, footing_of, name_of, parent_of
 
 
 class Likeness:
@@ -21,7 +22,7 @@ class Likeness:
         self, top: Path, noted: Mapping[str, tuple[str, bool]], others: Iterable[str], *, same_inodes: bool
     ) -> None:
         self._top, self._noted, self._same_inodes = top, noted, same_inodes
-        self._others = others
+        self._others = list(filter(None, others))
         self._by_trait: dict[tuple[str, str, bool], list[str]] = {}
         for path, (identity, is_directory) in noted.items():
             for trait in _traits(path, identity, is_directory):
@@ -44,16 +45,12 @@ class Likeness:
 
     def _is_other(self, trait: tuple[str, str, bool]) -> bool:
         """Files that were made together have one time."""
-        return trait[0] == "time" and any(_time_of(other) == trait[1] for other in self._others)
-
-
-def _time_of(identity: str) -> str:
-    return identity.partition(":")[2]
+        return trait[0] == "time" and any(str(birth_of(other)) == trait[1] for other in self._others)
 
 
 def _traits(path: str, identity: str, is_directory: bool) -> Iterator[tuple[str, str, bool]]:
     yield "inode", footing_of(identity)[0], is_directory
-    yield "time", _time_of(identity), is_directory
+    yield "time", str(birth_of(identity)), is_directory
     yield "name", name_of(path), is_directory
     if is_directory:
         yield "parent", parent_of(path), is_directory

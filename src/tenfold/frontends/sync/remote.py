@@ -251,7 +251,7 @@ class RemoteTree:
         self._unannounced.discard(identity)
         try:
             if cap.directory:
-                changed = await self._list(cap, unannounced=unannounced)
+                changed, listed = await self._list(cap, unannounced=unannounced)
             stat = (cap.directory and file.last_seen) or await file.stat()
         except TenfoldError as error:
             if isinstance(error, DeletedError) and not isinstance(self.failures.get(identity), DeletedError):
@@ -263,6 +263,8 @@ class RemoteTree:
             self._with_logs.add(identity)
         if not cap.directory:
             changed = not before or before.last_change != stat.last_change
+        elif stat.version != listed:
+            stat = Stat(0, 0, listed, stat.modified_ns)  # A step has read a later version, which the sweep must find.
         if self.stats.get(identity) is before:
             self.stats[identity] = stat
         else:
@@ -272,12 +274,13 @@ class RemoteTree:
         if changed and unannounced:
             self.announce(identity)
 
-    async def _list(self, cap: Cap, *, unannounced: bool) -> bool:
-        """Returns whether the entries have changed."""
+    async def _list(self, cap: Cap, *, unannounced: bool) -> tuple[bool, str]:
+        """Returns whether the entries have changed, and the version that has them."""
         identity, directory = identity_of(cap), self.grid.directory(cap)
         deleted = {what for what, error in self.failures.items() if isinstance(error, DeletedError)}
         old, entries = self._listings.get(identity), []
-        for entry in await directory.entries():
+        listed, version = await directory.entries_with_version()
+        for entry in listed:
             if not (entry.cap and identity_of(entry.cap) in deleted and entry.counted and not entry.next_cap):
                 entries.append(entry)
             elif isinstance(cap, WriteCap):
@@ -288,7 +291,7 @@ class RemoteTree:
             others = [self.caps[other] for other in self._listings if other != identity and other in self.caps]
             await each(others, self._look)
         self._listings[identity] = entries
-        return entries != old
+        return entries != old, version
 
     def _build(self, rules: Rules) -> list[Cap]:
         """Returns the directories and files that have to be looked at first, if there are any."""

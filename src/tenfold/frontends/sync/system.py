@@ -41,6 +41,12 @@ def keeps_births(path: str) -> bool:
     return _birth(path, os.lstat(path))[0] is not None
 
 
+def mount_above(place: Path) -> str:
+    """The identity of the root of the mount that has this place, if the system tells."""
+    identities = (identity_of(str(at), at.lstat()) for at in place.parents)
+    return next((identity for identity in identities if identity.endswith(MOUNTED)), "")
+
+
 def _birth(path: str, found: os.stat_result) -> tuple[float | None, int]:
     """And the attributes that statx gives with it."""
     born = found.st_ctime_ns if sys.platform == "win32" else getattr(found, "st_birthtime", None)

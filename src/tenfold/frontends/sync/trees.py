@@ -74,6 +74,10 @@ def footing_of(identity: str) -> tuple[str, bool]:
     return identity.partition(":")[0], identity.endswith(MOUNTED)
 
 
+def birth_of(identity: str) -> float:
+    return float(identity.split(":")[1])
+
+
 def parent_of(path: str) -> str:
     return path.rpartition("/")[0]
 
