@@ -7,10 +7,11 @@ import pytest
 
 from tenfold.config.cooperative import Cooperative, Offer
 from tenfold.config.keys import keep_roster
-from tenfold.errors import BadInputError
+from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 from tests.frozen.archive import ARCHIVES, unpack
 from tests.live_grid import tenfold, wait_for
 from tests.operations.test_cooperative import Member, coop, publish
@@ -143,3 +144,13 @@ def test_features_and_sections_of_a_later_build_outlast_amendments(keeper):
         cooperative.revoke("Ida")
     (book := book_of(keeper)).take_roster(cooperative.roster_raw)
     assert (book.roster.features, book.roster.sections) == (("teleport",), {"relays": b"\x91\1"})
+
+
+def test_no_roster_is_signed_that_could_not_be_published_and_rekeys_have_the_last_room(tmp_path):
+    cooperative = Cooperative.found(tmp_path / "coop", [offer(f"s{port}", port) for port in range(1, 11)])
+    cooperative.invite("Bob", 1)
+    cooperative._issue(revoked=tuple(number.to_bytes(32) for number in range(46_000)))
+    with pytest.raises(RefusedError, match="could not be published"):
+        cooperative._issue(revoked=tuple(number.to_bytes(32) for number in range(47_000)))
+    cooperative.rekey("Bob")
+    assert cooperative.roster.serial == 3 and len(cooperative.roster_raw) < MAX_FRAME_BYTES

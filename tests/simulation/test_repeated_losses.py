@@ -1,9 +1,15 @@
-"""A group that loses all ten disks does not begin again an era that it has had before."""
+"""Disks that are lost more than once, and servers that lose their key folders too."""
 
 import asyncio
 
-from tests.simulation.test_eras import empty, new_file, unrecorded
-from tests.simulation.test_returning_disks import put_back
+from tenfold.errors import UnavailableError
+from tenfold.protocol.membership.view import Tenure, Term
+from tenfold.protocol.wire.group_messages import Endorse
+from tests.simulation.test_eras import empty, lose_a_save, new_file, unrecorded
+from tests.simulation.test_false_eras import GROUP, endorsed
+from tests.simulation.test_membership_schedules import read_from, stored_everywhere
+from tests.simulation.test_returning_disks import put_back, unmounted
+from tests.simulation.test_usurpers import bid, tell
 from tests.simulation.world import simulated
 
 
@@ -24,3 +30,76 @@ async def test_a_revived_file_does_not_go_back_when_the_disks_of_an_earlier_era_
     await asyncio.sleep(5)
     await put_back(world, disks)
     assert await unrecorded(world, file, "read") == b"revived"
+
+
+async def missing_again(world, servers):
+    """Their folders are swapped for empty ones, one at a time. Returns the folders."""
+    disks = {}
+    for server in servers:
+        server.kill()
+        disks[server] = server.snapshot()
+        await empty(world, [server])
+        await asyncio.sleep(5)
+    return disks
+
+
+@simulated(converges=False)
+async def test_old_files_return_with_the_real_disks_after_two_substitutes(world):
+    old, newer, real = await unmounted(world)
+    await missing_again(world, real)
+    await newer.append(b"!")
+    await asyncio.sleep(5)
+    await put_back(world, real)
+    assert await read_from(world, old, world.servers) == b"v2"
+    assert await read_from(world, newer, world.servers) == b"newer!"
+
+
+@simulated(converges=False)
+async def test_the_first_substitutes_may_return_instead(world):
+    _, newer, real = await unmounted(world)
+    for server in real:
+        server.kill()
+    substitutes = {server: server.snapshot() for server in real}
+    await empty(world, real)
+    newest = await new_file(world)
+    await asyncio.sleep(5)
+    assert await read_from(world, newer, world.servers) is None
+    await put_back(world, substitutes)
+    assert [await read_from(world, file, world.servers) for file in (newer, newest)] == [b"newer"] * 2
+
+
+@simulated(converges=False)
+async def test_seven_founders_that_join_again_do_not_found_the_grid_anew(world):
+    file, holders = await stored_everywhere(world, b"thesis")
+    await asyncio.sleep(5)
+    for server in holders:
+        server.kill()
+    for server in holders[:7]:
+        server.set_up_again()
+    world.calm(dead=holders[7:])
+    await asyncio.sleep(60)
+    assert type(await unrecorded(world, file, "read")) is UnavailableError
+    world.calm()
+    await asyncio.sleep(20)
+    assert await unrecorded(world, file, "revive") is True
+    assert await unrecorded(world, file, "read") == b"thesis"
+
+
+@simulated(group_bits=0, converges=False)
+async def test_a_late_bid_for_a_second_era_costs_no_file_of_the_first(world):
+    file, (late, *others) = await lose_a_save(world)
+    joining = world.hold(Endorse, where=lambda request: request.holding)
+    making = asyncio.ensure_future(new_file(world))
+    await world.until(lambda: all(view.era == 1 for view in world.views(file)))
+    seat = late.server.membership.seat_of(GROUP)
+    tenure = Tenure(seat.view.bids[seat.slot].tenure.next_number(0, 2), late.key)
+    tenure = await endorsed(late, others, seat.slot, tenure)
+    joining.release()
+    made = await making
+    await asyncio.sleep(10)
+    view = seat.view.with_bid(seat.slot, bid(late, GROUP, seat.slot, Term(tenure, 1, 1)))
+    for server in others:
+        await tell(late, server, GROUP, view)
+    await asyncio.sleep(30)
+    assert {view.era for view in world.views(file)} == {2}
+    assert await read_from(world, made, world.servers) == b"newer"

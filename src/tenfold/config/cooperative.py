@@ -14,7 +14,7 @@ from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
 from tenfold.config.members import Applicant, Member, Members, read_members, write_members
 from tenfold.config.private import locked, make_private_folder, write_private
 from tenfold.config.records import damaged, read_record, write_record
-from tenfold.errors import BadInputError
+from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
@@ -22,9 +22,13 @@ from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.merging import merged, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
 from tenfold.protocol.membership.roster import Identity, Key, Roster, ServerEntry
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 KEY_FILE = "cooperative-key.json"
 MEMBERS_FILE = "members.json"
+MAX_ROSTER_BYTES = MAX_FRAME_BYTES * 7 // 8
+"""The rest of a message is for changes of address."""
+_KEPT_BYTES = MAX_FRAME_BYTES // 8
 
 
 class Offer(msgspec.Struct, frozen=True):
@@ -210,7 +214,18 @@ class Cooperative:
         self._sign(roster if roster.placement.servers == self.roster.placement.servers else balanced(roster))
 
     def _sign(self, roster: Roster) -> None:
-        self._keep_roster(roster, roster.sign(self._signer))
+        """A roster travels in one message. The last of that room is kept for shutting out stolen keys."""
+        raw = roster.sign(self._signer)
+        is_routine = (
+            len(roster.revoked) - len(self.roster.revoked) > TOTAL_SHARES or roster.quotas != self.roster.quotas
+        )
+        limit = MAX_ROSTER_BYTES - _KEPT_BYTES * is_routine
+        if len(raw) > limit:
+            raise RefusedError(
+                f"nothing was changed: the roster would have {len(raw):,} bytes, and could not be published beyond "
+                f"{limit:,}. Each revoked member takes 34, and each change of quota up to 60"
+            )
+        self._keep_roster(roster, raw)
 
     def _keep_roster(self, roster: Roster, raw: bytes) -> None:
         write_private(self.path / ROSTER_FILE, raw)

@@ -13,6 +13,7 @@ A server that has not caught up since it started may be running on an old disk. 
 
 from collections.abc import Collection, Container, Iterable, Mapping
 
+from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.membership.view import NO_SLOT, Council, View
@@ -100,6 +101,15 @@ def is_answered(view: View, answers: Mapping[bytes, Seen], revoked: Container[by
     informed = {key: seen.informed or (current and seen.memory >= Memory.VIEW) for key, seen in answers.items()}
     emptied = {key for key, seen in answers.items() if seen.memory is Memory.NOTHING}
     return is_polled(view, informed, emptied, revoked)
+
+
+def unheard_founders(view: View, answers: Container[bytes], ended: Container[bytes]) -> list[bytes]:
+    """Those to wait for before a group begins empty. An invitation can be used again, after both folders are lost.
+
+    Seven such servers are a poll by themselves, while three others may still have every file.
+    """
+    silent = [key for key in view.servers if key not in answers and key not in ended]
+    return silent if len(silent) >= NEEDED_SHARES and not any(bid.run for bid in view.bids) else []
 
 
 def counts_in(known: View, own: View, slot: int) -> bool:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection
 from tenfold.base.waiting import wait
 from tenfold.format.chunks import HASH_BYTES
 from tenfold.peers.polls import Answers
+from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.group_messages import Invite, Reopen
@@ -179,8 +180,11 @@ class Duty:
         """A new run of its own tenure can displace nobody, so that needs no poll first."""
         seat, now = self.seat, self._local.host.now()
         if seat.may_found:
-            await joining.look(seat, STRAGGLERS_S)
+            answers = await joining.look(seat, STRAGGLERS_S)
             if seat.may_found:
+                if silent := quorum.unheard_founders(seat.view, answers, self._local.book.roster.ends):
+                    seat.awaited = silent
+                    raise Setback("the other founders may have files")
                 await self._local.guard.join(seat.group, 0)
                 seat.keep(seat.slot, 0)
         if seat.slot == NO_SLOT:

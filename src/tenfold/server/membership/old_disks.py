@@ -100,7 +100,7 @@ class DiskCheck:
         log.info("the data folder that was missing is back")
         for seat in self._seats():
             doubts.forget(seat)
-        for index, logged in local.guard.substituted().items():
+        for index, logged in local.guard.substituted():
             await local.files.learn(index, partial(self._with_logged, index, logged))
 
     def _with_logged(self, index: bytes, logged: FileState, before: FileState) -> FileState:

@@ -29,6 +29,7 @@ SYNC_GAP_S = 30.0
 NEIGHBOURS_GAP_S = 60.0
 _VIEWS, _NEIGHBOURS = b"progress", b"progress/neighbours"
 _PAGE = 1024
+_LATER_FOLDERS = 8
 
 
 class RollbackGuard:
@@ -46,6 +47,8 @@ class RollbackGuard:
         self._joined: dict[Group, int] = {}
         """The groups that a substitute for the missing folder has joined, as in `Joined`."""
         self._logged: dict[bytes, bytes] = {}
+        self._logged_earlier: list[tuple[bytes, bytes]] = []
+        """By earlier substitutes, which may have known more of a file than the last."""
         self._signed: SignedPoint | None = None
         self._neighbours: dict[bytes, SignedPoint] = {}
         if raw := store.get_meta(_NEIGHBOURS):
@@ -69,15 +72,18 @@ class RollbackGuard:
         for entry in entries:
             if isinstance(entry, Joined):
                 self._joined[entry.group] = entry.era
+                self._logged_earlier += self._logged.items()
+                self._logged = {}
             else:
                 self._logged[entry.index] = entry.state
         if notes.progress:
             self._known = max(self._known, notes.progress.files)
-        return age_of(self._found, notes.progress, notes.missing)
+        ages = [age_of(self._found, notes.progress, missing) for missing in (notes.missing, *notes.later)]
+        return Age.RETURNED if Age.RETURNED in ages else ages[0]
 
-    def substituted(self) -> dict[bytes, FileState]:
+    def substituted(self) -> list[tuple[bytes, FileState]]:
         """For a folder that has returned: the files that changed on its substitute, where those were logged."""
-        return {index: FileState.decode(raw) for index, raw in self._logged.items()}
+        return [(index, FileState.decode(raw)) for index, raw in (*self._logged_earlier, *self._logged.items())]
 
     def is_superseded(self, group: Group) -> bool:
         """For a folder that has returned: whether its substitute served in this group, and logged nothing."""
@@ -89,6 +95,10 @@ class RollbackGuard:
         run = await self._next_run()
         if age is Age.RETURNED:
             self._begin_log(None)
+        elif age is Age.OLD and noted and self.is_logging and all(self._joined.values()):
+            notes.later = (*notes.later, Missing(noted.files, run))[-_LATER_FOLDERS:]
+            notes.append(Joined(*next(iter(self._joined.items()))))
+            self._logged = {}
         elif age is Age.OLD and noted and (self._joined or not notes.missing):
             self._begin_log(Missing(noted.files, run))
         # While no file changes, a backup from an earlier run has lost none.
@@ -112,7 +122,7 @@ class RollbackGuard:
 
     def _begin_log(self, missing: Missing | None) -> None:
         self._notes.begin_log(missing)
-        self._joined, self._logged = {}, {}
+        self._joined, self._logged, self._logged_earlier = {}, {}, []
         self.logged.set()
 
     # ---- While running ----
@@ -199,7 +209,7 @@ class RollbackGuard:
             while self.is_logging and (page := await self._store.scan(group.lo, group.hi, after, _PAGE)):
                 for after, state in page:
                     self._log(after, state)
-        self._logged = {}
+        self._logged, self._logged_earlier = {}, []
 
     def logs(self, index: bytes, state: FileState) -> bool:
         """Whether the file has changed on a substitute folder, in a new era."""
