@@ -107,7 +107,7 @@ def find_blockage(roster: Roster, answers: Mapping[bytes, tuple[Status, list[Gro
         for status in statuses:
             for group in status.group.at(roster.placement.bits):
                 reports[group][key] = status
-    needed, counts = Counter[bytes](), Counter[str]()
+    needed, counts = Counter[bytes](), Counter(groups=0, unpolled=0, unreadable=0, unsavable=0, full=0)
     for group in Group(0, 0).at(roster.placement.bits):
         told = reports[group].values()
         awaited = [key for status in told for key in status.awaited]
