@@ -9,6 +9,8 @@ import pytest
 
 from tenfold.errors import BadInputError, UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.statements import Header
+from tenfold.protocol.wire.messages import Write
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened, random_file, splice
 from tests.simulation.world import simulated
@@ -142,3 +144,17 @@ async def test_a_failed_call_can_be_repeated_with_its_file_object_and_refuses_it
     await getattr(file, how)(data, once="report:1")
     assert await file.read() == b"text"
     assert data.read() == b""
+
+
+@simulated(converges=False)
+async def test_a_creation_that_fails_at_its_name_can_be_repeated_with_its_file_object(world):
+    device, data = world.device(), io.BytesIO(b"text")
+    top = await device.run(device.grid.create(directory=True))
+    path, rival = device.grid.path(top.cap) / "name", world.device()
+    uploads = world.hold(Write, sources=[device], where=lambda write: Header.parse(write.header).index != top.cap.index)
+    creating = device.run(path.create(data))
+    await world.until(lambda: uploads.caught)
+    await rival.run((rival.grid.path(top.cap) / "name").create(b"rival"))
+    uploads.release()
+    assert isinstance(await outcome(creating), FileExistsError)
+    assert await device.run((await device.run(path.put(data))).read()) == b"text"

@@ -62,3 +62,10 @@ async def test_trimming_the_file_of_a_revoked_member_takes_it_over_only_within_t
     file = await opened(world, cap)
     assert isinstance(await outcome(file.truncate(4 * MB - 10_000)), TenfoldError)
     assert (await file.truncate(MB // 2)).size == MB // 2
+
+
+@simulated(converges=False)
+async def test_a_file_that_is_cut_and_grows_again_at_once_counts_once(world):
+    await set_quota(world, 3 * MB)
+    file = await created(world, world.random.randbytes(2 * MB))
+    await asyncio.gather(file.truncate(0), file.truncate(2 * MB))

@@ -80,3 +80,13 @@ async def test_a_file_with_counts_of_its_own_also_takes_over_those_of_the_one_th
     await log.device.run((await log.device.run((log.folder / "new").open())).append(b"b", once="shop:1"))
     await log.device.run((log.folder / "new").rename(log.folder / "log"))
     assert (await file.append(b"a", once="till:1")).repeated
+
+
+@simulated(converges=False)
+async def test_a_repeat_does_not_name_the_version_of_the_file_that_took_its_place(world):
+    log = await Log().make(world)
+    mine = await log.device.run((log.folder / "log").open())
+    await log.device.run(mine.replace(b"mine", once="editor:1"))
+    await log.rotate()
+    repeat = await log.device.run(mine.replace(b"mine", once="editor:1"))
+    assert repeat.repeated and repeat.version != (await log.device.run(mine.stat())).version

@@ -90,3 +90,18 @@ async def test_a_name_can_be_removed_while_another_program_has_filled_four_disks
         server.start()
     await asyncio.sleep(20)
     await device.run(path.remove(final=True))
+
+
+@simulated(converges=False)
+async def test_a_shorter_version_may_fill_only_holes_that_removals_left(world):
+    await shrink_disks(world)
+    rng, image, text = world.random, await created(world, b""), await created(world, world.random.randbytes(1_000_000))
+    await image.truncate(1 << 30)
+    await text.splice(500_000, 40_000)
+    for size in 2 << 20, 256 << 10, 16 << 10:
+        while not isinstance(
+            await outcome(text.device.run(text.device.grid.create(rng.randbytes(size)))), RefusedError
+        ):
+            pass
+    await text.replace(rng.randbytes(960_000))
+    assert isinstance(await outcome(image.replace(rng.randbytes(2 << 20))), RefusedError)

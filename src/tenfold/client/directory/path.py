@@ -34,7 +34,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.trash import Trashed
 from tenfold.client.directory.unsharing import Name, Unsharing, own_aliases
 from tenfold.client.local.scratch import scratch_file
-from tenfold.client.local.source import Data, Progress
+from tenfold.client.local.source import Data, Progress, putting_back
 from tenfold.errors import BadInputError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
 
@@ -222,9 +222,10 @@ class GridPath:
     ) -> File:
         """A new file, which appears under the name once it is whole."""
         holder = await self.holder()
-        entry = await holder.create(
-            self.name, data, mode=mode, mtime_ns=mtime_ns, replace=replace, progress=progress, wait=True
-        )
+        with putting_back(data):
+            entry = await holder.create(
+                self.name, data, mode=mode, mtime_ns=mtime_ns, replace=replace, progress=progress, wait=True
+            )
         return self.grid.file(entry.write_cap)
 
     async def put(self, data: Data, *, progress: Progress | None = None, resumable: bool = False) -> File:
@@ -239,10 +240,11 @@ class GridPath:
             holder = self._directory_of(trail[-1])
             # Another file may get the name during the upload.
             upload = Upload(self.name, lambda: nullcontext(data), progress=progress, keep_cap=True)
-            if resumable and self.grid.folder:
-                entry = await create_resumably(holder, upload, self.grid.folder)
-            else:
-                entry = await holder.create_one(upload, replace=True, wait=True)
+            with putting_back(data):
+                if resumable and self.grid.folder:
+                    entry = await create_resumably(holder, upload, self.grid.folder)
+                else:
+                    entry = await holder.create_one(upload, replace=True, wait=True)
             return self.grid.file(entry.write_cap)
         self._file_of(trail[-1])
         file = await self._lasting(trail[-1])

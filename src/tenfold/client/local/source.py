@@ -6,10 +6,10 @@ refused the second time: it would read as empty.
 
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import IO, Self
+from typing import IO, Self, cast
 from weakref import WeakValueDictionary
 
 from tenfold.base import system
@@ -26,7 +26,9 @@ Progress = Callable[[int, int], None]
 WINDOW_BYTES = MAX_RUN_CHUNKS * CHUNK_BYTES
 
 _spent: WeakValueDictionary[int, IO[bytes]] = WeakValueDictionary()
-"""By `id`: the streams that have given bytes which could not be put back."""
+"""By `id`: the streams that have given bytes to a call that failed."""
+_drained: WeakValueDictionary[int, IO[bytes]] = WeakValueDictionary()
+"""Those that have given bytes to any."""
 
 
 def check_size(size: int) -> None:
@@ -69,7 +71,7 @@ class Source:
         start = data.tell() if system.can_seek(data) else None
         if start is not None and _has_length(data):
             return cls(host, data)
-        copy, give_up = scratch_file(scratch), partial(_give_up, data)
+        copy, give_up = scratch_file(scratch), partial(_remember, _spent, data)
         try:
             while part := await host.offload(partial(_read_waiting, data)):
                 await host.offload(partial(copy.write, part))
@@ -78,7 +80,8 @@ class Source:
             give_up()
             copy.close()
             raise
-        is_empty = not copy.tell()
+        if not (is_empty := not copy.tell()):
+            _remember(_drained, data)
         copy.seek(0)
         return cls(host, copy, partial(data.seek, start) if start is not None else bool if is_empty else give_up)
 
@@ -141,9 +144,26 @@ class Source:
         return part
 
 
-def _give_up(stream: IO[bytes]) -> None:
+@contextmanager
+def putting_back(data: Data) -> Iterator[None]:
+    """For a call that can still fail after it has saved the data, as when it gives that a name."""
+    stream = cast(IO[bytes], data)
+    start = stream.tell() if hasattr(data, "seekable") and system.can_seek(stream) else None
+    _drained.pop(id(data), None)
+    try:
+        yield
+    except BaseException:
+        if start is not None:
+            with suppress(OSError, ValueError):
+                stream.seek(start)
+        elif id(data) in _drained:
+            _remember(_spent, stream)
+        raise
+
+
+def _remember(streams: WeakValueDictionary[int, IO[bytes]], stream: IO[bytes]) -> None:
     with suppress(TypeError):  # Only a class with slots has no weak references.
-        _spent[id(stream)] = stream
+        streams[id(stream)] = stream
 
 
 def _read_waiting(stream: IO[bytes]) -> bytes:

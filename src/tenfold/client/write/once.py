@@ -56,8 +56,8 @@ class AlreadyApplied(Exception):
         offset = self._place if self._place >= 0 else None
         if offset is None:
             is_own = current.unchanged_since(-1 - self._place)
-        else:  # Without a condition, the caller of an append never knew what else the file has.
-            is_own = if_version is None or if_version == Header.parse(current.header).parent.hex()
+        else:
+            is_own = if_version == Header.parse(current.header).parent.hex()
         if not is_own:
             current = Stat(current.size, current.sequence, NO_ID.hex(), current.modified_ns)
         return dataclasses.replace(current, offset=offset, repeated=True)
@@ -70,7 +70,7 @@ def _masked(salt: bytes, read_key: bytes) -> bytes:
 
 def rekeyed(section: bytes, old_key: bytes, new_key: bytes) -> bytes:
     """A file's record, for a file with another read key."""
-    return section and _masked(_masked(section[:_SALT_BYTES], old_key), new_key) + section[_SALT_BYTES:]
+    return section and _record(_masked(_masked(section[:_SALT_BYTES], old_key), new_key), _merged({}, section))
 
 
 def inherit(draft: Draft, former: Header, former_key: bytes, *, is_ending: bool) -> bool:
@@ -128,13 +128,18 @@ def _counts_in(section: bytes) -> Counts:
 
 
 def _merged(names: Counts, record: bytes) -> Counts:
-    for name, count in _counts_in(record).items():
-        if count[0] > names.get(name, (0, 0))[0] and (name in names or len(names) < MAX_NAMES):
-            names[name] = count
+    """With the counts of another file, whose sequence numbers mean nothing here."""
+    for name, (last, place) in _counts_in(record).items():
+        if last > names.get(name, (0, 0))[0] and (name in names or len(names) < MAX_NAMES):
+            names[name] = last, max(place, -1)
     return names
 
 
+def _record(salt: bytes, names: Counts) -> bytes:
+    return salt + b"".join(_ENTRY.pack(name, *count) for name, count in names.items())
+
+
 def _keep(draft: Draft, salt: bytes, names: Counts) -> None:
-    draft.sections[Tag.ONCE] = salt + b"".join(_ENTRY.pack(name, *count) for name, count in names.items())
+    draft.sections[Tag.ONCE] = _record(salt, names)
     if len(names) > _NAMES_BESIDE_FORMER:
         draft.sections.pop(Tag.FORMER, None)

@@ -73,9 +73,14 @@ class Quota:
         if head and (head.deed == header.deed or owner_of(head.deed).key == owner.key):
             if header.chunks < head.chunks and added_chunks <= 1:
                 return  # Cutting a file short rewrites at most its last chunk.
-            if (header.chunks <= head.chunks and not state.is_piled_up()) or _settles(state, header, added_chunks):
+            if _settles(state, header, added_chunks):
                 return
-            growth = (header.chunks - head.chunks) * RECORD_BYTES
+            # Until a smaller version is known to be saved, the larger one before it is still charged.
+            own = [copy.header for copy in state.copies if copy.header.deed == head.deed]
+            charged = max(other.chunks for other in (head, *own))
+            if header.chunks <= charged and not state.is_piled_up():
+                return reserve.check_room(self._store, added_chunks) if header.chunks > head.chunks else None
+            growth = (header.chunks - charged) * RECORD_BYTES
             if state.is_piled_up():
                 growth = max(growth, added_chunks * RECORD_BYTES) + FILE_OVERHEAD_BYTES
         else:

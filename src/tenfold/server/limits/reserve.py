@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from tenfold.format import tree
-from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.chunks import RECORD_BYTES, chunk_count
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
@@ -13,6 +13,8 @@ from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.store.store import CrampedError, DamagedError, Store
 
 RESERVED_PART = 5
+_REMOVAL_CHUNKS = 4
+_SAMPLES = 32
 
 
 def reserved_bytes(store: Store) -> int:
@@ -34,13 +36,25 @@ async def prepare(store: Store, state: FileState, header: Header, share: int, sp
     if store.free_bytes >= wanted_bytes or header.deleted:
         return state
     held = state.held(share)
-    holes = await _holes_among(store, held, share, spans) if held and header.size >= held.size else 0
+    holes = await _holes_among(store, held, share, spans) if held else 0
+    if held and holes and await _only_moves(store, held, header, share, holes):
+        holes = 0
     if holes or not held or header.chunks > held.chunks:
         with suppress(CrampedError):
             await store.make_room(CrampedError(wanted_bytes))
     if holes:
         check_room(store, holes)
     return await store.load(header.index)
+
+
+async def _only_moves(store: Store, held: Header, header: Header, share: int, holes: int) -> bool:
+    """Whether the bytes only move: in a removal, or when a file with a table is written anew."""
+    if header.size < held.size and holes <= _REMOVAL_CHUNKS:
+        return True
+    if held.plain or header.chunks > chunk_count(held.size):
+        return False
+    samples = [(held.chunks * at // _SAMPLES, 1) for at in range(_SAMPLES)]
+    return 2 * await _holes_among(store, held, share, samples) <= len(set(samples))  # Or else the file is sparse.
 
 
 async def _holes_among(store: Store, held: Header, share: int, spans: Sequence[Span]) -> int:
