@@ -210,3 +210,26 @@ def test_nothing_is_entrusted_to_a_pack_that_has_been_removed(how):
 
     later = ModelFile("later")
     simulate(scenario)
+
+
+@pytest.mark.parametrize("harm", ["removed", "cut"])
+def test_a_missing_pack_that_only_the_log_points_to_is_noticed_too(harm):
+    async def save(store):
+        store.put_meta(b"joined", b"yes")
+        await small.edit(store, 1, runs=[(0, 1)])
+        await uploaded.edit(store, 8, staged=[(0, 8)], synced=True)
+        await small.edit(store, 32, runs=[(0, 32)])
+        await store.sync()
+
+    async def scenario(machine):
+        await machine.run(save(await machine.start()))
+        machine.kill()
+        del machine.drive.files["pack-000000001"].data[100:]
+        if harm == "removed":
+            del machine.drive.files["pack-000000001"]
+        store = await machine.start()
+        assert store.head(uploaded.index).copies[-1].missing == ((0, 8),)
+        await machine.run(small.check(store, small.head.header.id))
+
+    small, uploaded = ModelFile("small"), ModelFile("uploaded")
+    simulate(scenario)

@@ -90,10 +90,11 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
     parts.files.written, parts.files.next_checkpoint = catalog.number, catalog.number + 1
     parts.checkpoints.advance(catalog.number)
     gapped: set[bytes] = set()
+    cut = _name_packs(parts, frames)
     for frame in frames:
         _replay(parts, frame, finished, lost, gapped)
     parts.heads.arrange()
-    is_short, mend = await note_shortfall(parts), mend or catalog.blocked
+    is_short, mend = await note_shortfall(parts, cut), mend or catalog.blocked
     log.synced_change = log.change
     if not whole:
         if catalog.number or not new:
@@ -147,6 +148,19 @@ async def _load_catalog(parts: Parts, lost: set[bytes]) -> None:
         parts.packs.count(row.used, 1)
         if row.pins:
             parts.files.get(index)
+
+
+def _name_packs(parts: Parts, frames: list[Replayed]) -> set[int]:
+    """Replaying begins new packs, which must not get the number of a missing one that the log points to.
+
+    Returns those that lack what it points to.
+    """
+    cut = set()
+    for delta in (_decode_saved(item).delta for frame in frames for _, item in frame.items if item):
+        for extent in delta.extents if delta else ():
+            if parts.packs.named(extent.pack).size < extent.end:
+                cut.add(extent.pack)
+    return cut
 
 
 def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes], gapped: set[bytes]) -> None:

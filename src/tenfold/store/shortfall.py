@@ -16,9 +16,9 @@ from tenfold.store.trees import Block, Fork, Mapped, Tree
 logger = logging.getLogger("tenfold.store")
 
 
-async def note_shortfall(parts: Parts) -> bool:
+async def note_shortfall(parts: Parts, cut: set[int]) -> bool:
     """Whether some file's state has changed. Nothing is freed, and repair finds the chunks sound if they return."""
-    short = {pack.number for pack in parts.packs.all.values() if pack.live > pack.size or not pack.size}
+    short = cut | {pack.number for pack in parts.packs.all.values() if pack.live > pack.size or not pack.size}
     if not short:
         return False
     indexes = [index for index, raw in parts.heads.rows.items() if raw and not short.isdisjoint(decode_row(raw).used)]
