@@ -14,7 +14,19 @@ from msgspec.structs import replace
 from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync import planner
 from tenfold.frontends.sync.planner import has_changed
-from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, child_of, is_within, parent_of
+from tenfold.frontends.sync.trees import (
+    DELETED,
+    TOP,
+    UNKNOWN,
+    Attempt,
+    Local,
+    Remote,
+    Synced,
+    child_of,
+    is_unknown,
+    is_within,
+    parent_of,
+)
 
 NAMES = "abcd"
 
@@ -164,7 +176,7 @@ class Device(Disk):
         if self.dying:
             raise Died
         for path, node in nodes.items():
-            if not (node and node.local.content == UNKNOWN):
+            if not (node and is_unknown(node.local.content)):
                 self.attempts.pop(path, None)
         self.synced = {path: node for path, node in (self.synced | nodes).items() if node}
 
@@ -219,6 +231,10 @@ class Device(Disk):
 
     def confirm(self, step):
         thing = self.theirs(step)
+        if planner.is_recreated(step.local, step.remote, step.synced) and step.path not in self.attempts:
+            is_same = thing.content == step.synced.local.content.removeprefix(DELETED)
+            remote = remote_node(thing) if is_same else replace(step.remote, content=UNKNOWN)
+            return self.put({step.path: Synced(step.synced.local, remote)})
         for attempt in self.attempts[step.path]:
             if attempt.sent and (attempt.sent.kind, attempt.sent.content) == (Kind.FILE, thing.content):
                 return self.agree(step, attempt.sent, remote_node(thing))

@@ -12,10 +12,12 @@ from tenfold import Kind
 from tenfold.client.directory import ancestry
 from tenfold.format.caps import WriteCap
 from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.planner import is_revived
+from tenfold.frontends.sync.planner import Do, is_revived
+from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import Remote
 from tests.live_grid import wait_for
+from tests.sync.test_races import Killed, planned
 
 OLD = {"plan": b"Monday's", "other": b"other"}
 NEW = OLD | {"plan": b"a colleague's week of work", "new": b"new"}
@@ -144,3 +146,39 @@ def test_a_directory_that_was_revived_and_then_unshared_counts_as_revived():
     was = Remote(Kind.DIRECTORY, identity="old")
     assert is_revived(Remote(Kind.DIRECTORY, identity="new", revival=b"mark"), was)
     assert not is_revived(Remote(Kind.DIRECTORY, identity="new"), was)
+
+
+@pytest.mark.parametrize("noticed", [False, True])
+async def test_deletions_that_had_not_been_sent_outlast_an_unshare(a, team, on_grid, noticed):
+    a.write({"d/x": b"x", "d/y": b"y", "e/edited": b"old"})
+    a.once()
+    a.shell("rm -r d e && mv new renamed")
+    if noticed:
+        async with planned(a, Do.MOVE_REMOTE) as folder:
+            folder.check_present = die
+    (team / "e/edited").put(b"new")
+    team.unshare()
+    a.once()
+    wanted = {"plan": NEW["plan"], "other": b"other", "renamed": b"new", "e/edited": b"new"}
+    assert a.files() == wanted and not (a / "d").exists()
+    assert on_grid() == {f"team/{path}": content for path, content in wanted.items()}
+
+
+def die():
+    raise Killed
+
+
+@pytest.mark.parametrize("mount", ["the same", "another"])
+async def test_on_fat_only_a_file_with_a_new_time_is_taken_for_an_edit(a, on_grid, monkeypatch, mount):
+    """A copy there has the same stamps as the original, but for inode numbers, which a mount changes too."""
+    monkeypatch.setattr("tenfold.frontends.sync.folder._keeps_ctime", lambda probe: False)
+    a.write(NEW)
+    await a.once_in_process()
+    if mount == "another":
+        with closing(Record(a / ".tenfold-sync/synced.db")) as record:
+            record.note("folder", b"another inode")
+    a.write({"plan": OLD["plan"], "other": b"edited"})
+    os.utime(a / "plan", (10**9, 10**9)), os.utime(a / "other", (2**32, 2**32))
+    await a.once_in_process()
+    found = on_grid()
+    assert (found["plan"], found["other"], len(found)) == (NEW["plan"], b"edited", 4)

@@ -12,7 +12,7 @@ from tenfold.frontends.sync.patience import BUSY_S, DELETION_S, DWINDLING_S, MUC
 from tenfold.frontends.sync.planner import Do, Step, plan
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.steps import Steps
-from tenfold.frontends.sync.trees import Local, Remote, Synced
+from tenfold.frontends.sync.trees import LEFT_OUT, Attempt, Local, Remote, Synced
 from tests.sync.test_left_out import LIST
 
 FILES = {"d/x": b"x", "d/y": b"y", "z": b"z"}
@@ -37,8 +37,7 @@ async def test_a_folder_that_is_emptied_during_a_fetch_deletes_nothing(a, root, 
 
 @pytest.mark.parametrize("side", ["the grid", "the folder"])
 def test_a_path_that_has_failed_does_not_hide_that_the_folder_was_emptied(side):
-    synced = {name: Synced(Local(Kind.FILE, b"c", name), Remote(Kind.FILE, b"v", name)) for name in "xyz"}
-    local, remote = {"": Local(Kind.DIRECTORY)}, {"": Remote(Kind.DIRECTORY)} | {at: synced[at].remote for at in synced}
+    local, remote, synced = three_files()
     if side == "the grid":
         remote["z"] = Remote(Kind.FILE, skip="it cannot be read")
     else:
@@ -162,3 +161,41 @@ def test_a_link_that_only_reads_can_be_deleted(a, root, live, on_grid):
     (a / "link").unlink()
     a.once()
     assert on_grid() == FILES
+
+
+def three_files():
+    """The trees, after all of them have gone from the folder."""
+    synced = {name: Synced(Local(Kind.FILE, b"c", name), Remote(Kind.FILE, b"v", name)) for name in "xyz"}
+    return {"": Local(Kind.DIRECTORY)}, {"": Remote(Kind.DIRECTORY)} | {at: synced[at].remote for at in synced}, synced
+
+
+def test_a_file_that_was_moved_to_where_it_is_left_out_does_not_hide_that_the_folder_was_emptied():
+    local, remote, synced = three_files()
+    local[".private/z"] = Local(Kind.FILE, identity="z", skip=LEFT_OUT)
+    assert plan(local, remote, synced, {}) == [Step(Do.REFILL, "")]
+
+
+@pytest.mark.parametrize("step", ["renamed", "replaced"])
+def test_a_folder_is_not_emptied_while_a_step_is_at_work_on_its_last_file(step):
+    (local, remote, synced), attempts = three_files(), {}
+    if step == "renamed":
+        local["final"] = synced["z"].local
+    else:
+        local["z"], attempts["z"] = synced["z"].local, [Attempt(agreed=synced.pop("z"))]
+    assert Step(Do.REFILL, "") not in plan(local, remote, synced, attempts, {"z"} - local.keys())
+
+
+async def test_files_that_are_written_anew_while_the_old_ones_are_being_fetched_are_edits(a, on_grid, monkeypatch):
+    async def rebuilding(steps, step):
+        if not a.files():
+            a.write(new)
+        await run(steps, step)
+
+    a.write(FILES)
+    a.once()
+    a.shell("rm -r *")
+    run, new = Steps.run, dict.fromkeys(FILES, b"new")
+    monkeypatch.setattr(Steps, "run", rebuilding)
+    await a.once_in_process()
+    a.once()
+    assert a.files() == on_grid() == new

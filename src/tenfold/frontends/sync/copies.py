@@ -67,7 +67,7 @@ def check_not_bare(top: Path, home: Path | None) -> None:
 
 
 class Origin:
-    def __init__(self, top: Path, lock: Path, record: Record, home: Path | None) -> None:
+    def __init__(self, top: Path, lock: Path, record: Record, home: Path | None, *, keeps_ctime: bool) -> None:
         self._top, self._record, self._mark = top, record, home and mark_of(top, home)
         self._turn_file, self._turn = lock.with_name("turn"), int(record.notes.get("turn", 0))
         self._identities = _identity(top), _identity(lock)
@@ -77,9 +77,10 @@ class Origin:
             "database": b"%d" % record.inode,
         }
         differ = {key for key, value in self._notes.items() if record.notes.get(key, value) != value}
-        # FAT numbers its inodes anew at each mount. No copy keeps the time of the last change, except on Windows.
+        # FAT numbers its inodes anew at each mount. A copy has a later ctime, where the disk has those.
         same_time = record.notes.get("lock changed") == self._notes["lock changed"] and sys.platform != "win32"
         self._is_renumbered = "folder" in differ and same_time
+        self._may_be_copy = not keeps_ctime and sys.platform != "win32"
         mark = _read(self._mark) if self._mark else _Mark()
         is_behind = mark.lock == self._identities[1] and mark.turn > self._turn
         self._is_copy = is_behind or bool(differ & {"folder", "database"} and not self._is_renumbered)
@@ -101,6 +102,9 @@ class Origin:
         if local[TOP].skip:
             return
         synced, notes = self._record.synced, self._record.notes
+        if self._may_be_copy:
+            self._may_be_copy = False
+            self._record.put({path: None for path in self._differing(local) if self._may_be_older(path, local[path])})
         if self._last_sign_at is None:
             self._last_sign_at = system.now() if synced else -OLDER_S
             self._record.put(dict.fromkeys([*self._record.attempts, *self._differing(local)]))
@@ -126,6 +130,12 @@ class Origin:
             self._record.flush()
             self._turn += 1
             self._show_turn()
+
+    def _may_be_older(self, path: str, node: Local) -> bool:
+        """On FAT a copy looks like the same folder, mounted again. Only a later time shows that a file was edited."""
+        was = self._record.synced[path].local.stamp
+        since_ns = max(modified_ns(was) if was else 0, self._record.written_ns if self._is_renumbered else 0)
+        return bool(node.stamp) and modified_ns(node.stamp) < since_ns
 
     def _differing(self, local: Mapping[str, Local]) -> list[str]:
         pairs = ((path, local[path], was.local) for path, was in self._record.synced.items() if path in local)

@@ -57,7 +57,7 @@ class Folder:
             # Network disks say of every file that it is open.
             self._tells_writers = is_open_for_writing(str(ignore)) is False
             self.keeps_ctime = _keeps_ctime(ignore)
-            self.origin = Origin(top, self.own / LOCK_FILE, self.record, home)
+            self.origin = Origin(top, self.own / LOCK_FILE, self.record, home, keeps_ctime=self.keeps_ctime)
             self.close = stack.pop_all().close
 
     def check_present(self) -> None:

@@ -12,6 +12,7 @@ from collections.abc import Iterable
 
 from tenfold.frontends.sync.content import modified_ns
 from tenfold.frontends.sync.planner import Do, Step
+from tenfold.frontends.sync.trees import Local, Synced
 
 DELETION_S = 1.0
 """A deletion waits this long, and until the folder has not shrunk for this long."""
@@ -64,7 +65,8 @@ class Patience:
         self._fetched = {path: at for path, at in self._fetched.items() if at > first - ARRIVAL_S}
 
     def note_plan(self, steps: Iterable[Step], now: float) -> None:
-        self._older = {step.path: self._older.get(step.path, now) for step in steps if _goes_back(step)}
+        older = (step.path for step in steps if step.do is Do.SEND and goes_back(step.local, step.synced))
+        self._older = {path: self._older.get(path, now) for path in older}
 
     @property
     def arrivals(self) -> Iterable[str]:
@@ -82,6 +84,5 @@ class Patience:
         return max(since + DELETION_S, shrinking, self._dwindled_at + DWINDLING_S, min(busy, since + BUSY_S))
 
 
-def _goes_back(step: Step) -> bool:
-    now, was = step.local.stamp if step.local else "", step.synced.local.stamp if step.synced else ""
-    return step.do is Do.SEND and bool(now and was) and modified_ns(now) < modified_ns(was)
+def goes_back(now: Local | None, was: Synced | None) -> bool:
+    return bool(now and now.stamp and was and was.local.stamp and modified_ns(now.stamp) < modified_ns(was.local.stamp))

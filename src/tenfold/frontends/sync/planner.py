@@ -8,6 +8,7 @@ A side has *changed* a path if its node differs from the one that it had when th
 | either | changed the file | Fetch it. If the contents differ and both changed, the folder's gets a conflict name |
 | removed it | did not change it | Remove it from the grid, on the same condition |
 | removed it | changed it | Fetch it: an edit beats a deletion |
+| removed it | has another file there | Compare that with what was removed, and go by one of the two rules above |
 | moved it | still has that very thing in the old place | Move it on the grid |
 | moved it | moved it elsewhere | The grid's name holds, and the folder's copy gets a conflict name |
 | has one kind of thing | has another | Remove the unchanged one, or else give the folder's a conflict name |
@@ -34,6 +35,7 @@ from msgspec.structs import replace
 
 from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync.trees import (
+    DELETED,
     LEFT_OUT,
     MOUNTED,
     TOP,
@@ -43,6 +45,7 @@ from tenfold.frontends.sync.trees import (
     Remote,
     Synced,
     above,
+    is_unknown,
     is_within,
     parent_of,
 )
@@ -122,6 +125,20 @@ def is_revived(node: Remote, was: Remote) -> bool:
     return node.revival != was.revival and (node.identity == was.identity or bool(node.revival))
 
 
+def is_recreated(local: Local | None, remote: Remote | None, was: Synced | None) -> bool:
+    """Whether a file that the folder has removed has another identity on the grid, as after `unshare`.
+
+    Only its content can tell whether that is an edit.
+    """
+    return bool(
+        not local
+        and remote
+        and was
+        and remote.kind is was.remote.kind is Kind.FILE
+        and not _is_same(remote, was.remote)
+    )
+
+
 def _with_notice(step: Step) -> Step:
     """A deletion is recorded before it is followed.
 
@@ -132,8 +149,8 @@ def _with_notice(step: Step) -> Step:
     local, remote = step.synced.local, step.synced.remote
     if step.do is Do.REMOVE_LOCAL:
         remote = replace(remote, content=UNKNOWN)
-    else:
-        local = replace(local, content=UNKNOWN, settled=False)
+    elif not is_unknown(local.content):
+        local = replace(local, content=DELETED + local.content if local.kind is Kind.FILE else UNKNOWN, settled=False)
     return step if Synced(local, remote) == step.synced else Step(Do.RECORD, step.path, local, remote, step.synced)
 
 
@@ -216,7 +233,7 @@ class _Planning:
     def is_emptied(self, arrivals: Container[str]) -> bool:
         """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them.
 
-        Nor do those that the scan could not see.
+        Nor do those that the scan could not see, or that were moved to where it cannot.
         """
 
         def shown(tree: Mapping[str, Local | Remote]) -> Iterator[str]:
@@ -226,12 +243,19 @@ class _Planning:
         here = self._here
         if not here.gone:
             return False
-        moved, unseen = {source for source, _ in here.moves()}, {path for path in here.unlike if here.tree[path].skip}
+        unseen, moved = {path for path in here.unlike if here.tree[path].skip}, set[str]()
+        for source, to in here.moves():
+            (unseen if here.tree[to].skip else moved).add(source)
+        replacing = (path for path in self._attempts if path not in here.was and path in here.tree)
+        if any(path not in arrivals and any(one.agreed for one in self._attempts[path]) for path in replacing):
+            return False
         had = 0
         for path in shown(here.was):
+            if is_within(path, moved):
+                return False
             if is_within(path, unseen) or path in arrivals:
                 continue
-            if path in here.tree or is_within(path, moved):
+            if path in here.tree:
                 return False
             had += 1
         return had > 1 or (had == 1 and not any(shown(here.tree)) and not any(is_within(at, unseen) for at in here.was))
@@ -276,6 +300,9 @@ class _Planning:
         """Adds their paths to `held`, and the new names of what was sent, which will then be moves."""
         steps = [step for path in sorted(self._attempts) if not is_within(path, held) and (step := self._confirm(path))]
         sent = {one.sent.identity for step in steps for one in self._attempts[step.path] if one.sent} - {""}
+        for path in sorted(self._here.gone - self._attempts.keys()):
+            if is_recreated(None, self._remote.get(path), self._synced[path]) and not is_within(path, held):
+                steps.append(self._step(Do.CONFIRM, path))
         held.update(step.path for step in steps)
         held.update(at for at in self._here.unlike if at not in self._synced and self._local[at].identity in sent)
         return steps

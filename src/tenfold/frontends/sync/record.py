@@ -17,7 +17,7 @@ from msgspec.structs import astuple
 
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.frontends.sync.trees import UNKNOWN, Attempt, Local, Remote, Synced, is_within
+from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, is_unknown, is_within
 
 FORMAT = 1
 RECORD_FILE = "synced.db"
@@ -73,6 +73,9 @@ class UnwritableError(TenfoldError):
 class Record:
     def __init__(self, path: Path) -> None:
         self.path = path
+        self._log = path.with_name(f"{path.name}-wal")
+        self.written_ns = max((file.stat().st_mtime_ns for file in (path, self._log) if file.exists()), default=0)
+        """When it last changed before it was opened."""
         self._connection = sqlite3.connect(path, isolation_level=None)
         self._run = self._connection.execute
         self._flushed = 0
@@ -88,7 +91,6 @@ class Record:
             self.attempts: dict[str, list[Attempt]] = {}
             for path, raw in self._run("SELECT * FROM attempts ORDER BY rowid"):
                 self.attempts.setdefault(path, []).append(_decode_attempt(raw))
-        self._log = self.path.with_name(f"{self.path.name}-wal")
         self.inode, self._log_inode = _inode(self.path), _inode(self._log)
 
     @property
@@ -104,7 +106,7 @@ class Record:
 
         That ends the paths' attempts. The notice of a deletion does not, since a save may still arrive ahead of it.
         """
-        ended = (path for path, node in nodes.items() if not (node and node.local.content == UNKNOWN))
+        ended = (path for path, node in nodes.items() if not (node and is_unknown(node.local.content)))
         self._write(nodes, {path: [] for path in ended if path in self.attempts})
 
     def move(self, top: str, to: str | None, begun: Sequence[Attempt] = ()) -> dict[str, Synced]:

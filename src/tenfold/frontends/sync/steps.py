@@ -35,12 +35,12 @@ from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.planner import Do, Step, has_changed, is_revived
+from tenfold.frontends.sync.planner import Do, Step, has_changed, is_recreated, is_revived
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
-from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, parent_of
+from tenfold.frontends.sync.trees import DELETED, TOP, UNKNOWN, Attempt, Local, Remote, Synced, parent_of
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
 
 log = logging.getLogger(__name__)
@@ -408,6 +408,8 @@ class Steps:
         assert step.remote
         entry, known = self._remote.entry(step.path, step.remote), self._remote.stats.get(step.remote.identity)
         attempts = self._record.attempts.get(step.path, ())
+        if not attempts and is_recreated(step.local, step.remote, step.synced):
+            return await self._compare_with_removed(step, entry)
         sent = {one.sent.content: one.sent for one in attempts if one.sent and one.sent.kind is Kind.FILE}
         if not (known and known.version) or any(local.size == known.size for local in sent.values()):
             like = self._local.on_disk(step.path) if step.local and step.local.kind is Kind.FILE else None
@@ -420,6 +422,16 @@ class Steps:
             # The save may have arrived, and been undone. So even the last agreed content is now a colleague's edit.
             self._record.put({step.path: Synced(replace(was.local, content=UNKNOWN, settled=False), was.remote)})
         self._record.forget_attempts(step.path)
+
+    async def _compare_with_removed(self, step: Step, entry: Entry) -> None:
+        assert step.synced
+        async with self._fetched(step.path, entry, None) as (_, theirs, remote):
+            if is_revived(remote, step.synced.remote):
+                raise ChangedError
+        is_same = theirs.content == step.synced.local.content.removeprefix(DELETED)
+        self._record.put(
+            {step.path: Synced(step.synced.local, remote if is_same else replace(remote, content=UNKNOWN))}
+        )
 
     async def _move_record(self, step: Step) -> None:
         self._record.move(step.path, step.to)

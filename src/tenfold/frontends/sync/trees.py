@@ -17,6 +17,8 @@ OTHER_DISK = "another disk is mounted here; sync it as a folder of its own"
 TWINS = "two names here differ only in their Unicode form; rename one"
 UNKNOWN = b"\0"
 """A content that nothing has."""
+DELETED = b"\0deleted:"
+"""Before the digest of a file whose deletion has been noted. Nothing has that content either."""
 MOUNTED = ":mounted"
 """How a local identity ends if something is mounted at that very place."""
 
@@ -67,6 +69,10 @@ class Attempt(msgspec.Struct, frozen=True, gc=False):
     """What its mode was set to."""
     agreed: Synced | None = None
     """A fetch was putting a file in place. This holds if the folder has that very file, unchanged."""
+
+
+def is_unknown(content: bytes) -> bool:
+    return content == UNKNOWN or content.startswith(DELETED)
 
 
 def footing_of(identity: str) -> tuple[str, bool]:
