@@ -213,3 +213,29 @@ async def test_a_save_by_renaming_keeps_the_cap_straight_after_a_move_that_died(
         if len(names := await names_of(home, "a/note", "b/note")) == 1:
             await home.do(f"save {names[0]} later")
             assert await home.shown(await home.session().aliases.get("cap")) == "later"
+
+
+async def test_a_link_that_was_made_to_a_closing_directory_can_be_removed_from_inside_it():
+    async for home in cut_off(["mkdir d"], "rm d"):
+        if await home.entries():
+            await home.do("ln d d/loop", "rm-r d/loop")
+            assert [*await home.entries()] == ["d"]
+
+
+async def test_a_move_that_is_undone_puts_back_a_file_that_has_eight_pointers():
+    home = await Household.make("mkdir a", "mkdir b", "put b/f text")
+    for _ in range(9):
+        await home.do("put b/tmp text")
+        await home.cap("b/tmp")
+        await home.do("mv-f b/tmp b/f")
+    versions = home.world.versions.copy(), home.world.pointers.copy()
+    for steps in itertools.count():
+        for state, version in zip((home.world.versions, home.world.pointers), versions, strict=True):
+            state.clear()
+            state.update(version)
+        await home.do("put a/x new")
+        async with home.asleep("mv-f a/x b/f", steps) as sleeper:
+            await home.run("ln a/x a/y")
+        assert (await home.files())["b/f"] == ("text" if isinstance(sleeper.error, ConflictError) else "new")
+        if not sleeper.slept:
+            break

@@ -10,6 +10,7 @@ import msgspec
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api import health
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.belongings import Part, visit_parts
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import PathError
@@ -90,7 +91,27 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
                 row["error"] = found.summary()
         return row | ({"error": str(errors[path])} if path in errors else {})
 
+    async def visit_part(part: Part) -> bool:
+        """One that has no name is shown only if something is wrong with it."""
+        if not part.role:
+            return part.label in sound
+        found = await health.check(grid.peers, part.cap.index)
+        if not found.servers or found.deleted:
+            return False
+        if found.shares < TOTAL_SHARES and action is not health.check:
+            with suppress(TenfoldError):
+                found = await action(grid.peers, part.cap.index)
+        problem = {"error": found.summary()} if found.bygone or found.shares < NEEDED_SHARES else {}
+        if problem or found.shares < TOTAL_SHARES:
+            unnamed.append({"path": part.label, "shares": found.shares} | problem)
+        return not problem
+
+    unnamed: list[dict[str, Any]] = []
     rows = await each(entries or [top], visit, FILES_AT_ONCE)
+    sound = {row["path"] for row in rows if "error" not in row}
+    if top in entries:
+        await visit_parts(grid, entries[top], visit_part, lambda *_: None, FILES_AT_ONCE)
+    rows += unnamed
     fewest = min(row["shares"] for row in rows)
     if arguments.json:
         _print_json({"shares": fewest, "files": rows})

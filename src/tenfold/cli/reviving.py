@@ -1,14 +1,18 @@
 """`tenfold revive`, for a file, a tree or the member's aliases."""
 
 import argparse
+from contextlib import suppress
 
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
-from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.belongings import Part, visit_parts
+from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.path import GridPath
-from tenfold.errors import BadInputError, TenfoldError
-from tenfold.format.caps import WriteCap
+from tenfold.client.directory.recounting import name_arrivals
+from tenfold.errors import BadInputError, BygoneError, NotFoundError, TenfoldError, UnavailableError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
 from tenfold.frontends.local import open_input
 
 
@@ -21,36 +25,84 @@ def add_revive(parser: argparse.ArgumentParser) -> None:
 
 
 async def _revive(grid: Grid, arguments: argparse.Namespace) -> None:
-    if arguments.recursive:
-        if arguments.cap is None or arguments.file is not None:
-            raise BadInputError("-r takes a CAP and no FILE")
-        return await _tree(grid, grid.path(arguments.cap))
+    if arguments.recursive and (arguments.cap is None or arguments.file is not None):
+        raise BadInputError("-r takes a CAP and no FILE")
     if arguments.cap is None:
         revived = await grid.aliases.revive()
-    elif arguments.file is None:
-        revived = await _with_bar(await grid.open(arguments.cap))
+        revived |= await _lists(grid)
     else:
-        with open_input(arguments.file) as data, progress_bar() as progress:
-            revived = await (await grid.open(arguments.cap)).revive(data, progress=progress)
+        path = grid.path(arguments.cap)
+        entry = await _reach(grid, path)
+        if arguments.recursive:
+            return await _tree(grid, entry.but(cap=entry.write_cap))
+        if arguments.file is None:
+            revived = await _one(grid, entry.write_cap)
+        else:
+            with open_input(arguments.file) as data, progress_bar() as progress:
+                revived = await grid.file(entry.write_cap).revive(data, progress=progress)
+        for cap in entry.pointers:
+            revived |= await _if_made(grid, cap)
+        if revived:
+            await grid.trash.recount()
     print("saved anew" if revived else "it can be read, and was left as it is")
 
 
-async def _with_bar(file: File) -> bool:
+async def _reach(grid: Grid, path: GridPath) -> Entry:
+    """The path's entry, after reviving the directories that lead to it."""
+    try:
+        return await path.entry()
+    except BygoneError:
+        if not path.names:
+            raise
+    if await _one(grid, (await _reach(grid, path.parent)).write_cap):
+        print(f"{shown(str(path.parent))}: saved anew")
+    return await path.entry()
+
+
+async def _one(grid: Grid, cap: Cap) -> bool:
     with progress_bar() as progress:
-        return await file.revive(progress=progress)
+        revived = await grid.file(cap).revive(progress=progress)
+    if revived and cap.directory:
+        await name_arrivals(grid, cap.write_cap())
+    return revived
 
 
-async def _tree(grid: Grid, top: GridPath) -> None:
-    """The walk lists a directory only after it has been revived."""
-    errors: dict[GridPath, TenfoldError] = {}
-    (await top.cap()).write_cap()
-    async for path, entry in top.walk(on_error=errors.__setitem__):
-        name = shown("/".join(path.names[len(top.names) :]) or ".")
+async def _if_made(grid: Grid, cap: Cap) -> bool:
+    try:
+        if (await grid.file(cap).own_header()).section(Tag.SUCCESSOR):
+            return False
+    except NotFoundError:
+        return False
+    except UnavailableError:
+        pass
+    with suppress(NotFoundError):  # What is left of it may be its deletion.
+        return await _one(grid, cap)
+    return False
+
+
+async def _lists(grid: Grid) -> bool:
+    """The member's other lists, on which every removal and every unsharing depends."""
+    return any([await _if_made(grid, cap) for cap in grid.trash.lists])
+
+
+async def _tree(grid: Grid, top: Entry) -> None:
+    errors: dict[str, TenfoldError] = {}
+
+    def note(part: Part, error: TenfoldError) -> None:
+        if errors.setdefault(part.label, error) is error:
+            print(f"{shown(part.label)}: {error}")
+
+    async def visit(part: Part) -> bool:
         try:
-            if any([await _with_bar(grid.file(cap)) for cap in entry.caps if isinstance(cap, WriteCap)]):
-                print(f"{name}: saved anew")
+            revive = _if_made if part.role else _one
+            if isinstance(part.cap, WriteCap) and await revive(grid, part.cap):
+                print(f"{shown(part.label)}: saved anew")
         except TenfoldError as error:
-            errors[path] = error
-            print(f"{name}: {error}")
+            note(part, error)
+        return part.label not in errors
+
+    await _lists(grid)
+    await visit_parts(grid, top, visit, note, 1)
+    await grid.trash.recount()
     if errors:
         raise next(iter(errors.values()))

@@ -67,9 +67,11 @@ async def _tidy(grid: Grid, arguments: argparse.Namespace) -> None:
             f"it is now {HOME}:{shown(name)}" if name else f"'tidy' puts it into {HOME}: once that is a tree of its own"
         )
         print(f"{shown(seen[cap])} had dropped out of its tree; {now}", flush=True)
-    await grid.trash.expire_everywhere()
-    async for cap in unprinted_caps(grid):
-        print(f"{cap} was made here by a command that did not live to print it; 'tenfold rm' frees it", flush=True)
+    reach = await grid.trash.expire_everywhere()
+    in_use = {cap.index for item in reach.items for cap in item.entry.caps} | (reach.aliases or set())
+    async for cap in unprinted_caps(grid, in_use):
+        advice = "look at it, and remove it only if nobody uses it"
+        print(f"{cap} was made here by a command that may not have lived to print it; {advice}", flush=True)
     if errors:
         raise errors[0]
 

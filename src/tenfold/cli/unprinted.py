@@ -7,7 +7,7 @@ nobody could free. A large upload that is interrupted keeps it there, and a repe
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Container
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import IO
@@ -110,13 +110,18 @@ async def _free(grid: Grid, cap: Cap, ticket: Ticket) -> None:
         ticket.forget()
 
 
-async def unprinted_caps(grid: Grid) -> AsyncIterator[Cap]:
-    """The caps that may never have been printed. Each is given until its file has been deleted."""
+async def unprinted_caps(grid: Grid, in_use: Container[bytes]) -> AsyncIterator[Cap]:
+    """The caps that may never have been printed. Each is given until its file is deleted, or its index is in use.
+
+    A folder that was restored from a backup also has the notes of uploads that ended well.
+    """
     for note in sorted(grid.folder.glob("*" + SUFFIX)) if grid.folder else ():
         with suppress(FileNotFoundError, BadInputError):
             cap = parse_cap(parse_ticket(note.read_bytes())[0])
             found = await presence(grid.file(cap))
-            if found is Presence.EXISTS:
+            if cap.index in in_use:
+                _forget(note)
+            elif found is Presence.EXISTS:
                 yield cap
             elif found is Presence.DELETED:
                 await grid.file(cap).delete(missing_ok=True)  # The notice that frees its space may not have left.

@@ -302,11 +302,15 @@ class File(Reader):
 
         That gives up whatever was saved since, even if its servers return. Returns False if the file needed nothing.
         The whole file is read first. One chunk that is lost beyond repair is reason enough.
+        A pointer is saved anew as a pointer, and `data` goes to the file that it leads to.
         """
+        return await self._revive(data, progress)
+
+    async def _revive(self, data: Data | Source | None, progress: Progress | None) -> bool:
         from tenfold.client.api.health import salvage
         from tenfold.client.read.rot import check_lost, has_lost_chunk
 
-        readable = 0
+        readable, is_pointer = 0, False
 
         async def read_on() -> None:
             nonlocal readable
@@ -328,11 +332,16 @@ class File(Reader):
             await read_on()
             return False
         if self._last is not self:
-            return await self._last.revive(data, progress=progress)
-        async with await Source.of(self._peers.host, data or b"", self._scratch) as source:
+            return await self._last._revive(data, progress)
+        async with (
+            contextlib.nullcontext(data)
+            if isinstance(data, Source)
+            else await Source.of(self._peers.host, data or b"", self._scratch)
+        ) as source:
             check_size(source.size)
 
             async def apply(draft: Draft) -> None:
+                nonlocal is_pointer
                 if draft.snapshot and not await is_rotten(draft.snapshot.header):
                     raise FileExistsError
                 snapshot = await salvage(self._peers, self.cap.read_cap()) if data is None else None
@@ -345,6 +354,9 @@ class File(Reader):
                     draft.revives = last
                     draft.sections |= {tag: last.section(tag) for tag in (Tag.ONCE, Tag.CONFLICTS)}
                 draft.sections[Tag.REVIVAL] = self._peers.host.random.randbytes(8)
+                if is_pointer := bool(leads_to := last.section(Tag.SUCCESSOR) if last else b""):
+                    draft.sections[Tag.SUCCESSOR] = leads_to
+                    return None
                 if not snapshot:
                     return await source.write_to(draft.write, 0)
                 draft.modified_us = snapshot.header.modified_us
@@ -361,6 +373,9 @@ class File(Reader):
             except FileExistsError:
                 await read_on()  # Its shares are listed, but they may be out of reach.
                 return False
+            if is_pointer:
+                with contextlib.suppress(*[DeletedError] * (data is None)):
+                    await self._revive(None if data is None else source, progress)
         return True
 
     async def conflicts(self) -> list[Cap]:

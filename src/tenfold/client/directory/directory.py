@@ -199,6 +199,7 @@ class Directory(Upkeep):
         cap = await lasting_cap(self.session, entry) or entry.cap
         entry = entry.without_caps().but(name=name, cap=cap, owned=False, mover=0, register=0)
         entry = entry.but(token=0 if cap else new_token(self.session), given=False, borrowed_key=b"", digest=b"")
+        entry = entry.but(state=State.NAMED, until_s=0) if entry.state is State.CLOSING else entry
         await self.add(entry)
         return entry
 
@@ -306,7 +307,7 @@ class Directory(Upkeep):
             entry = await rows.found(name, seen)
             if entry.kind is Kind.DIRECTORY and not any_kind:
                 raise _FoundDirectory(entry)
-            if entry.state is State.CLOSING and not final:
+            if entry.state is State.CLOSING and entry.counted and entry.cap != self.cap and not final:
                 await moving.stop_closing(self.session, entry)
             await rows.set(entry.name, None)
             rest: Entry | None = entry

@@ -13,6 +13,7 @@ from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash, xor
 from tenfold.format.pointer import pointer_cap
+from tenfold.format.statements import Header
 
 MAX_TARGET_BYTES = 1023
 MODE_BITS = 0o7777
@@ -130,7 +131,7 @@ class Entry(msgspec.Struct, frozen=True):
         return (self.cap, self.target) == (other.cap, other.target)
 
     def modified_ns(self, stat: Stat) -> int:
-        holds = self.sequence == self._version_of(stat) or stat.unchanged_since(self.sequence)
+        holds = self.sequence == self._version_of(stat) or (self._is_own(stat) and stat.unchanged_since(self.sequence))
         return self.mtime_ns if holds else stat.modified_ns
 
     def timed(self, mtime_ns: int, stat: Stat | None, digest: bytes = b"") -> Self:
@@ -147,7 +148,11 @@ class Entry(msgspec.Struct, frozen=True):
 
     def _version_of(self, stat: Stat) -> int:
         """A directory is also saved when none of its names changes. Such a save keeps the time of the one before."""
-        return stat.modified_ns // 1000 if self.kind is Kind.DIRECTORY else stat.sequence
+        return stat.sequence if self.kind is not Kind.DIRECTORY and self._is_own(stat) else stat.modified_ns // 1000
+
+    def _is_own(self, stat: Stat) -> bool:
+        """A link may lead through a pointer to one file after another, and each numbers its versions from 1."""
+        return self.counted or not (self.cap and stat.header) or Header.parse(stat.header).index == self.cap.index
 
     def but(self, **changes: object) -> Self:
         return msgspec.structs.replace(self, **changes)

@@ -17,7 +17,9 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.giving_way import GivingWay
+from tenfold.client.directory.recounting import recount
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.relinking import notes_cap
 from tenfold.client.directory.removing import Removal
 from tenfold.client.directory.rows import Presence, Rows, presence
 from tenfold.client.directory.session import Session
@@ -58,6 +60,11 @@ class MemberTrash:
         self._rooms_made = self._searches = 0
         self._too_little: dict[bytes, tuple[int, int]] = {}
         """By member, the last search that found too little, and how much that was."""
+
+    @property
+    def lists(self) -> list[WriteCap]:
+        """The member's own, besides that of their aliases. Each is made when it is first needed."""
+        return [self._list, notes_cap(self._aliases_cap)] if self._list else []
 
     async def note(self, directory: WriteCap) -> None:
         """Something is being put into this directory's trash."""
@@ -182,6 +189,11 @@ class MemberTrash:
         found = [one.entry for one in reach.items if one.entry.cap == entry.cap] + [edge.entry for edge in rows]
         return tokens <= {one.token for one in found if one.counted}
 
+    async def recount(self) -> None:
+        """After a revival, which may have left two rows that each own one file. See `recounting.py`."""
+        items = sorted((await self._reach()).items, key=lambda item: item.removed_us)
+        await recount(self._session, [item.edge for item in items])
+
     # ---- Internals ----
 
     async def _reach(self) -> _Reach:
@@ -191,7 +203,7 @@ class MemberTrash:
         reach = _Reach(session, links=True, skipping=TenfoldError)
         with suppress(TenfoldError):
             if self._list:
-                aliases = (await listing(session, Aliases(session, session.secret).directory.cap.write_cap())).entries
+                aliases = (await listing(session, self._aliases_cap)).entries
             reach.aliases = {entry.cap.index for entry in aliases if entry.cap}
             listed = (await listing(session, self._list)).entries
         roots = [*self.roots, *(entry.cap for entry in aliases)]
@@ -199,6 +211,10 @@ class MemberTrash:
         reach.elsewhere = [entry for entry in listed if entry.cap not in reach.places]
         await reach.through(Place(None, entry.write_cap) for entry in reach.elsewhere)
         return reach
+
+    @property
+    def _aliases_cap(self) -> WriteCap:
+        return Aliases(self._session, self._session.secret).directory.cap.write_cap()
 
     def _now_us(self) -> int:
         return max(0, self._session.peers.host.wall_us())

@@ -1,5 +1,6 @@
 """Names, paths and locations as people type them: `CAP`, `CAP/sub/name`, `alias:` and `alias:sub/name`."""
 
+import os
 import re
 import unicodedata
 from collections.abc import Iterable
@@ -34,6 +35,14 @@ def clean_name(name: str) -> str:
     if not is_name(name):
         raise PathError(f"{name!r} cannot be a name: a name has no zero byte or slash, and is not empty, '.' or '..'")
     return name
+
+
+def conflict_name(name: str, digest: bytes) -> str:
+    """It keeps the ending, so that the same program opens it."""
+    stem, ending = os.path.splitext(fold(name))
+    stem, ending = (stem, ending) if len(ending) <= 16 else (stem + ending, "")
+    tail = f" (conflict {digest[:4].hex()}){ending}"
+    return stem.encode()[: MAX_NAME_BYTES - len(tail.encode())].decode(errors="ignore") + tail
 
 
 def split_path(path: str, start: Iterable[str] = ()) -> tuple[str, ...]:

@@ -55,7 +55,7 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
     replaced_at = _replaced_at(heir) | _replaced_at(old)
     if ends:
         replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir)
-    kept = [old.write_cap] if ends and (old.given or not old.pointers) else []
+    kept = [old.write_cap] if ends and (old.given or not old.pointers) and len(old.pointers) < MAX_POINTERS else []
     if kept and old.register:
         await _discard(rows, old.name, Register(rows.session, old).file.cap)
         old = old.but(owned=True, register=0, token=FIRST, mover=0)

@@ -7,7 +7,6 @@ it or making it a pointer, first copies any later version to a name beside the o
 A replaced file's conflicts stay with it if it becomes a pointer, and go to its heir if it is deleted.
 """
 
-import os
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
@@ -15,7 +14,7 @@ from typing import Protocol
 
 from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind
-from tenfold.client.directory.names import MAX_NAME_BYTES, fold
+from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.write import once
@@ -77,7 +76,7 @@ class Rescue:
         if version.header.section(Tag.ONCE):
             await self._edit_heir(version.header, partial(take_counts, version.header))
         # Whoever finds this version gives its copy the same name, so there is only one.
-        name = _conflict_name(self._name, tagged_hash("conflict", version.header.index + version.stat.version.encode()))
+        name = conflict_name(self._name, tagged_hash("conflict", version.header.index + version.stat.version.encode()))
         if await holder.get(name):
             return
         heir, cap = await holder.get(self._name), WriteCap(holder.session.peers.host.random.randbytes(KEY_BYTES))
@@ -97,11 +96,3 @@ class Rescue:
             await arrival.file.commit(partial(copy_content, version))
             await holder.edit(name_it)
         self._copy = copy
-
-
-def _conflict_name(name: str, digest: bytes) -> str:
-    """It keeps the ending, so that the same program opens it."""
-    stem, ending = os.path.splitext(fold(name))
-    stem, ending = (stem, ending) if len(ending) <= 16 else (stem + ending, "")
-    tail = f" (conflict {digest[:4].hex()}){ending}"
-    return stem.encode()[: MAX_NAME_BYTES - len(tail.encode())].decode(errors="ignore") + tail

@@ -274,7 +274,7 @@ async def discard(session: Session, items: list[Item]) -> None:
 
     groups: dict[WriteCap, list[Item]] = {}
     for item in items:
-        groups.setdefault((item.row and item.place.directory) or item.holder, []).append(item)
+        groups.setdefault(item.edge.holder.write_cap(), []).append(item)
     await each(groups, discard_in)
 
 

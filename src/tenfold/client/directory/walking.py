@@ -52,6 +52,13 @@ class Item(NamedTuple):
     """The hidden row that stands for it, if it could not be filed yet. Its 30 days have then not begun."""
 
     @property
+    def edge(self) -> Edge:
+        """Where it is stored."""
+        return (
+            Edge(self.place.directory, self.row) if self.row and self.place.directory else Edge(self.holder, self.entry)
+        )
+
+    @property
     def removed_us(self) -> int:
         return self.label.removed_us if self.label else self.place.removed_us
 

@@ -1,0 +1,105 @@
+"""Every file that a tree depends on: those with names, and those whose keys are in hidden rows or follow from others.
+
+Leases and change logs are left out. Their users make them anew.
+"""
+
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.register import Register
+from tenfold.client.directory.removing import strays_cap
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import Label, trash_cap
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.conflicts import cap_of, names_in
+from tenfold.format.sections import Tag
+
+
+class Part(NamedTuple):
+    names: tuple[str, ...]
+    """The path from the top, or the one that it had."""
+    entry: Entry
+    role: str = ""
+    """What it is to that path, unless it is the file or directory itself. Only those are certain to exist."""
+
+    @property
+    def cap(self) -> Cap:
+        assert self.entry.cap
+        return self.entry.cap
+
+    @property
+    def label(self) -> str:
+        return ("/".join(self.names) or ".") + f" ({self.role})" * bool(self.role)
+
+
+_TRASH, _REMOVED, _STRAYS = "its trash", "in the trash", "its list of earlier files"
+
+
+async def visit_parts(
+    session: Session,
+    top: Entry,
+    visit: Callable[[Part], Awaitable[bool]],
+    on_error: Callable[[Part, TenfoldError], None],
+    at_once: int,
+) -> None:
+    """Each part is read only after its visit, which may revive it, and says whether to. This starts no chore."""
+
+    async def enter(part: Part) -> list[Part]:
+        is_readable, found = await visit(part), _beside(session, part)
+        try:
+            with suppress(NotFoundError):
+                found += await _under(session, part) if is_readable else []
+        except TenfoldError as error:
+            on_error(part, error)
+        return found
+
+    level, seen = [Part((), top)], set[Cap]()
+    while level := list({part.cap: part for part in reversed(level) if part.cap not in seen}.values())[::-1]:
+        seen.update(part.cap for part in level)
+        level = [part for found in await each(level, enter, at_once) for part in found]
+
+
+def _beside(session: Session, part: Part) -> list[Part]:
+    """Those whose keys are in its entry, or follow from that."""
+    names, entry, role = part
+    if not isinstance(entry.cap, WriteCap):
+        return []
+    found = [Part(names, Entry.for_cap("", cap), "an earlier file") for cap in entry.pointers]
+    if entry.next_cap:
+        found.append(Part(names, entry.superseded(), "its copy"))
+    if entry.register:
+        found.append(Part(names, Entry.for_cap("", Register(session, entry).file.cap), "its list of names"))
+    if entry.cap.directory and role not in (_TRASH, _STRAYS):
+        found.append(Part(names, Entry.for_cap("", trash_cap(entry.cap)), _TRASH))
+    elif entry.counted and not entry.cap.directory:
+        found.append(Part(names, Entry.for_cap("", strays_cap(entry.cap)), _STRAYS))
+    return found
+
+
+async def _under(session: Session, part: Part) -> list[Part]:
+    """Those that its content or its header lists."""
+    found, cap = [], part.cap
+    if isinstance(cap, WriteCap):
+        listed = names_in((await session.file(cap).own_header()).section(Tag.CONFLICTS))
+        found = [Part(part.names, Entry.for_cap("", cap_of(cap, name)), "a conflict") for name in listed]
+    if not cap.directory:
+        return found
+    _, entries, hidden = await Table(session, cap).listing()
+    for entry in entries:
+        if part.role == _TRASH and (split := Label.split(entry.name)):
+            found.append(Part((*part.names, split[1]), entry, _TRASH if split[0].closed else _REMOVED))
+        elif part.role == _STRAYS:
+            found.append(Part(part.names, entry, "an earlier file"))
+        else:
+            is_unsure = entry.state is not State.NAMED or entry.next_cap
+            found.append(Part((*part.names, entry.name), entry, part.role or ("unfinished" if is_unsure else "")))
+    for row in hidden:
+        name, _, ending = row.name.partition(HIDDEN)
+        is_closed = (split := Label.split(ending)) and split[0].closed
+        found.append(Part((*part.names, name), row, _TRASH if is_closed else "without its name"))
+    return [one for one in found if one.entry.cap and (one.entry.counted or one.role != _REMOVED)]

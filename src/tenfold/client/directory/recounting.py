@@ -1,0 +1,90 @@
+"""Making a revived directory safe to use.
+
+It may lack its last changes, and so still own a file that was moved or restored since, or still expect one that has
+had its name. Freeing such a row would delete a file that is in use. So an expected file is given its name, and a file
+that two rows own is counted under both, as a hard link. A row that the member cannot reach is not found.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import DEFAULT_MODES, HIDDEN, Entry, State
+from tenfold.client.directory.errors import NoSuchEntryError
+from tenfold.client.directory.names import conflict_name
+from tenfold.client.directory.nesting import Edge
+from tenfold.client.directory.register import FIRST, Register
+from tenfold.client.directory.rows import Presence, Rows, presence
+from tenfold.client.directory.session import Session, new_token
+from tenfold.client.directory.table import Table
+from tenfold.errors import BygoneError
+from tenfold.format.caps import Cap, WriteCap
+
+
+async def name_arrivals(session: Session, directory: WriteCap) -> None:
+    """For a directory that has just been revived. A row with a register is a move's, which a trash can have too."""
+
+    async def has_arrived(row: Entry) -> bool:
+        with suppress(BygoneError):
+            return await presence(session.file(row.write_cap)) is Presence.EXISTS
+        return True
+
+    async def name(row: Entry, rows: Rows) -> None:
+        if await rows.row(row.name) == row:
+            await rows.set(row.name, None)
+            name = row.name.partition(HIDDEN)[0]
+            name = conflict_name(name, row.write_cap.index) if await rows.get(name) else name
+            mode = row.mode or DEFAULT_MODES[row.kind]
+            await rows.set(name, row.without_caps().but(name=name, state=State.NAMED, until_s=0, mover=0, mode=mode))
+
+    table = Table(session, directory)
+    for row in (await table.listing()).hidden:
+        if row.state is State.EXPECTED and not row.register and await has_arrived(row):
+            await table.edit(partial(name, row))
+
+
+async def recount(session: Session, names: Iterable[Edge]) -> None:
+    """Counts all these rows of each file in one register. The earlier ones keep the pointers."""
+
+    async def is_counted(edge: Edge) -> bool:
+        return bool(edge.entry.register) and edge.entry.token in await Register(session, edge.entry).tokens()
+
+    async def join(edges: list[Edge]) -> None:
+        # A row that has changed since was no rival. A register that is not revived yet is seen to when it is.
+        with suppress(NoSuchEntryError, BygoneError):
+            first = next((edge for edge, ok in zip(edges, await each(edges, is_counted), strict=True) if ok), edges[0])
+            kept = await _counted(session, first)
+            tokens = {*await Register(session, kept).tokens()} - {kept.token}
+            for edge in edges:
+                if edge != first and edge.entry.register == kept.register and edge.entry.token in tokens:
+                    tokens.remove(edge.entry.token)
+                elif edge != first:
+                    await Register(session, kept).add(token := new_token(session), new_key=False, stays=False)
+                    await _rewrite(session, edge, register=kept.register, token=token, pointers=(), turning=False)
+
+    by_file: defaultdict[Cap | None, list[Edge]] = defaultdict(list)
+    for edge in dict.fromkeys(names):
+        if edge.entry.counted:
+            by_file[edge.entry.cap].append(edge)
+    await each([edges for edges in by_file.values() if edges[1:]], join)
+
+
+async def _counted(session: Session, edge: Edge) -> Entry:
+    """The row, once it has a register that counts it."""
+    entry = edge.entry
+    if entry.register and entry.token in await Register(session, entry).tokens():
+        return entry
+    return await _rewrite(session, edge, register=new_token(session), token=FIRST)
+
+
+async def _rewrite(session: Session, edge: Edge, **changes: object) -> Entry:
+    def change(now: Entry | None) -> Entry:
+        if not (now and now == edge.entry):
+            raise NoSuchEntryError
+        return now.but(mover=0, **changes)
+
+    row, _, _ = await Table(session, edge.holder).edit(lambda rows: rows.swap(edge.entry.name, change))
+    assert row
+    return row

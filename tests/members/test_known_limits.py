@@ -1,0 +1,77 @@
+"""What names do not do yet. The README lists each of these."""
+
+from contextlib import suppress
+
+import pytest
+
+import tenfold
+from tenfold.client.directory.pointers import hand_over
+from tenfold.errors import UnavailableError
+from tests.members.household import Household, cut_off
+
+
+@pytest.mark.xfail(strict=True, reason="until a cut-off rename is finished, the cap leads to the replaced file")
+async def test_a_cap_shows_what_its_name_does_after_a_rename_that_died():
+    async for home in cut_off(["put note old", "alias cap note", "put tmp new"], "mv-f tmp note"):
+        grid = home.session()  # Looking by a read cap finishes nothing.
+        entry = await (grid.path(home.top.read_cap()) / "note").entry()
+        assert await home.shown(await grid.aliases.get("cap")) == await home.shown(entry.cap)
+
+
+@pytest.mark.xfail(strict=True, reason="a file that is replaced by a rename skips the trash")
+async def test_a_file_that_a_move_replaces_can_be_restored():
+    home = await Household.make("put old text", "put new other", "mv-f new old")
+    assert await home.trash() == ["old"]
+
+
+@pytest.mark.xfail(strict=True, reason="a name that its process made in the last 5 s skips the trash")
+async def test_a_young_file_that_a_colleague_has_saved_can_be_restored():
+    home = await Household.make()
+    await home.perform(grid := home.session(), "put f mine")
+    await home.do("put f theirs", member="sam")
+    await home.run("rm f", grid)
+    assert await home.trash() == ["f"]
+
+
+@pytest.mark.xfail(strict=True, reason="unshare leaves a file alone if a writer has turned its entry into a link")
+async def test_unsharing_takes_back_the_cap_of_a_file_whose_entry_a_writer_has_changed():
+    home = await Household.make("mkdir d", "put d/f text")
+    grid, cap = home.session(member="sam"), await home.cap("d/f")
+    await grid.directory(await home.cap("d")).edit(lambda rows: rows.swap("f", lambda entry: entry.but(owned=False)))
+    await home.do("unshare d", "put d/f private")
+    assert await home.shown(cap) != "private"
+
+
+@pytest.mark.xfail(strict=True, reason="a move changes no key")
+async def test_a_move_out_of_a_shared_directory_takes_its_caps_back():
+    home = await Household.make("mkdir shared", "put shared/f text")
+    cap = (await home.entries())["shared/f"].cap
+    await home.do("mv shared/f f", "put f private")
+    assert await home.shown(cap) != "private"
+
+
+@pytest.mark.xfail(strict=True, reason="the move's row is in a directory that the remover cannot reach")
+async def test_a_colleagues_move_that_died_does_not_keep_a_file_from_a_final_removal():
+    async for home in cut_off(
+        ["mkdir shared", "mkdir own", "put shared/f text", "alias f shared/f"], "mv shared/f own/f"
+    ):
+        reading, grid = home.session().path(home.top.read_cap()), home.session(secret=b"sam's")
+        if not await (reading / "own/f").find():
+            await (grid.path(await home.cap("shared")) / "f").remove(final=True)
+            await grid.chores.close()
+            assert await home.shown(await home.session().aliases.get("f")) is None
+
+
+@pytest.mark.xfail(strict=True, reason="the counts are handed over before the rename is saved")
+async def test_a_rename_that_fails_leaves_no_counts_on_its_source(shared_grid):
+    async def fail(rows):
+        await hand_over(rows, await rows.found("ledger"), await rows.found("other"))
+        raise UnavailableError("the directory could not be saved")
+
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        ledger, other = [await (root / name).create(b"-") for name in ("ledger", "other")]
+        await ledger.append(b"a", once="till:1")
+        with suppress(UnavailableError):
+            await grid.directory(root.root).edit(fail)
+        assert not (await other.append(b"b", once="till:1")).repeated

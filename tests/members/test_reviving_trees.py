@@ -1,0 +1,122 @@
+"""After lost disks, the guide's `revive` commands leave a tree that works, and that frees nothing which is in use."""
+
+import itertools
+import json
+
+import pytest
+
+from tenfold.client.directory.recounting import name_arrivals
+from tenfold.client.directory.trashed import KEPT_S, trash_cap
+from tests.live_grid import wait_for
+from tests.members.household import Household
+
+
+def lose_seven_disks(grid):
+    grid.cli("repair", "-r", "home:")
+    grid.kill(*range(7))
+    grid.wipe(*range(7))
+    grid.start(*range(7))
+    wait_for(lambda: not grid.cli("revive", code=None).returncode)
+
+
+def test_trashes_and_registers_are_revived_and_so_are_the_directories_on_a_path(make_grid):
+    grid = make_grid()
+    cli = grid.cli
+    cli("alias", "create", "home")
+    for name in "ab":
+        cli("mkdir", f"home:{name}")
+    for name in ("a/old", "a/ledger", "b/linked"):
+        cli("put", "-", f"home:{name}", stdin=name.encode())
+    cli("ln", "home:b/linked", "home:b/second")
+    cli("rm", "home:a/old")
+    lose_seven_disks(grid)
+    cli("revive", "home:a/ledger", "-", stdin=b"a better copy")
+    rows = json.loads(cli("check", "-r", "home:a", "--json").stdout)["files"]
+    assert [row["path"] for row in rows if "error" in row] == [". (its trash)"]
+    cli("revive", "-r", "home:")
+    cli("rm", "home:a/ledger")
+    cli("trash", "restore", "home:a/old", "home:a/ledger")
+    cli("mv", "home:b/linked", "home:a")
+    cli("mv", "home:a", "home:b")
+    for name, content in ("old", b"a/old"), ("ledger", b"a better copy"), ("linked", b"b/linked"):
+        assert cli("get", f"home:b/a/{name}").stdout == content
+
+
+def test_a_cap_that_is_a_pointer_stays_with_its_name(make_grid):
+    grid = make_grid()
+    cli, caps = grid.cli, {}
+    cli("alias", "create", "home")
+    for name in ("ledger", "note"):
+        cli("put", "-", f"home:{name}", stdin=b"draft")
+        cli("put", "-", "home:tmp", stdin=b"text")
+        cli("mv", "-f", "home:tmp", f"home:{name}")
+        caps[name] = cli("cap", "write", f"home:{name}").text
+    lose_seven_disks(grid)
+    cli("revive", caps["note"])
+    assert cli("get", caps["note"]).stdout == b"text"
+    cli("revive", caps["ledger"], "-", stdin=b"a better copy")
+    cli("revive", "-r", "home:")
+    assert cli("get", "home:ledger").stdout == cli("get", caps["ledger"]).stdout == b"a better copy"
+
+
+async def revive(home, cap, version, *, reach):
+    """The directory goes back to a version, as if its holders had missed the later ones."""
+    home.world.versions[cap.index] = version[0], home.world.versions[cap.index][1] + 1
+    grid = home.session(secret=b"")
+    await name_arrivals(grid, cap)
+    grid.path(reach)
+    await grid.trash.recount()
+    await grid.chores.close()
+
+
+@pytest.mark.parametrize("name", ["d", "d/f"])
+@pytest.mark.parametrize(
+    ("removed", "reach"),
+    [
+        ("inbox", "."),
+        ("archive", "."),
+        pytest.param("inbox", "inbox", marks=pytest.mark.xfail(strict=True, reason="the other name is out of reach")),
+    ],
+)
+async def test_a_name_that_had_been_moved_away_does_not_own_its_file(name, removed, reach):
+    home = await Household.make("mkdir inbox/d", "mkdir archive", "put inbox/d/f text")
+    holder = await home.cap(f"inbox/{name}".rpartition("/")[0])
+    cap, version = await home.cap("inbox/d/f"), home.world.versions[holder.index]
+    await home.do(f"mv inbox/{name} archive/moved")
+    await revive(home, holder, version, reach=await home.cap(reach))
+    await home.do(f"rm-r {removed}", "empty .")
+    assert await home.shown(cap) == "text"
+
+
+async def test_a_name_that_had_been_removed_does_not_expire_with_its_entry_in_the_trash():
+    home = await Household.make("put f text")
+    version = home.world.versions[home.top.index]
+    await home.do("rm f")
+    await revive(home, home.top, version, reach=home.top)
+    home.world.now_s += 2 * KEPT_S
+    assert (await home.trash(), await home.files()) == ([], {"f": "text"})
+
+
+async def test_nor_does_one_that_had_been_restored():
+    home = await Household.make("put f text", "rm f")
+    trash = trash_cap(home.top)
+    version = home.world.versions[trash.index]
+    await home.do("restore f")
+    await revive(home, trash, version, reach=home.top)
+    await home.do("empty .")
+    assert await home.files() == {"f": "text"}
+
+
+async def test_an_upload_whose_naming_is_lost_gets_its_name():
+    expected = 0
+    for steps in itertools.count():
+        home = await Household.make()
+        empty = home.world.versions[home.top.index]
+        async with home.asleep("put f text", steps) as sleeper:
+            version = home.world.versions[home.top.index]
+        await revive(home, home.top, version, reach=home.top)
+        assert await home.files() == ({} if version == empty else {"f": "text"})
+        expected += version != empty
+        if not sleeper.slept:
+            break
+    assert expected > 2
