@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenfold.client.directory.register import Register
 from tests.members.household import Household
 
 
@@ -57,12 +58,29 @@ async def test_a_final_removal_of_what_was_set_aside_ends_its_cap():
             "mv old/ledger ledger",
             "rm spare",
         ],
+        ["mkdir d/old", "mv ledger d/f", "ln d/f d/old/x", "rm-r d/old", "unshare d", "mv d/f ledger"],
     ],
-    ids=["in a tree", "with a pointer"],
+    ids=["in a tree", "with a pointer", "unshared"],
 )
 async def test_the_last_name_in_use_goes_to_the_trash_though_another_lies_there(first):
     home = await Household.make("put ledger text", *first, "rm ledger", "restore ledger")
     assert await home.files() == {"ledger": "text"}
+
+
+async def test_also_if_that_one_was_the_last_in_use_when_it_went_there():
+    home = await Household.make("put f text", "mkdir old", "ln f old/f", "rm-r old", "rm f", "restore old", "rm old/f")
+    assert await home.trash() == ["f", "old/f"]
+
+
+async def test_tidying_mends_the_marks_that_an_older_release_left_in_the_trash():
+    home = await Household.make("put ledger text", "mkdir old", "ln ledger old/ledger")
+    entry = (await home.entries())["old/ledger"]
+    await home.do("rm-r old")
+    await Register(grid := home.session(), entry).confirm()
+    grid.path(home.top)
+    await grid.trash.expire_everywhere()
+    await home.do("rm ledger")
+    assert await home.trash() == ["old", "ledger"]
 
 
 async def test_so_does_the_last_name_of_a_directory():

@@ -87,9 +87,13 @@ def add_rekey(parser: argparse.ArgumentParser) -> None:
 async def _rekey(arguments: argparse.Namespace) -> None:
     """The servers are asked first, so that an outdated code cannot take the place of a key that works."""
     invitation = read_invitation(arguments.code, Role.MEMBER)
-    keys = load_device(arguments.home).keys.rekeyed(invitation.keys)
-    raw = await _fetch_roster(invitation)
-    keep_roster(arguments.home, Roster.verify(raw, keys.cooperative), raw)
+    device = load_device(arguments.home)
+    keys, raw = device.keys.rekeyed(invitation.keys), await _fetch_roster(invitation)
+    roster, identity = Roster.verify(raw, keys.cooperative), keys.identity()
+    listed = device.roster.device_keys.get(identity.admission.key)
+    if device.roster.serial > roster.serial and identity.device and listed not in (None, identity.device.key):
+        raise RefusedError("this code's key is not the one in this device's roster, which is newer than the servers'")
+    keep_roster(arguments.home, roster, raw)
     write_record(arguments.home / KEYS_FILE, keys)
     _say_rekeyed(arguments.home)
 

@@ -65,9 +65,11 @@ def dropped(row: Entry | None) -> Entry | None:
 async def _unless_spare(session: Session, row: Entry) -> Entry | None:
     """A file that has another name has not been lost. One from an unfinished move may yet be taken back, though."""
     needed = row.mover or row.pointers or (row.kind is Kind.DIRECTORY and row.owned)
-    if row.register and needed:
+    if row.register:
+        if not needed and await Register(session, row).remove_if_spare():
+            return None
         await Register(session, row).doubt()
-    return None if row.register and not needed and await Register(session, row).remove_if_spare() else row
+    return row
 
 
 async def doubt_names_under(session: Session, top: Entry) -> None:

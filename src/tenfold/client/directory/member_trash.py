@@ -96,7 +96,10 @@ class MemberTrash:
     async def expire_everywhere(self) -> _Reach:
         """The same for all that the member can reach. Returns what it found."""
         reach = await self._reach()
-        await unexpired(self._session, reach.items)
+        left = await unexpired(self._session, reach.items)
+        with suppress(TenfoldError):  # Release 0.4.0 left the hard links that it removed marked as in use.
+            linked = [item.entry for item in left if item.removed_us and item.entry.register]
+            await each(linked, lambda entry: Register(self._session, entry).doubt())
         await each(reach.elsewhere, self._expire_in, 8)  # Their directories may be gone.
         return reach
 

@@ -102,9 +102,9 @@ class Register:
         tokens = await self._listed()
         return {token for token in tokens if token >= 0 and ~token not in tokens} - {self._entry.token}
 
-    async def start(self, tokens: list[int]) -> None:
+    async def start(self, tokens: list[int], confirmed: set[int]) -> None:
         """For a file that does not have its names yet."""
-        raw = msgspec.msgpack.encode([*tokens, *(~token for token in tokens)])
+        raw = msgspec.msgpack.encode([*tokens, *(~token for token in tokens if token in confirmed)])
         if not await self._create(raw):
             await self.file.update(lambda _: raw)
 

@@ -253,7 +253,8 @@ class _Copy:
         if await _is_called_off(self._session, self._cap):
             raise NoSuchEntryError
         if self._entry.register:
-            await Register(self._session, self._entry.superseded()).start(_tokens(self._names))
+            confirmed = await Register(self._session, self._entry).confirmed()
+            await Register(self._session, self._entry.superseded()).start(_tokens(self._names), confirmed)
         return pointer.closed(self._cap)
 
     async def _copy(self, version: Snapshot, displaced: Sequence[Snapshot] = ()) -> None:
