@@ -219,13 +219,17 @@ class Files:
         for key in leaving:
             versions[key].superseded_at = now
             self.superseded.append((now, file, key))
-        charges = state.charges()
-        if charges != file.charges:
-            self._heads.charge(charges, 1)
-            self._heads.charge(file.charges, -1)
-        file.state, file.charges, file.known = state, charges, True
+        file.state, file.known = state, True
+        self.recharge(file)
         self._heads.change(file.index, number, state)
         self.touch(file)
+
+    def recharge(self, file: File) -> None:
+        if (charges := file.state.charges()) != file.charges:
+            self._heads.charge(charges, 1)
+            self._heads.charge(file.charges, -1)
+            file.charges = charges
+            self.touch(file)
 
     def pin(self, file: File, version_id: bytes, holder: bytes, until: float) -> bool:
         pin = version_id, holder

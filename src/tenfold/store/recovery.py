@@ -33,7 +33,15 @@ from tenfold.store.volume import Volume, unreadable
 
 logger = logging.getLogger("tenfold.store")
 
+
+class _Copies(msgspec.Struct, array_like=True):
+    """The start of a state. Decoding all of every state would slow the start down."""
+
+    copies: list[msgspec.Raw]
+
+
 _decode_saved = msgspec.msgpack.Decoder(Saved).decode
+_decode_copies = msgspec.msgpack.Decoder(_Copies).decode
 
 
 async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
@@ -146,7 +154,9 @@ async def _load_catalog(parts: Parts, lost: set[bytes]) -> None:
         heads.count(index, 0, raw, row)
         heads.charge(row.charges, 1)
         parts.packs.count(row.used, 1)
-        if row.pins:
+        if len(_decode_copies(row.state).copies) > 1:  # Releases up to 0.4.0 charged for those by another rule.
+            parts.files.recharge(parts.files.get(index))
+        elif row.pins:
             parts.files.get(index)
 
 
