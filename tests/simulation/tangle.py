@@ -8,7 +8,7 @@ import multiprocessing
 import os
 import sys
 
-from tenfold.protocol.wire.messages import Announce, Fetch, Write
+from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.faults import Faults
 from tests.simulation.machines import outcome
@@ -23,7 +23,7 @@ class Tangle(Faults):
         reached = rng.choice((1, 2, 2, 2, 3, 4, 5, 7, 7))
         missed = self._pick("keep a write from", self.holders, (10 - reached,))
         world.hold(Write, targets=missed)
-        world.hold(Announce)
+        world.lose_notices()
         if rng.random() < 0.7:
             world.hold(Supply, Fetch, sources=world.servers)
         saving = file.append(b"maybe")

@@ -1,11 +1,13 @@
 """Listening to the simulated network, and meddling with chosen messages."""
 
+from msgspec.structs import replace
+
 from tenfold.format import validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import Commit, Fetch, Records, Stored, Write
+from tenfold.protocol.wire.messages import Announce, Commit, Done, Fetch, Records, Stored, Write
 from tests.history.record import Holding, Violation
 from tests.history.recorder import version_of
 
@@ -57,6 +59,24 @@ class Rule:
         frames, self._frames = self._frames, []
         for end, number, body in frames:
             end.inject(number, body)
+
+
+class LostNotices(Rule):
+    """Saves return although their notices are held back.
+
+    A device of release 0.4.0 does not wait for them, and a server of that release may lose one that it has answered.
+    """
+
+    def __init__(self, network, sources, targets, where):
+        super().__init__(network, [Announce], sources, targets, where)
+
+    def __call__(self, end, number, body):
+        if passed := super().__call__(end, number, body):
+            return passed
+        self._frames[-1] = end, 0, messages.encode(replace(decode(end, body), stamp=None))
+        if number:
+            end.peer.inject(number, messages.encode(Done()))
+        return None
 
 
 class Observer:

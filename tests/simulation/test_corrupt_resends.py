@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.refusal import Reason
-from tenfold.protocol.wire.messages import Announce, Done, Part, Write
+from tenfold.protocol.wire.messages import Done, Part, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.liars import flip
 from tests.simulation.world import simulated
@@ -28,7 +28,7 @@ async def sent_by(world, kind, call):
 async def test_a_corrupt_copy_of_a_write_is_refused_and_a_sound_one_acknowledged(world, offset, has_base):
     file = await world.device().create(bytes(5 * CHUNK_BYTES))
     if has_base:
-        world.hold(Announce)
+        world.lose_notices()
     writes = await sent_by(world, Write, lambda: file.write(offset, b"edit"))
     await asyncio.sleep(0.1 if has_base else 60)
     hand = Hand(world, file)

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from tenfold.protocol.wire.group_messages import AskHistory
-from tenfold.protocol.wire.messages import Announce, Fetch, Write
+from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.membership import doubts
 from tests.simulation.liars import Liar
@@ -19,7 +19,7 @@ from tests.simulation.world import simulated
 async def written_to(world, count):
     """The writer dies when `count` holders have v2, and nobody hears that it was saved."""
     file, holders = await stored_everywhere(world, b"v1")
-    lost = [world.hold(Write, targets=holders[count:]), world.hold(Announce)]
+    lost = [world.hold(Write, targets=holders[count:]), world.lose_notices()]
     file.replace(b"v2").add_done_callback(lambda done: done.exception())
     await asyncio.sleep(0.1)
     file.device.kill()
@@ -139,7 +139,7 @@ async def two_pretend_three_miss_and_three_are_down(world):
     for liar in liars:
         Liar(liar, world.random, ("pretend",))
     world.hold(Write, targets=missing)
-    world.hold(Announce)
+    world.lose_notices()
     world.hold(Supply, Fetch, sources=world.servers)
     await file.replace(b"v2")
     file.device.kill()

@@ -9,7 +9,7 @@ import pytest
 
 from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed
-from tenfold.protocol.wire.messages import Announce, Fetch, Write
+from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.machines import outcome
 from tests.simulation.planted import edit
@@ -179,7 +179,7 @@ def test_four_revoked_holders_are_not_waited_for_after_a_power_cut(servers):
 @simulated(converges=False)
 async def test_a_save_with_two_shares_left_is_given_up_only_on_purpose(world, announced):
     file, holders = await stored_everywhere(world, b"v1")
-    silence = world.hold(Announce, where=lambda _: not announced)
+    silence = world.lose_notices(where=lambda _: not announced)
     await save_without(world, file, holders[7:], b"lost")
     file.device.kill()
     silence.lift()

@@ -52,7 +52,7 @@ async def test_a_file_stays_whole_once_its_last_noticed_version_is_freed(world, 
     content = bytearray(world.random.randbytes(600 * CHUNK_BYTES))
     file = await world.device().create(bytes(content))
     await asyncio.sleep(10)
-    hand, lost = Hand(world, file), world.hold(Announce)
+    hand, lost = Hand(world, file), world.lose_notices()
     content[5:9] = b"edit"
     stat = await file.write(5, b"edit")
     await asyncio.sleep(1)
@@ -76,7 +76,7 @@ async def test_one_holder_passes_a_notice_on_while_too_few_are_up_for_evidence(w
     file = await world.device().create(b"old")
     await asyncio.sleep(10)
     holders = world.holders(file)
-    world.hold(Announce, targets=holders[1:])
+    world.lose_notices(targets=holders[1:])
     await file.write(0, b"new")
     await asyncio.sleep(1)
     for server in holders[5:]:

@@ -6,7 +6,7 @@ import pytest
 
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.wire.messages import Announce, Report, Write
+from tenfold.protocol.wire.messages import Report, Write
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -39,7 +39,7 @@ async def test_a_device_never_goes_below_a_version_that_it_has_seen_saved(world)
     world.network.partition(world.servers, world.servers)
     holders = world.holders(file)
     Liar(holders[0], world.random, ["pretend"])
-    world.hold(Announce)
+    world.lose_notices()
     missed = world.hold(Write, targets=holders[1:4])
     await file.write(0, b"v2")
     missed.lift()

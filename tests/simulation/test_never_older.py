@@ -8,7 +8,7 @@ from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.refusal import Reason
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
-from tenfold.protocol.wire.messages import Announce, Look, Refused, Write
+from tenfold.protocol.wire.messages import Look, Refused, Write
 from tenfold.protocol.wire.sync_messages import GetStates
 from tests.simulation.by_hand import Hand
 from tests.simulation.liars import Liar
@@ -34,7 +34,7 @@ async def test_denials_that_liars_could_have_caused_do_not_hide_a_save(world, li
     file, holders = await unrepaired_file(world)
     for server in holders[:liars]:
         Liar(server, world.random, ["pretend"])
-    world.hold(Announce)
+    world.lose_notices()
     missed = world.hold(Write, targets=holders[7:])
     await file.append(b"A")
     missed.lift()
@@ -106,7 +106,7 @@ async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world):
     file, holders = await unrepaired_file(world)
     for server in holders[:3]:
         Liar(server, world.random, ["pretend"])
-    world.hold(Announce)
+    world.lose_notices()
     world.hold(Write, targets=holders[3:6])
     await file.append(b"A")
     reader = await world.device().open(file.cap)
@@ -127,7 +127,7 @@ async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world):
 @simulated(converges=False)
 async def test_slowness_does_not_hide_a_save_whose_notice_is_lost_while_four_holders_are_down(world, sign):
     file, holders = await unrepaired_file(world)
-    world.hold(Announce)
+    world.lose_notices()
     await file.append(b"saved")
     await asyncio.sleep(1)
     for server in holders[6:]:
@@ -224,7 +224,7 @@ def test_a_server_that_votes_without_catching_up_is_caught():
         await asyncio.sleep(5)
         holders = world.holders(file)
         world.hold(Look, sources=world.servers)
-        world.hold(Announce)
+        world.lose_notices()
         world.hold(Write, targets=holders[:3])
         await file.append(b"A")
         for server in holders[3:7]:
@@ -250,7 +250,7 @@ def test_a_reader_that_counts_a_server_which_is_catching_up_is_caught():
         holders = world.holders(file)
         old_disk = holders[3].snapshot()
         world.hold(Look, sources=world.servers)
-        world.hold(Announce)
+        world.lose_notices()
         world.hold(Write, targets=holders[:3])
         await file.append(b"A")
         world.hold(Look, targets=holders[4:])

@@ -4,7 +4,7 @@ import asyncio
 
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.statements import Header
-from tenfold.protocol.wire.messages import Announce, Done, Fetch, GetHashes, Propose, Report, Stored, Write
+from tenfold.protocol.wire.messages import Announce, Fetch, GetHashes, Noticed, Propose, Report, Stored, Write
 from tests.simulation.world import simulated
 
 CHUNKS = 400
@@ -149,18 +149,18 @@ async def test_frequent_saves_carry_a_claim_only_once_a_rival_has_been_met(world
 
 
 @simulated()
-async def test_a_notice_reaches_all_ten_and_gets_replies_only_for_a_deletion(world):
+async def test_a_notice_reaches_all_ten_once(world):
     _, _, file = await elsewhere(world)
     await file.write(0, b"first")
     await asyncio.sleep(1)
     kinds = []
     for way in "sources", "targets":
-        world.hold(Announce, Done, **{way: [file.device]}, where=lambda message: kinds.append(type(message)))
-    for call, replies in (lambda: file.write(0, b"second"), 0), (file.delete, 10):
+        world.hold(Announce, Noticed, **{way: [file.device]}, where=lambda message: kinds.append(type(message)))
+    for call in lambda: file.write(0, b"second"), file.delete:
         kinds.clear()
         await call()
         await asyncio.sleep(1)
-        assert (kinds.count(Announce), kinds.count(Done)) == (10, replies)
+        assert (kinds.count(Announce), kinds.count(Noticed)) == (10, 10)
 
 
 @simulated()

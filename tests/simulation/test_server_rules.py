@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tenfold.errors import UnavailableError
 from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
-from tenfold.protocol.wire.messages import Announce, Fetch, Records, Refused, Stored, Write
+from tenfold.protocol.wire.messages import Fetch, Records, Refused, Stored, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -125,7 +125,7 @@ async def test_having_lost_a_version_to_rot_is_not_denying_it(world):
     file, hand, _ = await settled(world)
     behind, rotten = hand.holders[:3], hand.holders[3]
     world.network.partition([file.device], behind)
-    world.hold(Announce)
+    world.lose_notices()
     await file.write(0, b"v2")
     await asyncio.sleep(10)
     head = (await hand.look(rotten)).head

@@ -80,7 +80,7 @@ async def lose_to_three(world, kind, *, notice, liars=0, survives=False):
         Liar(server, world.random, ("deny",))
     missed = world.hold(Write, Announce, sources=[file.device], targets=holders[7:])
     if not notice:
-        world.hold(Announce, sources=[file.device])
+        world.lose_notices(sources=[file.device])
     await file.append(b"A")
     await asyncio.sleep(0.1)
     file.device.kill()
@@ -132,7 +132,8 @@ async def split(world, first, *, higher, notice=False, liars=0, both=False):
             rule.release()
         await asyncio.gather(*saves)
     starved = world.hold(Look, sources=holders)
-    mute = world.hold(Propose, *[Announce] * (not notice), sources=[file.device for file in files])
+    mute = world.hold(Propose, sources=[file.device for file in files])
+    lost = world.lose_notices(sources=[file.device for file in files], where=lambda _: not notice)
     for server in holders[first - liars : first]:
         Turncoat(server, world.random)
     for rule in *rules[:first], *rules[10 + first :]:
@@ -146,7 +147,7 @@ async def split(world, first, *, higher, notice=False, liars=0, both=False):
     for file in files:
         file.device.kill()
     await asyncio.gather(*saves)
-    for rule in *rules, mute, deaf:
+    for rule in *rules, mute, lost, deaf:
         rule.lift()
     return files[0].cap, holders, starved
 
@@ -368,7 +369,7 @@ def test_a_planted_bug_drops_an_edit(bug):
         await world.add_servers(10)
         if bug == "take-a-second-twin":
             file, twin = await pair(world)
-            world.hold(Announce)
+            world.lose_notices()
             await file.append(b"A")
             await twin.append(b"B")
         else:

@@ -7,7 +7,7 @@ import pytest
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.format.statements import MAX_EDITORS, Header
 from tenfold.protocol.file.editors import ALWAYS_KEPT
-from tenfold.protocol.wire.messages import Announce, Done, Fetch, GetHashes, Propose, Refused, Stored, Write
+from tenfold.protocol.wire.messages import Done, Fetch, GetHashes, Propose, Refused, Stored, Write
 from tenfold.protocol.wire.repair_messages import Mend, Supply
 from tenfold.protocol.wire.sync_messages import Changed
 from tests.simulation.by_hand import Hand
@@ -190,7 +190,7 @@ async def test_a_watch_learns_of_a_deletion_whose_notice_was_lost_behind_a_later
     watching = watcher.watch(seen := [])
     await world.until(lambda: seen)
     watcher.device.pause()
-    notices = world.hold(Announce)
+    notices = world.lose_notices()
     deleting = file.delete()
     await world.until(lambda: len(notices.caught) == 10)
     file.device.kill()
@@ -209,7 +209,7 @@ async def test_a_watch_learns_of_a_save_whose_writer_and_next_claimant_both_died
     watching = watcher.watch(seen := [])
     await world.until(lambda: seen)
     watcher.device.pause()
-    world.hold(Announce)
+    world.lose_notices()
     saved = await file.append(b"A")
     file.device.kill()
     await asyncio.sleep(1)

@@ -68,7 +68,7 @@ async def test_a_save_makes_no_task_on_its_holder_and_leaves_nothing_counted(wor
 @simulated()
 async def test_a_forged_notice_is_never_believed_and_cannot_displace_the_true_one(world):
     file, holder = await settled_file(world)
-    hand, held = Hand(world, file), world.hold(Announce, sources=[file.device])
+    hand, held = Hand(world, file), world.lose_notices(sources=[file.device])
     await file.write(0, b"second")
     await asyncio.sleep(0.1)
     true = Notice.sign(file.cap.signer, (await holder.state(file.cap.index)).head.version).raw

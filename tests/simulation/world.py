@@ -38,7 +38,7 @@ from tests.simulation.loop import Loop, Scheduler, StuckError
 from tests.simulation.machines import SimDevice, SimServer
 from tests.simulation.network import Network
 from tests.simulation.packets import PacketNetwork
-from tests.simulation.taps import Observer, Rule
+from tests.simulation.taps import LostNotices, Observer, Rule
 
 COOPERATIVE = Signer(bytes(32))
 LIMIT_S = 24 * 3600.0
@@ -141,6 +141,9 @@ class World:
 
     def hold(self, *kinds, sources=None, targets=None, where=lambda message: True):
         return Rule(self.network, kinds, sources, targets, where)
+
+    def lose_notices(self, *, sources=None, targets=None, where=lambda message: True):
+        return LostNotices(self.network, sources, targets, where)
 
     def calm(self, *, dead=()):
         """End every fault, and start every server but the `dead`."""

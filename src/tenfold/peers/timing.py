@@ -18,8 +18,6 @@ MOMENT_S = 0.005
 BACK_TO_BACK_S = 0.002
 KEPT_TURN_S = 0.012
 """Handing the turn over costs as much as a save, so a session that edits back to back keeps it this long."""
-NOTICE_GAP_S = 0.05
-"""The least time between two notices for one file. Saves that follow closer tell of each other in their headers."""
 CLOSING_S = 1.0
 """The longest that a device waits, as it ends, for requests that nothing depends on."""
 PIN_EVERY_S = 10.0

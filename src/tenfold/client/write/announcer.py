@@ -1,95 +1,92 @@
-"""What is left to do after a save has returned: reach the last three holders, and tell all that it was saved.
+"""A save's second round, in which the holders store its notice, and what is left to do after it has returned.
 
-One holder's word is then enough to keep a reader from an older version, and servers can drop those. Holders make up
-for a lost notice, so it gets no reply. But a deletion's notice makes it final, so its caller waits until seven holders
-have that on disk. A device that closes waits too, since its last notices may not have left yet.
+Seven acknowledgements make a version saved, but only its writer has seen them. Once seven holders have the notice, one
+honest answer keeps any reader or writer from an older version, or from a twin. `protocol/file/saving.py` has the rule.
 """
 
 import asyncio
 from collections import deque
-from typing import NamedTuple
 
 from tenfold.base.waiting import abandon
 from tenfold.client.write.spool import Spool
 from tenfold.client.write.upload import Delivery
-from tenfold.errors import OutcomeUnknownError
+from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import Header, Notice
 from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
-from tenfold.peers.round import Round
-from tenfold.peers.timing import CLOSING_S, LATE_S, NOTICE_GAP_S
+from tenfold.peers.timing import CLOSING_S, MOMENT_S, quorum_round_trip_s
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import Announce, Done
+from tenfold.protocol.wire.messages import Announce, Done, Message, Noticed, Standing
 
 _MAX_STRAGGLERS = 3
 """Each keeps its spool on this device's disk. A holder that is given up on fetches the version from the others."""
 _REMEMBERED = 256
-_REPEATED = 16
-"""Requests to a server leave in order, so the replies to the last few notices also speak for those before."""
 
 
-class _Told(NamedTuple):
-    time_s: float
-    header: Header
-    request: bytes
+class _Notification(Delivery):
+    """The round that stores a notice. With `in_time`, only holders that have granted no higher claim count."""
 
-
-class _Notification(Round):
-    """The round that sends a notice and hears the replies."""
-
-    def __init__(self, peers: Peers, header: Header, request: bytes) -> None:
-        super().__init__(peers, header.index)
-        self.version = header.version
+    def __init__(self, peers: Peers, signer: Signer, header: Header, *, in_time: bool = False) -> None:
+        super().__init__(peers, header)
+        self.is_late = False
+        self._in_time = in_time
+        notice = Notice.sign(signer, header.version)
+        peers.trust(notice)
+        request = messages.encode(Announce(notice.raw, header.raw if header.deleted else b"", self.holders.stamp))
         for key in self.holders.servers:
             self.send(key, request)
 
-    def is_taken(self) -> bool:
-        return sum(isinstance(reply, Done) for reply in self.replies.values()) >= WRITE_QUORUM
+    def receive(self, key: bytes, reply: Message | None) -> None:
+        if type(reply) is Done:  # Release 0.4.0 says no more, and a grid is upgraded one server at a time.
+            standing = Standing(self.holders.servers.index(key), True, self.holders.stamp)
+            reply = Noticed(standing, stored=True, in_time=True)
+        super().receive(key, reply)
 
-    def has_ended(self) -> bool:
-        return self.is_taken() or not self.expects_more()
+    def agrees(self, key: bytes, reply: Message) -> bool:
+        if not (isinstance(reply, Noticed) and reply.stored):
+            return False
+        self.is_late |= self._in_time and not reply.in_time
+        return reply.in_time or not self._in_time
 
 
 class Announcer:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
-        self._due: dict[bytes, tuple[Signer, Header]] = {}
-        self._timers: dict[bytes, asyncio.Handle] = {}
-        self._told: dict[bytes, _Told] = {}
-        """Each file's last notice, the oldest first."""
         self._sent: deque[_Notification] = deque(maxlen=_REMEMBERED)
+        self._last: _Notification | None = None
+        self._final: deque[Header] = deque(maxlen=_REMEMBERED)
         self._stragglers: dict[asyncio.Task[None], float] = {}
 
-    def saved(self, signer: Signer, header: Header) -> None:
-        """The notice leaves as soon as the caller has its result, unless the file's last one has only just left."""
-        index, loop = header.index, asyncio.get_running_loop()
-        if header.deleted:
-            self._due.pop(index, None)
-            self._sent.append(_Notification(self._peers, header, self._request(signer, header)))
-            return
-        self._due[index] = signer, header
-        if index not in self._timers:
-            last = self._told.get(index)
-            wait_s = last.time_s + NOTICE_GAP_S - self._peers.host.now() if last else 0.0
-            timer = loop.call_later(wait_s, self._tell, index) if wait_s > 0 else loop.call_soon(self._tell, index)
-            self._timers[index] = timer
+    async def saved(self, signer: Signer, header: Header, *, in_time: bool = False) -> bool:
+        """Return once seven holders have the notice on disk. False if that must be `in_time`, and was too late."""
+        sent = _Notification(self._peers, signer, header, in_time=in_time)
+        await sent.outcome()
+        self._last = sent
+        if not (sent.complete or sent.is_late):
+            raise UnavailableError(f"only {len(sent.counted)} of the {WRITE_QUORUM} servers needed stored its notice")
+        if sent.complete and header.deleted:
+            self._final.append(header)
+        return sent.complete
+
+    def tell(self, signer: Signer, header: Header) -> None:
+        """The same without waiting. A device that closes waits a little."""
+        self._sent.append(_Notification(self._peers, signer, header))
 
     async def make_final(self, signer: Signer, deletion: Header) -> None:
         """Return once seven holders have the notice of a saved deletion on disk. The caller may then drop the key."""
         peers, patience = self._peers, Patience(self._peers.host, self._peers.timeout_s)
-        sent = next((sent for sent in reversed(self._sent) if sent.version == deletion.version), None)
-        while True:
-            sent = sent or _Notification(peers, deletion, self._request(signer, deletion))
-            await sent.signal.until(sent.has_ended, LATE_S)
-            if sent.is_taken():
+        while deletion not in self._final:
+            try:
+                await self.saved(signer, deletion)
                 return
-            if patience.spent():
-                raise OutcomeUnknownError("the file is deleted, but too few of its servers have made that final")
+            except UnavailableError:
+                if patience.spent():
+                    message = "the file is deleted, but too few of its servers have made that final"
+                    raise OutcomeUnknownError(message) from None
             if not await peers.groups.refresh(deletion.index):
                 await patience.pause()
-            sent = sent if sent.expects_more() or sent.is_taken() else None
 
     def stop(self, delivery: Delivery | None) -> None:
         if delivery and delivery.tasks:
@@ -114,36 +111,16 @@ class Announcer:
                 list(self._stragglers), timeout=CLOSING_S / 4 + max(took_s / 4, min(took_s / 2, CLOSING_S))
             )
             abandon(list(self._stragglers))
-        for timer in self._timers.values():
-            timer.cancel()
-        since = self._peers.host.now() - LATE_S
-        last = [told[1:] for index, told in self._told.items() if told.time_s > since and index not in self._due]
-        due = [(header, self._request(signer, header)) for signer, header in self._due.values()]
-        self._sent += [_Notification(self._peers, *notice) for notice in last[-_REPEATED:] + due]
         deadline = self._peers.host.now() + CLOSING_S
         for sent in list(self._sent):
-            await sent.signal.until(sent.has_ended, deadline - self._peers.host.now())
-        if self._sent and self._sent[-1].elapsed_s() < CLOSING_S:
-            await self._sent[-1].linger()
+            await sent.signal.until(sent.is_decided, deadline - self._peers.host.now())
+        if (last := self._last) and last.elapsed_s() < CLOSING_S:  # The slowest three may not have had their turn yet.
+            again_s = min(last.elapsed_s(), 2 * quorum_round_trip_s(self._peers.links_to(last.holders.servers)))
+            await last.signal.until(lambda: not last.pending, again_s + MOMENT_S)
 
     def _end(self, delivery: Delivery | None, spool: Spool) -> None:
         self.stop(delivery)
         spool.close()
-
-    def _request(self, signer: Signer, header: Header) -> bytes:
-        notice = Notice.sign(signer, header.version)
-        self._peers.trust(notice)
-        return messages.encode(Announce(notice.raw, header.raw if header.deleted else b""))
-
-    def _tell(self, index: bytes) -> None:
-        del self._timers[index]
-        if due := self._due.pop(index, None):
-            peers, told, request = self._peers, self._told, self._request(*due)
-            for link in peers.links_to(peers.groups.view(index).bidders):
-                link.tell(request, index)
-            if not told.pop(index, None) and len(told) >= _REMEMBERED:
-                del told[next(iter(told))]
-            told[index] = _Told(peers.host.now(), due[1], request)
 
 
 async def _until_sent(delivery: Delivery) -> None:

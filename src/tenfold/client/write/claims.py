@@ -226,12 +226,13 @@ class Claims:
         eager = self.contended and bool(self._turn) and queued_at < self._saved_at + timing.BACK_TO_BACK_S
         return eager and self._peers.host.now() + self._round_trip_s < self._granted_at + timing.KEPT_TURN_S
 
-    def saved(self, *, kept_turn: bool, contended: bool) -> None:
+    def saved(self, *, kept_turn: bool, held_turn: bool, contended: bool) -> None:
+        """A turn that was only held until the notice is withdrawn at the `end`."""
         self._saved_at, self.contended = self._peers.host.now(), contended
         self._unspread.clear()
         if kept_turn:
             self._pause = asyncio.get_running_loop().call_later(timing.BACK_TO_BACK_S, self._withdraw)
-        else:
+        elif not held_turn:
             self._turn = None
 
     def end(self) -> None:

@@ -1,5 +1,6 @@
 """Carrying out the steps of `protocol/file/saving.py` for one open file."""
 
+import asyncio
 import contextlib
 import logging
 import math
@@ -8,6 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
+from tenfold.base.waiting import abandon
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.announcer import Announcer
@@ -68,6 +70,7 @@ class _Attempt(Struct, eq=False):
     results: Results = field(default_factory=Results)
     displaced: tuple[Snapshot, ...] = ()
     upload: Upload | None = None
+    is_acknowledged: bool = False
     stat: Stat = Stat(0, 0, "")
 
     @property
@@ -121,6 +124,8 @@ class Saver:
         """Servers keep turns and uploads under it. It is drawn anew while none is held, so copies differ."""
         self._highest_failed = 0
         """The highest number of an attempt that failed, but that some server may have stored."""
+        self._announced = NO_VERSION
+        """The last version whose notice was sent."""
 
     def start_new_file(self) -> None:
         """No claim can be lower than a file's first number, so the maker of its key needs none."""
@@ -149,18 +154,18 @@ class Saver:
 
         For the same reason nobody can be misled when the deletion is announced as saved without seven holding it.
         """
-        if not self._highest_failed:
+        if not (highest := max(self._highest_failed, self._announced.sequence)):
             return
         survey = self._finder.survey()
         survey.look()
         await survey.signal.until(lambda: not survey.expects_more(), timing.CLOSING_S / 2)
-        if not survey.answers or any(answer.floor.sequence for answer in survey.answers.values()):
+        if not survey.answers or any(one.floor not in (NO_VERSION, self._announced) for one in survey.answers.values()):
             return  # A copy of this process, made during the call, may have created the file.
-        header = self._author.sign_deletion(self._highest_failed + twins.SPAN)
+        header = self._author.sign_deletion(highest + twins.SPAN)
         delivery = Delivery(self._peers, header)
         for share, key in enumerate(delivery.holders.servers):
             delivery.send(key, Write(delivery.holders.stamp, header.raw, None, share, [], [], b""))
-        self._announcer.saved(self._author.signer, header)
+        self._announcer.tell(self._author.signer, header)
         await delivery.signal.until(lambda: not delivery.expects_more(), timing.CLOSING_S / 2)
 
     def _take_session(self) -> Session:
@@ -339,7 +344,7 @@ class Saver:
             return False  # The failure may be due to a base that does not stay. Saving on it makes it stay.
         if base and base.header.version == self._finder.floor:
             # The unused claim keeps readers from seeing for themselves that the base stays.
-            self._announcer.saved(self._author.signer, base.header)
+            self._announcer.tell(self._author.signer, base.header)
         return True
 
     async def _write(self, save: _Save) -> Event:
@@ -349,7 +354,8 @@ class Saver:
         if batch.state is State.STRANDED or floor.sequence >= attempt.sequence or not attempt.descends_from(floor):
             return Event.OVERTAKEN
         more = not upload.draft.slots and self._claims.keeps_turn(batch.edits[0].queued_at)
-        delivery = self._send(save, upload, more=more)
+        held = more or bool(attempt.standing and self._claims.has_turn)  # Its notice must come before the next claim.
+        delivery = self._send(save, upload, more=held)
         sent = self._batcher.tip = upload.successor(delivery)
         attempt.results.stat = attempt.results.stat or sent.stat
         ancestors = (*attempt.ancestors[-twins.SPAN :], *([attempt.base.header.version] if attempt.base else ()))
@@ -362,8 +368,7 @@ class Saver:
         if delivery.highest:  # Some servers will acknowledge nothing more without a new claim.
             session.claim = None
         session.saved_at = self._host.now()
-        self._announcer.saved(self._author.signer, sent.header)
-        self._claims.saved(kept_turn=more, contended=delivery.contended)
+        self._claims.saved(kept_turn=more, held_turn=held, contended=delivery.contended)
         self._finder.note_own(sent)
         attempt.stat = attempt.results.stat_within(sent.stat)
         return Event.DONE
@@ -395,17 +400,29 @@ class Saver:
 
     async def _is_saved(self, save: _Save, delivery: Delivery) -> bool:
         """Versions are confirmed in order. Unless this one is, the session has no standing claim."""
-        batch, saved = save.batch, False
+        batch, saved, rounds = save.batch, False, self._both_rounds(save.attempt, delivery)
+        early = None if self._line.is_first(batch) else asyncio.create_task(rounds)
         try:
-            saved = await self._is_reached(batch) and await delivery.outcome()
+            saved = await self._is_reached(batch) and await (early or rounds)
         finally:
-            if not saved:
+            abandon([early] if early else [])
+            if save.attempt.is_acknowledged:
+                save.fallback = None
+                save.patience.excuse(delivery.progressed_at - delivery.started_at)
+            else:
                 self._claims.note_failed(delivery, save.attempt.upload)
             if not saved and batch.state is not State.STRANDED:
                 save.session.claim = self._batcher.tip = None
                 self._line.set_back(batch)
                 self._batcher.advance()
         return saved
+
+    async def _both_rounds(self, attempt: _Attempt, delivery: Delivery) -> bool:
+        if not await delivery.outcome():
+            return False
+        attempt.is_acknowledged, self._announced = True, delivery.header.version
+        may_have_twin = bool(attempt.standing) and not delivery.header.deleted
+        return await self._announcer.saved(self._author.signer, delivery.header, in_time=may_have_twin)
 
     async def _is_reached(self, batch: Batch) -> bool:
         """Whether the versions that this batch follows are saved."""
@@ -417,7 +434,7 @@ class Saver:
         attempt, attempts = save.attempt, save.batch.attempts
         if save.fallback and not save.fallback.replies:
             save.fallback = None
-        if save.batch.state is State.STRANDED:
+        if save.batch.state is State.STRANDED or attempt.is_acknowledged:
             return Event.OVERTAKEN
         if attempt.standing and not attempt.base and not delivery.highest and len(save.session.tags) < twins.SPAN:
             # The key is still new, and servers ration claims on unknown files. Past the span they would miss a twin.

@@ -82,13 +82,13 @@ class Delivery(Round):
     async def outcome(self) -> bool:
         """Whether seven servers acknowledge. Returns as soon as they have, or cannot."""
         groups = self.peers.groups
-        while not self._is_decided():
+        while not self.is_decided():
             left_s = self.progressed_at + self.silence_s - self.peers.host.now()
             if left_s <= 0 and (left_s := self._extra_s()) <= 0:
                 return False
-            if await self.signal.until(self._is_decided, min(left_s, LATE_S)):
+            if await self.signal.until(self.is_decided, min(left_s, LATE_S)):
                 break
-            if not self._is_decided() and self._is_held_up():
+            if not self.is_decided() and self._is_held_up():
                 await groups.refresh(self.index)  # The silent ones may have been replaced.
         if self.highest:  # The rival may have reached only a few.
             await self.wait_for_likely()
@@ -96,7 +96,7 @@ class Delivery(Round):
             await self.linger()
         return self.complete and self.header.sequence >= self.least_sequence
 
-    def _is_decided(self) -> object:
+    def is_decided(self) -> object:
         return self.complete or self.highest or self.hopeless
 
     def _is_held_up(self) -> bool:

@@ -203,6 +203,16 @@ def with_notice(state: FileState, notice: Notice | Header) -> FileState:
     return pruned(replace(state, notice=notice)) if notice.saved > state.floor() else state
 
 
+def is_noticed_in_time(state: FileState, saved: Version) -> bool:
+    """Whether every claim that this server grants above a version will show it, or one that follows it, to be saved.
+
+    That takes the header too, by which a rival tells the versions that follow a twin.
+    """
+    floor = state.floor()
+    is_shown = saved <= floor and any(header.version == floor for header in state.headers())
+    return is_shown and floor.sequence < saved.sequence + SPAN and not state.claim
+
+
 def without_replaced(state: FileState, header: Header) -> FileState:
     """Seven acknowledge this version, but no signature says so. That frees older ones, and raises no floor."""
     saved = {copy.share: copy for copy in state.copies if copy.header.id == header.id}

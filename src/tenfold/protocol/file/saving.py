@@ -3,9 +3,15 @@
 Saving is single-register Paxos, with the sequence number as the ballot. A *session* claims a number from seven holders,
 builds on the version that their answers show, and has saved once seven acknowledge its own. Those acknowledgements also
 promise it the next few numbers. That *standing claim* lasts until another session claims a higher one, so a device
-that edits a file alone saves in one round trip, however long it pauses.
+that edits a file alone claims only once, however long it pauses.
 
-    BEGIN ── standing claim ──────────► BUILD ──► WRITE ── seven acknowledge ──► SAVED
+The caller is told only when seven holders have also stored the *notice*, in which the writer signs that the version is
+saved. Any seven answers then have one honest proof of it. Under a standing claim, which a copy of the device may share,
+those seven must have granted no higher claim yet. Otherwise a liar could have led that claim to the copy's twin, so the
+session claims again and looks. A claim that was made during the call is shared only by copies of that very call.
+`model/notices.py` checks this.
+
+    BEGIN ── standing claim ──────────► BUILD ──► WRITE ── seven acknowledge, seven store the notice ──► SAVED
       │  ▲                                ▲         │
       │  └── YIELD ◄── overtaken ─────────┼─────────┤
       │  └── PAUSE ◄── too few answer ────┼─────────┘

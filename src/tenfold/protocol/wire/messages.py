@@ -133,6 +133,8 @@ class Announce(Message):
     notice: bytes
     deletion: bytes = b""
     """The header that the notice names, if that is a deletion. With both, any holder can keep it final."""
+    stamp: int | None = None
+    """With one, the sender waits for `Noticed`. Release 0.4.0 sends none, and answers `Done` in any case."""
 
 
 class Fetch(Message):
@@ -182,6 +184,16 @@ class Resumed(Done):
     """Answers a Part. The upload has taken over one that was cut off, whose parts began at these chunks."""
 
     parts: Annotated[list[Chunk], msgspec.Meta(max_length=MAX_SPANS)]
+
+
+class Noticed(Message):
+    """Answers an Announce that has a stamp, once the file's state is on disk."""
+
+    standing: Standing
+    stored: bool
+    """The server knows this version, or a later one, to be saved."""
+    in_time: bool
+    """It has also granted no higher claim, so it will show the notice to every rival."""
 
 
 class Records(Message):
@@ -269,6 +281,7 @@ Request = (
 Reply = (
     Done
     | Resumed
+    | Noticed
     | Refused
     | Records
     | Report

@@ -58,8 +58,9 @@ _FILE_REPORTED: dict[type[Message], Callable[[Any], bytes]] = {
     messages.Propose: lambda request: index_in(request.claim),
     messages.Write: lambda request: index_in(request.header),
     messages.Commit: lambda request: index_in(request.header),
+    messages.Announce: lambda request: index_in(request.notice),
 }
-_AT_ONCE = {*_FILE_REPORTED, messages.Announce, messages.Withdraw, messages.Part, messages.Fetch, messages.GetHashes}
+_AT_ONCE = {*_FILE_REPORTED, messages.Withdraw, messages.Part, messages.Fetch, messages.GetHashes}
 """Their handlers keep to what `run_now` allows."""
 
 

@@ -1,4 +1,4 @@
-"""Notices whose signatures have not been checked yet, and mostly never need to be.
+"""Notices for which nobody waits, as release 0.4.0 sends them. Most of their signatures never need to be checked.
 
 After a small edit, a notice only lets this server drop the chunk or two that the edit replaced. The next version's
 header says the same under a signature that is checked anyway, and it usually follows within seconds. So such a notice

@@ -110,15 +110,34 @@ class Shares:
                 return await self.change(index, rule)
         return old, new
 
-    async def take_notice(self, request: Announce) -> None:
+    async def store_notice(self, request: Announce) -> tuple[Notice, FileState]:
+        """For a writer that waits. Returns the state just after the notice, which is not yet on disk."""
+        notice = await self._notice_in(request)
+        self.peers.verified(notice.raw)
+        before, state = await self.change(
+            notice.index, lambda old: accept.with_notice(old, notice) if old.newest() else old
+        )
+        if state.high < notice.saved:
+            self.needs.put_nowait(Need(notice.index))
+        if state is before and isinstance(state.notice, Notice) and not request.deletion:
+            await self.store.sync()  # It may have come from a writer that did not wait, and been saved lazily.
+        return notice, state
+
+    async def _notice_in(self, request: Announce) -> Notice:
+        """Unchecked, unless it is of a deletion, which this makes final."""
         notice = Notice.parse(request.notice)
-        index = notice.index
         if request.deletion:
             end = self.header(request.deletion)
-            if not (end.deleted and (end.index, end.version) == (index, notice.saved)):
+            if not (end.deleted and (end.index, end.version) == (notice.index, notice.saved)):
                 raise Refusal(Reason.MALFORMED, "the notice is not of that deletion")
             self.peers.verified(notice.raw)
-            await self.learn(index, lambda old: deletion.with_final(old, end, notice) if old.newest() else old)
+            await self.learn(notice.index, lambda old: deletion.with_final(old, end, notice) if old.newest() else old)
+        return notice
+
+    async def take_notice(self, request: Announce) -> None:
+        """For a writer that does not wait, as in release 0.4.0."""
+        notice = await self._notice_in(request)
+        index = notice.index
         state = await self.store.load(index)
         if notice.saved > state.floor() or notice.saved > state.high:
             if can_wait(state, notice) and index not in self._waiters:

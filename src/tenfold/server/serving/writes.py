@@ -21,6 +21,7 @@ from tenfold.protocol.wire.messages import (
     Commit,
     Done,
     Message,
+    Noticed,
     Part,
     Propose,
     Refused,
@@ -185,9 +186,13 @@ class Writes:
             staging.reuse(request.first, request.proof)
         return Resumed(inherited[:MAX_SPANS]) if inherited else Done()
 
-    async def announce(self, peer: Connection, request: Announce) -> Done:
-        await self._shares.take_notice(request)
-        return Done()
+    async def announce(self, peer: Connection, request: Announce) -> Done | Noticed:
+        if request.stamp is None:
+            await self._shares.take_notice(request)
+            return Done()
+        notice, state = await self._shares.store_notice(request)
+        standing, in_time = self._standing(notice.index, request.stamp), accept.is_noticed_in_time(state, notice.saved)
+        return Noticed(standing, state.floor() >= notice.saved, in_time)
 
     def close(self) -> None:
         self.uploads.close()
