@@ -1,5 +1,6 @@
 """Asking who has which shares of a file. Unlike a survey it needs no quorum, and says nothing about freshness."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
@@ -73,8 +74,25 @@ class Inquiry(Survey):
         current = self.complete and header.sequence >= self.least_sequence
         return current and reading.is_acknowledged(self._heard(), header)
 
+    def findings(self) -> dict[bytes, bool]:
+        return reading.findings(self._heard(), self.least_sequence) if self.complete else {}
+
     def taught(self, state: FileState) -> FileState:
-        """A server's state, with the best signed proof of a save that the answers have."""
+        """A server's state, with the answers' best signed proof of a save, and what may have been saved since."""
+        return self._with_doubts(self._with_proof(state))
+
+    def _with_doubts(self, state: FileState) -> FileState:
+        """Readers wait until seven holders know of a version that four hold. Its share may take long, or not fit."""
+        if self.peers.key not in self.holders.servers or state.final_deletion():
+            return state
+        witnesses = [self.answers[key] for key in self.counted]
+        held = Counter(header for answer in witnesses for header in set(answer.own_copies()))
+        for header in sorted(held, key=lambda header: header.version):
+            if held[header] >= reading.READ_QUORUM and header.version > state.floor():
+                state = accept.with_votes(state, accept.with_doubt(state, header))
+        return state
+
+    def _with_proof(self, state: FileState) -> FileState:
         statements: list[Header | Claim | Notice] = []
         for key, answer in self.answers.items():
             report = self.replies[key]

@@ -59,8 +59,6 @@ class Survey(Round):
         self._later: list[Answer] = []
         self._asked_again: set[bytes] = set()
         """Those that still owe a later answer."""
-        self._were_down: set[bytes] = set()
-        """Their links pause between dials, so a request to them may fail although they are back."""
 
     def look(self, hint: Hint = NO_HINT, have: bytes | None = None) -> None:
         """This device has the hinted chunks of the version with the id `have`."""
@@ -102,8 +100,6 @@ class Survey(Round):
         viewless = Viewless(servers)
         for key in servers:
             pending[key], links[key].fellows = pending.get(key, 0) + 1, holders.servers
-            if links[key].down:
-                self._were_down.add(key)
             send(key, NO_VIEW if key in viewless.spared else holders.stamp, take)
 
     def _place_hint(self, hint: Hint, links: dict[bytes, Link]) -> list[bytes]:
@@ -158,10 +154,7 @@ class Survey(Round):
             if self.shed >= TOO_MANY_SHED:
                 self.choice = Choice(Verdict.UNAVAILABLE)
             elif self.complete or not more:
-                cut_off = retried and not self.complete and self._is_cut_off()
-                self.choice = choose(
-                    self._heard(), more=more, overdue=overdue, cut_off=cut_off, least_sequence=self.least_sequence
-                )
+                self.choice = choose(self._heard(), more=more, overdue=overdue, least_sequence=self.least_sequence)
             return self.choice.verdict
 
         while True:
@@ -287,10 +280,6 @@ class Survey(Round):
             return []
         replies = {key: self.replies.get(key) for key in self.holders.servers if key not in self.pending}
         return [key for key, reply in replies.items() if not (isinstance(reply, Report) and reply.standing.witness)]
-
-    def _is_cut_off(self) -> bool:
-        absent = {key for key in self.holders.servers if key not in self.counted}
-        return absent.isdisjoint(self.replies) and absent.isdisjoint(self._were_down)
 
     def _ask_missing(self) -> None:
         for key in self._missing():

@@ -17,7 +17,7 @@ show seven shares of each chunk that has changed since the last save. Any other 
 saved, and by rule 2 no later version takes one of them away. `model/chunks.py` checks this.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -26,7 +26,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, Statement, Version
 from tenfold.format.tree import Span
 from tenfold.protocol.file import grants
-from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.state import Copy, FileState, Findings
 from tenfold.protocol.file.twins import SPAN, Votes, are_twins, has_twin, twinned
 from tenfold.protocol.membership.view import Standing
 
@@ -294,7 +294,19 @@ def pruned(state: FileState) -> FileState:
     ):
         votes = None
     receipt, grant = (state.receipt, state.grant) if claim else (None, None)
-    return FileState(tuple(copies), doubts, claim, notice, state.high, receipt, votes, grant)
+    findings = state.findings and _about_unconfirmed(state, state.findings)
+    return FileState(tuple(copies), doubts, claim, notice, state.high, receipt, votes, grant, findings)
+
+
+def with_findings(state: FileState, found: Mapping[bytes, bool]) -> FileState:
+    findings = _about_unconfirmed(state, (dict(state.findings) | dict(found)).items())
+    return state if findings == state.findings else replace(state, findings=findings)
+
+
+def _about_unconfirmed(state: FileState, findings: Iterable[tuple[bytes, bool]]) -> Findings:
+    floor = state.floor()
+    unconfirmed = {header.id for header in state.headers() if header.version > floor}
+    return tuple(finding for finding in findings if finding[0] in unconfirmed)
 
 
 def highest(state: FileState, besides: Header | None = None) -> Statement | None:
@@ -323,6 +335,8 @@ def with_claim(state: FileState, claim: Claim) -> FileState:
 def with_grant(state: FileState, claim: Claim, standing: Standing) -> FileState:
     """A claim ends this server's acknowledgement of its head, so keep a receipt: that version may have been saved."""
     head = state.head
+    if standing.witness and not grants.is_current(state.grant, standing):
+        state = replace(state, receipt=None)  # Reports would pass it off as one of this tenure.
     if head and standing.witness and acknowledges(state, head, standing.slot):
         state = replace(state, receipt=(head.id, standing.stamp))
     grant = grants.noted(state.grant, claim.sequence, state.headers(), state.floor(), standing)

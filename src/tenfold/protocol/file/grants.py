@@ -41,10 +41,15 @@ def noted(
 
 def late(grant: Grant | None, known: Iterable[Header], floor: Version, standing: Standing) -> list[bytes]:
     """The ids of the late ones among the versions that a holder knows."""
-    if not grant or (grant.slot, grant.tenure) != _tenure(standing):
+    if not (grant and is_current(grant, standing)):
         return []
     below = (header for header in known if floor < header.version and header.sequence < grant.sequence)
     return [header.id for header in below if header.id not in grant.in_time]
+
+
+def is_current(grant: Grant | None, standing: Standing) -> bool:
+    """Whether it is of this tenure. Then the holder's receipt counts under the present stamp too."""
+    return grant is not None and (grant.slot, grant.tenure) == _tenure(standing)
 
 
 def _tenure(standing: Standing) -> tuple[int, int] | None:

@@ -15,12 +15,14 @@ A version stays if its writer has signed that it is saved, or if seven witnesses
 before either, and a rival that has claimed a higher number may sleep for any time and then save without it. What
 decides is whether each holder knew the version *in time*, before it granted a higher claim, or only *late*.
 
-- If four knew it in time, no rival has had seven denials or will get them. So it stays, unless some of the four lie.
+- If four knew it in time, no rival has had seven denials or will get them. If seven also know it and no twin before it,
+  every stand-in will adopt it and no twin can win. So it stays, unless some of them lie.
 - A holder that got it late, or has only heard of it from its fellows, has never acknowledged it. So a reader counts
   that as a denial in step 1.
 
-Of ten holders, either four knew it in time or seven did not. `grants.py` has their records, `_stays` what is done where
-those fall short, and `tests/protocol/test_staying_model.py` checks both.
+Of ten holders, either four knew it in time or seven did not, and repair tells the rest of one that four hold. Each
+holder then records its `findings`, and four of those do for a reader. `grants.py` has the records of claims, `_stays`
+what is done where those fall short, and `tests/protocol/test_staying_model.py` checks both.
 
 Most often a version fails 2 or 3 only because it is still on its way to the holders, and so they are asked again.
 Later answers can show that a version stays or who has it. Only first answers can lack a version, since what matters is
@@ -75,6 +77,8 @@ class Answer(msgspec.Struct, gc=False):
     votes: twins.Votes = twins.NO_VOTES
     unheld: Collection[bytes] = ()
     """The ids of those that it has only heard of from its fellows."""
+    staying: Collection[bytes] = ()
+    """The ids of those that it has found to stay."""
     stands_in: bool = False
     """It is not one of the file's own ten servers. This is set only where the answer could have twins."""
 
@@ -94,7 +98,9 @@ class Answer(msgspec.Struct, gc=False):
         stamp, slot, late = report.standing.stamp, report.standing.slot, report.late
         votes = report.votes or twins.votes_by_order([header for header, _ in copies])
         told = copies, known, floor, claimed, report.receipt
-        return cls(server, counts, *told, stamp, slot, late=late, votes=votes, unheld=report.unheld)
+        return cls(
+            server, counts, *told, stamp, slot, late=late, votes=votes, unheld=report.unheld, staying=report.staying
+        )
 
     def echoed(self, own: Report, server: bytes, report: Report) -> "Answer | None":
         """Another server's answer, if its report has the same statements as this one's `own`, with one copy."""
@@ -107,7 +113,9 @@ class Answer(msgspec.Struct, gc=False):
                 standing, votes = report.standing, report.votes or twins.NO_VOTES
                 told = [(self.copies[0][0], share)], self.known, self.floor, self.claimed, report.receipt
                 stamp, slot = standing.stamp, standing.slot
-                return Answer(server, self.counts, *told, stamp, slot, False, report.late, votes, report.unheld)
+                return Answer(
+                    server, self.counts, *told, stamp, slot, False, report.late, votes, report.unheld, report.staying
+                )
         return None
 
     def own_copies(self) -> list[Header]:
@@ -164,7 +172,6 @@ def choose(
     *,
     more: bool,
     overdue: bool = False,
-    cut_off: bool = False,
     floor: Version = NO_VERSION,
     writing: bool = False,
     unconfirmed: Container[bytes] = (),
@@ -175,13 +182,12 @@ def choose(
     """Pick the version to read or build on. `more` says that answers may still come, and `floor` is known to be saved.
 
     `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved", and `refused`
-    those of them that four holders had no room for. `returned` is
-    what this reader's last read gave: it does not wait again for better evidence of that. The witnesses' era begins at
-    `least_sequence`. A reader is `cut_off` if it lacks seven, and has twice failed to reach each of the others.
+    those of them that four holders had no room for. `returned` is what this reader's last read gave: it does not wait
+    again for better evidence of that. The witnesses' era begins at `least_sequence`.
     """
     if end := final_deletion(answers):
         return Choice(Verdict.FOUND, end, end.version)
-    choice = _choose(answers, more, overdue, cut_off, floor, writing, unconfirmed, refused, returned)
+    choice = _choose(answers, more, overdue, floor, writing, unconfirmed, refused, returned)
     if choice.header and choice.header.sequence < least_sequence:
         # Late answers may yet make seven that vouch for its era.
         return Choice(Verdict.WAIT) if more else Choice(Verdict.BYGONE, choice.header)
@@ -205,7 +211,6 @@ def _choose(
     answers: Sequence[Answer],
     more: bool,
     overdue: bool,
-    cut_off: bool,
     floor: Version,
     writing: bool,
     unconfirmed: Container[bytes],
@@ -247,9 +252,8 @@ def _choose(
     if least > floor and stands(least) is None:
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
-        unrivalled = cut_off and all(answer.claimed <= least.sequence for answer in answers)
-        waited = overdue or unrivalled or least == returned or twins.has_won(header, witnesses)
-        if writing or _stays(answers, least, late(least), len(witnesses), more, waited):
+        waited = overdue or least == returned or twins.has_won(header, witnesses)
+        if writing or _stays(answers, header, late(least), len(witnesses), more, waited):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
     if more or not (overdue or len(first) < len(answers)):
@@ -281,22 +285,40 @@ def _least_acceptable(
     return floor
 
 
-def _stays(answers: Sequence[Answer], version: Version, late: set[bytes], heard: int, more: bool, waited: bool) -> bool:
+def _stays(answers: Sequence[Answer], header: Header, late: set[bytes], heard: int, more: bool, waited: bool) -> bool:
     """For a version that seven do not acknowledge. `heard` witnesses have answered.
 
-    Seven are better evidence than four, since they outvote liars. So four decide at once only if seven cannot be had.
+    Acknowledgements are better evidence, since they outvote liars. So this waits for them while seven can be had.
     """
+    version = header.version
     counted = [answer for answer in answers if answer.counts and answer.floor < version]
     latest = {answer.server: answer for answer in counted}
+    if sum(version.id in answer.staying for answer in latest.values()) >= READ_QUORUM:
+        return True
+    if sum(version.id not in one.unheld and twins.backs(one, header) for one in latest.values()) < WRITE_QUORUM:
+        return False
     knowing = [answer for answer in counted if version in latest[answer.server].known and answer.server not in late]
     if waited:
         # A holder that has just taken over a slot cannot say when its slot first knew the version, and is taken to have
-        # been in time. With fewer than seven heard, three that were not are all that even a saved version can show.
-        return len({answer.server for answer in knowing}) >= min(READ_QUORUM, heard - LIARS)
+        # been in time.
+        return len({answer.server for answer in knowing}) >= READ_QUORUM
     # A doubt is no promise to go on knowing: it may yet be refuted.
     in_time = {answer.server for answer in knowing if sources([answer], version) and answer.shows_in_time(version)}
     overtaken = {answer.server for answer in counted if answer.claimed > version.sequence} - in_time
     return len(in_time) >= READ_QUORUM and (TOTAL_SHARES if more else heard) - len(overtaken) < WRITE_QUORUM
+
+
+def findings(answers: Sequence[Answer], least_sequence: int = 0) -> dict[bytes, bool]:
+    """What a holder can record, by id: True for a version that stays, and False for one that seven got late.
+
+    Neither can change, so readers then need fewer holders to learn it.
+    """
+    late = Counter(version for answer in answers if answer.counts for version in set(answer.late))
+    found = {version: False for version, count in late.items() if count >= WRITE_QUORUM}
+    choice = choose(answers, more=False, overdue=True, least_sequence=least_sequence)
+    if choice.verdict is Verdict.FOUND and choice.header and sum(answer.counts for answer in answers) >= WRITE_QUORUM:
+        found[choice.header.id] = True
+    return found
 
 
 def is_acknowledged(answers: Sequence[Answer], header: Header) -> bool:

@@ -43,6 +43,10 @@ Receipt = tuple[bytes, int]
 """A version's id, and the stamp of the view in which a witness would have acknowledged it."""
 
 
+Findings = tuple[tuple[bytes, bool], ...]
+"""Ids of unconfirmed versions, each with whether it stays or was never saved: see `reading.findings`."""
+
+
 class _Stored(msgspec.Struct, array_like=True):
     copies: list[tuple[bytes, int, int]]
     doubts: list[bytes]
@@ -54,6 +58,7 @@ class _Stored(msgspec.Struct, array_like=True):
     """For each copy. Empty if all are complete."""
     votes: Votes | None = None
     grant: Grant | None = None
+    findings: Findings = ()
 
 
 _header = attrgetter("header")
@@ -77,6 +82,7 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     """None unless it has met twins."""
     grant: Grant | None = None
     """Which versions it knew in time, for as long as it holds a claim."""
+    findings: Findings = ()
 
     @property
     def head(self) -> Header | None:
@@ -177,7 +183,9 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts] if self.doubts else []
         gaps = missing if any(missing) else []
-        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, self.votes, self.grant))
+        return _encode(
+            _Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, self.votes, self.grant, self.findings)
+        )
 
     @classmethod
     def decode(cls, raw: bytes) -> "FileState":
@@ -211,4 +219,5 @@ def _restored(stored: _Stored, header_of: Callable[[bytes, int], Header | None])
         stored.receipt,
         stored.votes,
         stored.grant,
+        stored.findings,
     )

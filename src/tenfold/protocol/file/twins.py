@@ -218,6 +218,14 @@ def is_winner_at(version: Version, witness: Witness) -> bool:
     return is_judged and version in witness.known and version not in lost
 
 
+def backs(witness: Witness, header: Header) -> bool:
+    """Whether a holder knows a version, and denies each twin of it or has recorded that it wins."""
+    version, against = header.version, witness.votes.against
+    rivals = (other for other, known in witness.known.items() if are_twins(known, header))
+    is_first = version in witness.known and version not in against and all(other in against for other in rivals)
+    return is_winner_at(version, witness) or (is_first and version not in witness.votes.lost)
+
+
 def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:
     """Whether four holders have recorded that. Every later choice then agrees."""
     return sum(is_winner_at(header.version, witness) for witness in witnesses) >= READ_QUORUM

@@ -223,6 +223,8 @@ class Report(Message):
     """The ids of the versions that it heard of only after it had granted a higher claim: see `grants.py`."""
     unheld: list[Hash] = msgspec.field(default_factory=list)
     """The ids of its doubts that its slot never had a share of. Unlike late ones, it may yet acknowledge them."""
+    staying: list[Hash] = msgspec.field(default_factory=list)
+    """The ids of those that it has found to stay, although no notice has come: see `reading.findings`."""
 
 
 class Refused(Message):

@@ -2,10 +2,12 @@
 
 Until it comes, a server keeps the versions that the save replaced. Their owner pays for them, and a read cap opens what
 the save removed. So the server asks the holders. One of them may have the notice. If none has, seven acknowledgements
-show the server just what they showed the writer.
+show the server just what they showed the writer. It also records whether the version stays, so that readers can learn
+that while some holders are away.
 """
 
 import asyncio
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 
@@ -17,6 +19,7 @@ from tenfold.protocol.file import accept, recovery
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import Summary
 from tenfold.server.serving.shares import Shares
+from tenfold.server.sync import table
 from tenfold.store.store import DiskFullError, StoreError
 
 OVERDUE_S = 10.0
@@ -39,6 +42,13 @@ class Overdue:
     def tick(self) -> None:
         if self._waiting or self._seen_up_to < self._store.change_number:
             self._tasks.start(None, self._sweep())
+
+    def hear(self, heads: Iterable[tuple[bytes, bytes]]) -> None:
+        """Fellows tell of changes. One that has only now got an unconfirmed version may be the seventh to have it."""
+        for index, packed in heads:
+            own, theirs = Summary.unpack(table.summary_of(self._store, index)), Summary.unpack(packed)
+            if theirs.sequence == own.sequence > own.floor and index not in self._waiting:
+                self._waiting[index] = self._now(), self._now() + OVERDUE_S
 
     async def close(self) -> None:
         await self._tasks.close()
@@ -63,7 +73,7 @@ class Overdue:
         await asyncio.sleep(0)
         since, _ = self._waiting.pop(index)
         self._shares.notices.settle(index)
-        if _may_shrink(self._store.head(index)):
+        if _is_open(state := self._store.head(index)) or _may_shrink(state):
             inquiry = Inquiry(self._shares.peers, index)
             await inquiry.take(inquiry.holders.servers)
             is_done = False
@@ -73,6 +83,15 @@ class Overdue:
             if not is_done:
                 now = self._now()
                 self._waiting[index] = since, now + min(max(OVERDUE_S, (now - since) / 2), _LONGEST_WAIT_S)
+
+
+def _is_open(state: FileState) -> bool:
+    """Whether it holds an unconfirmed version that is above all that have been found to stay, and is not ruled out."""
+    found, floor = dict(state.findings), state.floor()
+    left = [
+        copy.header for copy in state.copies if copy.header.version > floor and found.get(copy.header.id) is not False
+    ]
+    return bool(left) and left[-1].id not in found
 
 
 def _may_shrink(state: FileState) -> bool:
@@ -86,7 +105,7 @@ def _may_change(inquiry: Inquiry) -> bool:
 
 
 def _confirmed(inquiry: Inquiry, state: FileState) -> FileState:
-    state = inquiry.taught(state)
+    state = accept.with_findings(inquiry.taught(state), inquiry.findings())
     for copy in state.copies:
         if inquiry.is_acknowledged(copy.header):
             state = accept.without_replaced(state, copy.header)

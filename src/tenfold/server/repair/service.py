@@ -29,6 +29,7 @@ from tenfold.server.repair.tallies import Tallies
 from tenfold.server.serving.connection import Connection, Connections
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
+from tenfold.server.sync import table
 from tenfold.server.sync.feed import Feed
 from tenfold.store.store import DiskFullError, StoreError
 
@@ -165,6 +166,7 @@ class Repair:
             case asked.Verify():
                 return await self.surplus.verify(request)
             case Changed():
+                self.overdue.hear(table.unpack(request.heads))
                 self.tallies.take(peer.admission.key, request.tallies)
                 return self.reviews.take(peer.admission.key, request)
         raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")

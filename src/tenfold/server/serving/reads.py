@@ -70,6 +70,10 @@ class Reads:
         if state.grant:
             standing = self._standing(index, grants.WITH_VIEW)
             report.late = grants.late(state.grant, state.headers(), state.floor(), standing)
+            if state.receipt and grants.is_current(state.grant, standing):
+                report.receipt = state.receipt[0], standing.stamp
+        for version, stays in state.findings:
+            (report.staying if stays else report.late).append(version)
         if state.doubts:
             report.unheld = doubts.never_held(self._store, state)
         wanted = request.count and (granted or isinstance(request, Look))
