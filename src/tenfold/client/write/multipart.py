@@ -1,8 +1,13 @@
-"""Sending a large change from the spool: parts, each with its proof, and then a commit."""
+"""Sending a large change from the spool: parts, each with its proof, and then a commit.
+
+No commit leaves until seven holders have all their parts. A version on fewer could be neither passed over nor built on
+until the slowest had fetched it, so an upload that broke off would block its file.
+"""
 
 import asyncio
 from collections import deque
 from collections.abc import Callable
+from contextlib import suppress
 
 from tenfold.base.waiting import abandon
 from tenfold.client.cache.contents import Contents
@@ -39,6 +44,9 @@ _TIMEOUTS = 6
 _MOST_RESTARTS = 2
 _RESTART_S = 8.0
 """A holder that is away for longer is being replaced."""
+_RECOUNT_S = 1.0
+_RENEW_S = 300.0
+"""Holders drop an upload that has been idle for four times as long."""
 
 _Report = Callable[[int, int], None]
 """Hears how many chunks of a share have arrived."""
@@ -58,6 +66,9 @@ class MultipartUpload(Upload):
         self._delivered = delivered
         self._yields_until: dict[int, float] = {}
         self._parts: list[tuple[int, int, int]] = []
+        self._staged: set[int] = set()
+        """The shares whose holders have all their parts."""
+        self._is_staged = asyncio.Event()
 
     async def seal(self) -> None:
         draft, spool = self.draft, self.draft.spool
@@ -102,7 +113,10 @@ class MultipartUpload(Upload):
             for _ in range(_MOST_RESTARTS + 1):
                 reply = await self._send_parts(delivery, key, commit, report)
                 if isinstance(reply, Done):
-                    check, reply = None if delivery.complete else self.draft.after_upload, None
+                    reply = None
+                    if not await self._seven_have_parts(delivery, key, commit):
+                        return
+                    check = None if delivery.complete else self.draft.after_upload
                     if check and not await check():
                         return
                     reply = await self._peers.link(key).ask(
@@ -114,6 +128,25 @@ class MultipartUpload(Upload):
                     return
         finally:
             delivery.receive(key, reply)
+
+    async def _seven_have_parts(self, delivery: Delivery, key: bytes, commit: Commit) -> bool:
+        """This holder has. False once the others cannot, because they have failed or been replaced."""
+        peers, servers = self._peers, delivery.holders.servers
+        self._staged.add(commit.share)
+        renewed_at = peers.host.now()
+        while len(self._staged) < WRITE_QUORUM:
+            bidders = peers.groups.view(delivery.index).bidders
+            left = sum(own == bidder and own in delivery.pending for own, bidder in zip(servers, bidders, strict=True))
+            if left < WRITE_QUORUM:
+                return False
+            if self._parts and peers.host.now() > renewed_at + _RENEW_S:
+                await self._send_part(delivery.index, key, commit, *self._parts[0])
+                renewed_at = peers.host.now()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_RECOUNT_S):
+                    await self._is_staged.wait()
+        self._is_staged.set()
+        return True
 
     async def _has_restarted(self, delivery: Delivery, key: bytes, reply: Message | None) -> bool:
         if reply:
