@@ -1,6 +1,8 @@
 """Taking rival claims one at a time, lowest number first, so that each gets to write before the next overtakes it.
 
 This only ever delays a claim. Whether one is granted is for `protocol/file/accept.py` alone.
+
+A claim does not say who sent it, or for how long it wants its turn. A member who replays another's gets a short one.
 """
 
 import asyncio
@@ -13,6 +15,8 @@ from tenfold.protocol.file.state import FileState
 from tenfold.server.serving.connection import Connection
 
 MAX_WAITING = 1024
+_MAX_SHOWN = 65536
+_REPLAYED_TURN_S = 0.3
 WAIT_S = 2.0
 """A claim that has waited this long is answered anyway, so that its sender can tell a queue from an outage."""
 
@@ -45,12 +49,27 @@ class _Line:
 class Turns:
     def __init__(self) -> None:
         self._lines: dict[bytes, _Line] = {}
+        self._shown: dict[bytes, tuple[int, bytes]] = {}
+        """For each file, the highest number that a write has carried a claim of, and its member. The oldest first."""
+
+    def note_shown(self, peer: Connection, claim: Claim) -> None:
+        """Every holder has seen this claim, and most likely none has granted it."""
+        shown = self._shown
+        last = shown.pop(claim.index, (0, b""))
+        shown[claim.index] = (claim.sequence, peer.admission.key) if claim.sequence > last[0] else last
+        if len(shown) > _MAX_SHOWN:
+            del shown[next(iter(shown))]
 
     async def take(self, peer: Connection, claim: Claim, turn_s: float) -> bool:
         """Wait for this claim's turn. False if it has not come yet, or is no longer wanted."""
         loop = asyncio.get_running_loop()
+        sequence, member = self._shown.get(claim.index, (0, b""))
+        if claim.sequence <= sequence and member != peer.admission.key:
+            turn_s = min(turn_s, _REPLAYED_TURN_S)
         ticket = _Ticket(claim, peer, turn_s, loop.create_future())
         line = self._lines.setdefault(claim.index, _Line())
+        if (held := line.ticket_of(claim.session)) and held.peer.admission.key != peer.admission.key:
+            return held.claim == claim and await asyncio.shield(held.called)
         if len(line.waiting) >= MAX_WAITING:
             raise Refusal(Reason.BUSY, "too many devices are waiting to edit this file")
         self._remove(line, claim.session)
@@ -65,11 +84,11 @@ class Turns:
         line = self._lines.get(index)
         return bool(line and (line.waiting or (line.current and line.current.claim.session != session)))
 
-    def withdraw(self, peer: Connection, index: bytes, session: bytes) -> None:
+    def withdraw(self, peer: Connection, index: bytes, session: bytes, up_to: int | None = None) -> None:
         """Every reader can see a file's sessions, so only the member who took a turn may give it up."""
         line = self._lines.get(index)
         if line and (ticket := line.ticket_of(session)) and ticket.peer.admission.key == peer.admission.key:
-            self.end(index, session)
+            self.end(index, session, up_to)
 
     def end(self, index: bytes, session: bytes, up_to: int | None = None) -> None:
         """The session has written under `up_to`, or has given up."""

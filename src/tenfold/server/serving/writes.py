@@ -98,7 +98,7 @@ class Writes:
         # A grant still shows the claim before this one, which tells the writer whether its base is settled.
         before, _ = await self._shares.change(index, grant)
         if not (granted := granted and accept.may_grant(before, claim)):
-            self._turns.end(index, claim.session, claim.sequence)
+            self._turns.withdraw(peer, index, claim.session, claim.sequence)
         return await self._reads.report(index, before, request, granted=granted)
 
     async def withdraw(self, peer: Connection, request: Withdraw) -> Done:
@@ -110,6 +110,9 @@ class Writes:
         header = shares.header(request.header)
         index = header.index
         shares.notices.settle(index, header.saved)
+        if isinstance(request, Write) and request.fallback:
+            with suppress(Refusal):
+                self._turns.note_shown(peer, Claim.expect(shares.peers.verified(request.fallback.claim, index)))
         reply: Stored | Refused
         try:
             state = await self._store.load(index)
