@@ -1,9 +1,10 @@
 """What a device knows of who holds each file."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
+from itertools import combinations
 from typing import Any, NamedTuple
 
 from tenfold.errors import TenfoldError, UnavailableError
@@ -110,8 +111,11 @@ class Groups:
         await asyncio.shield(self._refreshing(index, is_repeat=is_repeat))
         return (self.holders(index), self.book.digest, self.roster.serial) != before
 
-    async def confirm(self, index: bytes, standings: Mapping[bytes, Standing]) -> bool:
-        """Whether these witnesses, who answered with one stamp, still held their slots when they were asked."""
+    async def confirm(self, index: bytes, standings: Mapping[bytes, Standing], spare: int = 0) -> bool:
+        """Whether these witnesses, who answered with one stamp, still held their slots when they were asked.
+
+        The poll has so many answers to `spare`.
+        """
         stamps = {standing.stamp for standing in standings.values()}
         views = [self._of(index).view, *(standing.view for standing in standings.values() if standing.view)]
         view = next((view for view in views if {view.stamp} == stamps), None)
@@ -119,10 +123,15 @@ class Groups:
         if not view or any(slot == NO_SLOT or view.bidders[slot] != key for key, slot in slots.items()):
             return False
         view = self._to_poll(view, self._of(index).group)
-        if quorum.is_polled(view, dict.fromkeys(slots, True)):
+        if self.are_poll(index, list(slots)[spare:], view):
             return True
-        known = await self._poll(index)
+        known = await self._poll(index, spare=spare)
         return known is not None and quorum.none_replaced(known.view, view, slots.values())
+
+    def are_poll(self, index: bytes, witnesses: Iterable[bytes], view: View | None = None) -> bool:
+        """Whether the council is so small that no change can have been published without one of these."""
+        known = self._of(index)
+        return quorum.is_polled(view or self._to_poll(known.view, known.group), dict.fromkeys(witnesses, True))
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run something until it ends or this device or server does."""
@@ -157,12 +166,13 @@ class Groups:
             known.refreshing = self._contacts.spawn(refresh())
         return known.refreshing
 
-    async def _poll(self, index: bytes, *, thorough: bool = False) -> Known | None:
+    async def _poll(self, index: bytes, *, thorough: bool = False, spare: int = 0) -> Known | None:
         """The group, if enough of its council answered."""
         for _ in range(MAX_ROSTERS):
             known = self._of(index)
             news = self.roster.serial, self.book.digest
-            polled = self._is_polled(known, await known.poll(partial(self._is_polled, known), mend=thorough))
+            is_enough = partial(self._is_polled, known, spare)
+            polled = is_enough(await known.poll(is_enough, mend=thorough))
             if thorough or not polled:
                 await self._contacts.settle_news(POLL_TIMEOUT_S)
             if polled and known is self._of(index):
@@ -171,8 +181,10 @@ class Groups:
                 break
         return None
 
-    def _is_polled(self, known: Known, answers: Answers) -> bool:
-        return quorum.is_answered(self._to_poll(known.view, known.group), answers, self.roster.barred)
+    def _is_polled(self, known: Known, spare: int, answers: Answers) -> bool:
+        view = self._to_poll(known.view, known.group)
+        fewer = map(dict, combinations(answers.items(), max(0, len(answers) - spare)))
+        return all(quorum.is_answered(view, some, self.roster.barred) for some in fewer)
 
     def _to_poll(self, view: View, group: Group) -> View:
         """A council that keys now retired or revoked could have named is not trusted without the roster's own."""

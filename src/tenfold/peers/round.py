@@ -28,6 +28,8 @@ _LASTING_REFUSALS = {
 
 
 TOO_MANY_SHED = LIARS + 1
+_EIGHTH_S = LATE_S / 6
+"""Once the other holders have been silent for this long, seven witnesses are checked by a poll."""
 
 
 def is_shed(reply: Message | None) -> bool:
@@ -147,6 +149,21 @@ class Round(Witnesses):
             return times[-needed] - now() if 0 < needed <= len(times) else 0.0
 
         await self.signal.until(lambda: left_s() <= 0, left_s())
+
+    async def are_current(self) -> bool:
+        """Whether the witnesses still held their slots, once there are at least four: see `membership/quorum.py`."""
+        groups = self.peers.groups
+        if len(self.counted) < WRITE_QUORUM:
+            return await groups.confirm(self.index, dict(self.counted))
+
+        def has_eighth() -> bool:
+            return len(self.counted) > WRITE_QUORUM
+
+        if has_eighth() or groups.are_poll(self.index, list(self.counted)[1:]):
+            return True
+        left_s = max((_EIGHTH_S - self.peers.link(key).silent_s() for key in self.pending), default=0.0)
+        await self.signal.until(lambda: has_eighth() or not self.pending, left_s)
+        return has_eighth() or await groups.confirm(self.index, dict(self.counted), spare=1) or has_eighth()
 
     def lasting_refusal(self) -> RefusedError | None:
         """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""

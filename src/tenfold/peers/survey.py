@@ -186,7 +186,7 @@ class Survey(Round):
                     await self._search(self.choice.header)
                 case _:
                     break
-        if reading.needs_poll(len(self.counted)) and self.shed < TOO_MANY_SHED and not await self._are_current():
+        if reading.needs_poll(len(self.counted)) and self.shed < TOO_MANY_SHED and not await self.are_current():
             self.choice, self.unconfirmed = Choice(Verdict.UNAVAILABLE), True
         return self.choice.header if self.choice.verdict is Verdict.FOUND else None
 
@@ -311,6 +311,3 @@ class Survey(Round):
         for key, share in suppliers.sources:
             if (key, header.id) not in self._let_down:
                 self._later.append(Answer(key, False, [(header, share)], {}, NO_VERSION, 0, again=True))
-
-    async def _are_current(self) -> bool:
-        return await self.peers.groups.confirm(self.index, dict(self.counted))

@@ -66,6 +66,8 @@ class Announcer:
         self._last = sent
         if not (sent.complete or sent.is_late):
             raise UnavailableError(f"only {len(sent.counted)} of the {WRITE_QUORUM} servers needed stored its notice")
+        if sent.complete and not await sent.are_current():
+            raise UnavailableError("too few servers answered to show that the file's holders have not been replaced")
         if sent.complete and header.deleted:
             self._final.append(header)
         return sent.complete

@@ -264,6 +264,8 @@ class Claims:
         self._granted_at = self._peers.host.now()
         proposal.started_at = max(proposal.started_at, self._granted_at - timing.quorum_round_trip_s(finder.links()))
         header = await proposal.decide(proposal.floor, unconfirmed=self.unconfirmed, refused=self._refused)
+        if proposal.unconfirmed:
+            raise UnavailableError("too few servers answered to show that the file's holders have not been replaced")
         if (passed := max(header.sequence if header else 0, proposal.least_sequence)) >= claim.sequence:
             self.note(passed)
             raise Overtaken
