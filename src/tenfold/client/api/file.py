@@ -210,10 +210,10 @@ class File(Reader):
         with contextlib.suppress(*[DeletedError] * missing_ok):
             stat = await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)
         for file in dict.fromkeys((self, self._last)):
-            if (end := file._finder.latest) and end.header.deleted and end.header.version == file._finder.floor:
-                await self._announcer.make_final(file.cap.write_cap().signer, end.header)
+            if end := file._finder.deletion:
+                await self._announcer.make_final(file.cap.write_cap().signer, end)
                 with contextlib.suppress(TenfoldError):  # The file itself is deleted, whatever becomes of these.
-                    await file._conflicts.free(names_in(end.header.section(Tag.CONFLICTS)))
+                    await file._conflicts.free(names_in(end.section(Tag.CONFLICTS)))
         return stat or self.last_seen or Stat(0, 0, "")
 
     async def point(self, section: Callable[[Draft], Awaitable[bytes]]) -> None:

@@ -60,6 +60,8 @@ class Finder:
         self.read_key = b"" if isinstance(cap, VerifyCap) else cap.read_cap().read_key
         self.latest: Snapshot | None = None
         """The newest version found or saved here."""
+        self.deletion: Header | None = None
+        """The last deletion that was seen to be saved."""
         self.let_down: set[tuple[bytes, bytes]] = set()
         self._passed_over: set[tuple[bytes, bytes]] = set()
         """What the last choice of a version did not count on."""
@@ -136,6 +138,7 @@ class Finder:
         self.note_saved(saved)
         self.cache.sessions.note_current(header, self.peers.host.wall_us())
         if header.deleted:
+            self.deletion = header if header.version == saved else self.deletion
             snapshot.contents.clear()
             self.cache.floors.forget(self.index)
 

@@ -14,6 +14,7 @@ from tenfold.client.write.edits import Edit
 from tenfold.client.write.upload import Delivery, SmallUpload, Upload
 from tenfold.errors import BygoneError, OverloadedError, UnavailableError
 from tenfold.format.crypto import Signer
+from tenfold.format.sections import Tag
 from tenfold.format.statements import Claim, Header, Version
 from tenfold.peers import timing
 from tenfold.peers.fetch import Fetcher
@@ -192,8 +193,11 @@ class Claims:
         # That a read could not fetch a version is no reason to give it up. Only this session's own attempts may go.
         hidden = any(other.id not in self.unconfirmed for other in proposal.passed_over)
         if edit.anew and not hidden and proposal.shed < TOO_MANY_SHED:
-            if proposal.choice.header:
-                check_exists(proposal.choice.header)
+            # The version in the way may not stay. So a deletion saves its own, unless it may be meant for a successor.
+            if (blocking := proposal.choice.header) and edit.creates:
+                check_exists(blocking)
+            elif blocking and blocking.section(Tag.SUCCESSOR) and not edit.itself:
+                raise UnavailableError(TOO_FEW_SHARES)
         elif proposal.choice.verdict is Verdict.BYGONE:
             raise BygoneError
         elif proposal.choice.verdict is not Verdict.ABSENT:
