@@ -31,7 +31,7 @@ _CLAIM = "await (await grid.open(caps[0])).update(wait)"
 _APPEND = """
 file = await grid.open(caps[0])
 await file.append(b"first")
-tenfold.client.write.announcer.Announcer.saved = lambda *_: os._exit(0)
+tenfold.client.write.announcer.Announcer.saved = lambda *_, **__: os._exit(0)
 wait()
 await asyncio.gather(file.append(b"late"), return_exceptions=True)
 """

@@ -8,10 +8,10 @@ from tests.audit.outside import wait_until
 
 MIB = 1 << 20
 _APPEND_AND_DIE = """
-import os, sys, tenfold
+import os, sys, tenfold, tenfold.client.write.announcer
+tenfold.client.write.announcer.Announcer.saved = lambda *_, **__: os._exit(0)
 with tenfold.connect_blocking(sys.argv[1]) as grid:
     grid.open(input()).append(b"last words")
-    os._exit(0)
 """
 
 

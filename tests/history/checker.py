@@ -18,14 +18,15 @@ TWIN_SPAN = 8
 def check(history):
     """Every violation found, or an empty list."""
     calls, holdings = defaultdict(list), defaultdict(list)
-    for call in _without_kept(history.calls, history.conflicts) if history.liars else history.calls:
+    may_displace = history.liars and history.lost_notices
+    for call in _without_kept(history.calls, history.conflicts) if may_displace else history.calls:
         calls[call.file].append(call)
     for holding in sorted(history.holdings, key=lambda holding: holding.at_s):
         holdings[holding.file].append(holding)
     found = []
     for file, made in calls.items():
         found += _outcomes(made)
-        found += check_lineage(made, history.sizes.get(file), _twins(holdings[file]) if history.liars else ())
+        found += check_lineage(made, history.sizes.get(file), _twins(holdings[file]) if may_displace else ())
         found += _watches(made)
         if history.complete:
             found += _quorums(made, holdings[file], SAVED_ON - history.liars, history.false_notices)
@@ -62,7 +63,7 @@ def _twins(holdings):
 
 
 def _without_kept(calls, conflicts):
-    """A liar can have a confirmed twin displaced. Its edit then counts as unconfirmed, if a conflict has its bytes."""
+    """A liar can displace a twin without a notice. Its edit then counts as unconfirmed, if a conflict has its bytes."""
     for call in calls:
         kept_version, content = conflicts.get(call.version, (None, b""))
         is_kept = kept_version and call.data in content and (kept_version != call.version or call.size == len(content))

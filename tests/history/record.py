@@ -111,6 +111,8 @@ class History(msgspec.Struct):
     liars: int = 0
     siblings: bool = False
     """Somebody signed two versions under one number on purpose."""
+    lost_notices: bool = False
+    """Some saves returned without their notices, as with release 0.4.0."""
     false_notices: set[Version] = set()
     """Versions that a holder of the write key called saved on purpose. A server cannot tell that from the truth."""
     conflicts: dict[Version, tuple[Version, bytes]] = {}

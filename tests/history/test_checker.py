@@ -208,4 +208,6 @@ def test_a_confirmed_twin_may_be_displaced_only_by_a_liar_and_into_a_conflict(li
     calls = [Call("f", "a", "create", 0, data=b"_", end_s=0, outcome=DONE), A, edit("copy", 1, 3, b"B", UNKNOWN)]
     calls += [edit("c", 4, 5, b"C", (2, 3)), read(6, 7, b"_BC")]
     history = History(calls, liars=liars, siblings=True, conflicts={v(1): (v(1), kept)} if kept else {})
+    assert check(history), "not if saves wait for their notices"
+    history.lost_notices = True
     assert (not check(history)) == allowed

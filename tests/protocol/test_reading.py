@@ -22,12 +22,13 @@ NAMES = {"1": V1, "2": V2, "3": V3}
 def answer(server, text):
     """Digits are the versions held. d: 2 is a doubt. s: 2 is known saved. c: a higher claim. x: not a witness.
 
-    l: it heard of 2 only after it had granted that claim.
+    l: it heard of 2 only after it had granted that claim. f: it has found that 2 stays.
     """
     copies = [(NAMES[name].raw, server) for name in text if name in NAMES]
     doubts, claimed = [V2.raw] * ("d" in text), claim(9).raw * ("c" in text)
     report = Report(Standing(server, True, 0), copies, doubts, claimed, notice(V2).raw if "s" in text else b"", 0)
-    return replace(Answer.of(bytes([server]), "x" not in text, report, parse_statement), late=[V2.id] * ("l" in text))
+    report.late, report.staying = [V2.id] * ("l" in text), [V2.id] * ("f" in text)
+    return Answer.of(bytes([server]), "x" not in text, report, parse_statement)
 
 
 def answers(text):
@@ -46,7 +47,7 @@ def test_three_witnesses_are_never_enough():
 
 
 def test_four_are_settled_for_only_when_no_more_will_come():
-    assert chosen("1 1 1 1") == chosen("1 1 1 1 1 1 1", more=True) == V1
+    assert chosen("1 1 1 1", floor=V1.version) == chosen("1 1 1 1 1 1 1", more=True) == V1
     assert chosen("1 1 1 1 1 1", more=True) == Verdict.WAIT
 
 
@@ -77,7 +78,7 @@ def test_no_number_of_denials_passes_over_a_version_known_to_be_saved():
 
 
 def test_shares_count_from_any_server_but_only_if_they_are_distinct():
-    assert chosen("1 1 1 12 2x 2x", overdue=True) == V2
+    assert chosen("1 1 1 12s 2x 2x", overdue=True) == chosen("1 1 1 12 2x 2x", overdue=True, writing=True) == V2
     same_share = [*answers("1 1 1 12"), answer(3, "2x"), answer(3, "2x")]
     assert choose(same_share, more=False, overdue=True).verdict is Verdict.SHORT
 
@@ -86,13 +87,16 @@ def test_with_seven_witnesses_a_reader_takes_only_a_version_that_stays():
     assert chosen("1 1 1 12 12 12 12", writing=True) == V2
     assert chosen("1 1 1 12 12 12 12") == chosen("12c 12c 12c 12c 12c 12c 12c") == Verdict.ASK_AGAIN
     assert chosen("1 1 1 12 12 12 12", later="12 12 12") == chosen("1 1 1 12 12 12 12", later="2s") == V2
-    assert chosen("1 1 1 12 12 12 12", overdue=True) == V2
+    assert chosen("1d 1d 1d 12 12 12 12", overdue=True) == V2
+    assert chosen("1d 1d 1 12 12 12 12", overdue=True) == Verdict.UNDECIDED
     assert chosen("1 1 1 1 12 12 12", overdue=True) == Verdict.UNDECIDED
 
 
 def test_four_that_knew_a_version_in_time_decide_at_once_where_seven_cannot_be_had():
-    assert chosen("12 12 12 12 1c 1c 1c 1c", more=True) == chosen("12 12 12 12 1 1") == V2
-    assert chosen("12 12 12 12 1c 1c 1c", more=True) == chosen("12 12 12 12c 1c 1c 1c") == Verdict.ASK_AGAIN
+    assert chosen("12 12 12 12 12cl 12cl 12cl 1c", more=True) == chosen("12 12 12 12 12cl 12cl 12cl") == V2
+    assert chosen("12 12 12 12 1c 1c 1c 1c", more=True) == chosen("12 12 12 12 1 1") == Verdict.ASK_AGAIN
+    assert chosen("12 12 12 12 12cl 12cl 12cl", more=True) == Verdict.ASK_AGAIN
+    assert chosen("12 12 12 12c 12cl 12cl 12cl") == Verdict.ASK_AGAIN
 
 
 def test_a_reader_counts_a_late_copy_as_a_denial_and_a_writer_does_not():
@@ -103,11 +107,11 @@ def test_a_reader_counts_a_late_copy_as_a_denial_and_a_writer_does_not():
     assert chosen("12 12 12 12cl 12cl 12cl 12cl 12cl 12cl", returned=V2.version) == Verdict.ASK_AGAIN
 
 
-def test_fewer_than_seven_give_an_undecided_version_only_as_a_last_resort_and_if_a_save_would_look_the_same():
+def test_fewer_than_seven_give_an_unconfirmed_version_only_if_four_have_found_that_it_stays():
     assert chosen("12 12 12 1 1 1") == Verdict.ASK_AGAIN
-    assert chosen("12 12 12 1 1 1", overdue=True) == chosen("12 12 12 1 1 1", cut_off=True) == V2
-    assert chosen("12 12 12 1 1 1c", cut_off=True) == Verdict.ASK_AGAIN
-    assert chosen("12 12 12cl 1 1 1", overdue=True) == Verdict.UNDECIDED
+    for undecided in "12 12 12 1 1 1", "12 12 12cl 1 1 1", "12 12 12 12 12 12", "12f 12f 12f 12 12fx":
+        assert chosen(undecided, overdue=True) == Verdict.UNDECIDED
+    assert chosen("12f 12f 12f 12f") == V2
 
 
 def test_a_version_that_arrives_after_the_first_answers_does_not_hold_a_reader_up():
@@ -181,8 +185,8 @@ def test_doubts_do_not_make_one_servers_three_shares_a_version():
 
 
 def test_a_version_that_was_returned_before_is_not_waited_for_again():
-    assert chosen("1 1 1 12 12 12 12", more=True) == Verdict.ASK_AGAIN
-    assert chosen("1 1 1 12 12 12 12", more=True, returned=V2.version) == V2
+    assert chosen("1d 1d 1d 12 12 12 12", more=True) == Verdict.ASK_AGAIN
+    assert chosen("1d 1d 1d 12 12 12 12", more=True, returned=V2.version) == V2
 
 
 def test_a_version_that_was_returned_before_can_still_be_denied_by_late_answers():
@@ -203,6 +207,7 @@ def test_an_echoed_answer_is_the_one_that_its_report_gives():
         doubts, claimed = rng.choice([[], [], [V2.raw]]), rng.choice([b"", claim(9).raw])
         standing, told = Standing(rng.randrange(3), True, rng.randrange(10)), rng.choice([b"", V2.raw])
         extras = {"receipt": rng.choice([None, (V1.id, 1)]), "late": rng.choice([[], [V2.id]])}
+        extras["staying"] = rng.choice([[], [V2.id]])
         return Report(
             standing, copies, doubts, claimed, told, 0, votes=rng.choice([None, Votes((V1.version,))]), **extras
         )

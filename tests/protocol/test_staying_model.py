@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tenfold.format.statements import parse_statement
 from tenfold.protocol.file import accept, grants
-from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM, Answer, Verdict, choose
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM, Answer, Verdict, choose, findings
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.view import Standing, Tenure, Term, View
 from tenfold.protocol.wire.messages import Report
@@ -78,14 +78,33 @@ def test_what_a_read_returns_stays_if_it_hears_seven_honest_holders():
     assert not any(dropped(case) for case in cases(*HISTORIES, SILENT) if case.count(SILENT) <= LIARS)
 
 
+def repaired(case):
+    """Every holder learns of a version that four have."""
+    is_spread = sum("v" in history for history in case) > LIARS
+    return tuple(history + "v" * (is_spread and "v" not in history) for history in case)
+
+
+def test_any_four_holders_know_what_a_read_returns():
+    """So every stand-in adopts it."""
+    for case in cases("", "v", "c", "vc", "cv", SILENT):
+        if any(read(case, overdue=overdue) == UNFINISHED for overdue in (False, True)):
+            assert sum("v" in (history or "") for history in case) >= WRITE_QUORUM, case
+
+
 def test_ten_honest_holders_always_decide():
-    for case in cases(*HISTORIES):
+    for case in set(map(repaired, cases(*HISTORIES))):
         in_time = sum(history.startswith("v") for history in case)
         assert read(case, overdue=True) == (UNFINISHED if in_time > LIARS else BASE), case
 
 
+def test_what_holders_find_is_what_the_rival_will_do():
+    for case in set(map(repaired, cases("", "v", "c", "vc", "cv"))):
+        found = findings([answer(slot, history) for slot, history in enumerate(case)]).get(UNFINISHED.id)
+        assert found is None or found != rival_can_drop(case), case
+
+
 def test_they_decide_at_once_when_a_rival_has_claimed_everywhere():
-    assert all(read(case, overdue=False) for case in cases("c", "vc", "cv", "cvrC"))
+    assert all(read(case, overdue=False) for case in map(repaired, cases("c", "vc", "cv", "cvrC")))
 
 
 @pytest.mark.parametrize("lie", ["", "cv"])
@@ -96,6 +115,11 @@ def test_three_liars_cannot_make_a_read_pass_over_a_save(lie):
             case = (*acknowledged, *others, *[lie] * LIARS)
             if case.count(SILENT) <= LIARS:
                 assert all(read(case, overdue=overdue) != BASE for overdue in (False, True)), case
+
+
+@pytest.mark.xfail(strict=True, reason="a holder that is new in its slot is taken to have known the version in time")
+def test_what_a_read_returns_stays_although_a_slot_has_changed_hands():
+    assert not dropped(("vc",) * 3 + ("cv",) * 6 + ("cvt",))
 
 
 def test_a_holder_does_not_say_late_of_what_its_stand_in_may_have_acknowledged():
@@ -110,7 +134,6 @@ def test_a_server_that_has_yet_to_catch_up_records_no_grant():
 
 def test_the_search_finds_a_dropped_version_where_holders_keep_no_record():
     assert any(dropped(case, recorded=False) for case in cases(*HISTORIES))
-    assert dropped(("vc",) * 3 + ("cv",) * 6 + ("cvt",))
 
 
 def test_the_record_is_stored_and_goes_once_a_later_version_is_saved():

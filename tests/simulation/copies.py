@@ -121,7 +121,9 @@ class Copies(Schedule):
         sides = [holders[:cut], holders[cut:], rng.sample(holders, 7)]
         sources = [file.device for file in files]
         late = [world.hold(Write, sources=[device], targets=side) for device, side in zip(sources, sides, strict=False)]
-        mute = world.hold(*rng.choice(((Announce,), (Announce, Propose), (Propose,))), sources=sources)
+        kinds = rng.choice(((Announce,), (Announce, Propose), (Propose,)))
+        unawaited = [world.lose_notices(sources=sources)] if self._races == 2 and Announce in kinds else []
+        mute = world.hold(*kinds, sources=sources)
         world.note(f"the copies {sources} race, and at first miss {sides[: len(files)]}")
         saves = [follow(file, *[rng.randbytes(4) for _ in range(rng.choice((1, 1, 2)))]) for file in files]
         saving = asyncio.gather(*saves, return_exceptions=True)
@@ -134,7 +136,7 @@ class Copies(Schedule):
             if rng.random() < 0.75:
                 world.note(f"kill {device}")
                 device.kill()
-        for rule in *late, mute:
+        for rule in *late, mute, *unawaited:
             rule.release()
         if not self.lying and rng.random() < 0.4 and (start := await faults.empty_disk()):
             start()

@@ -22,7 +22,6 @@ from tests.simulation.machines import SimDevice
 from tests.simulation.taps import kind_of
 
 QUORUM = 7
-OVERDUE_S = 3.0
 
 
 class Shown(NamedTuple):
@@ -48,26 +47,26 @@ class StayWatch:
             return header, *rest
 
         async def watched(survey, *arguments, **options):
-            start_s, down = world.clock(), self._down()
+            start_s = world.clock()
             header = await decide(survey, *arguments, **options)
             if survey.writing:
                 self._note_given_up(survey, header, options.get("refused", ()))
             elif header:
-                self._note_shown(survey, Shown(header, start_s, world.clock(), len(survey.counted)), down)
+                self._note_shown(survey, Shown(header, start_s, world.clock(), len(survey.counted)))
             return header
 
         world.patches.enter_context(mock.patch.object(Survey, "decide", watched))
         world.patches.enter_context(mock.patch.object(Author, "sign", signed))
 
-    def _down(self):
-        return {server for server in self._world.servers if not server.up}
-
-    def _note_shown(self, survey, shown, down):
+    def _note_shown(self, survey, shown):
+        """Only a notice or seven acknowledgements outvote liars, and with twins only a save that has returned does."""
         self._shown.append(shown)
+        history, version = self._world.history, shown.header.version
         changed_hands = any(holder.number for holder in survey.peers.groups.view(survey.index).holders)
-        overdue = shown.end_s - shown.start_s > OVERDUE_S - 0.5
-        few = shown.heard < QUORUM and (overdue or len(down | self._down()) > 10 - QUORUM)
-        if (few or (overdue and changed_hands)) and shown.header.version != survey.choice.floor:
+        forgot = changed_hands or any(server.disks for server in self._world.servers)
+        claimed = any(answer.claimed > version.sequence for answer in survey.answers.values())
+        unsure = version != survey.choice.floor and (history.liars or (forgot and claimed))
+        if unsure or (history.liars and history.siblings):
             self._excused.add(shown.header.id)
 
     def _note_given_up(self, survey, base, own):
@@ -79,8 +78,6 @@ class StayWatch:
 
     def violations(self):
         world, history = self._world, self._world.history
-        if history.liars or history.siblings or any(server.disks for server in world.servers):
-            return
         floors = {holding.floor for holding in history.holdings}
         saved = [header for header in world.headers.values() if version_of(header.version) in floors]
         lines = {header.id: set(self._ancestors(header)) for header in saved}

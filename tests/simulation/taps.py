@@ -73,6 +73,7 @@ class LostNotices(Rule):
     def __call__(self, end, number, body):
         if passed := super().__call__(end, number, body):
             return passed
+        end.local.world.history.lost_notices = True
         self._frames[-1] = end, 0, messages.encode(replace(decode(end, body), stamp=None))
         if number:
             end.peer.inject(number, messages.encode(Done()))

@@ -34,4 +34,6 @@ async def test_the_record_is_taken_from_the_others_before_the_server_counts_agai
     assert not holders[0].standing(file).witness and holders[0].standing(other).witness
     world.calm()
     await world.until(lambda: holders[0].standing(file).witness)
+    assert await read_from(world, file, near) in (None, b"v2")
+    await asyncio.sleep(30)
     assert await read_from(world, file, near) == b"v2"

@@ -77,7 +77,7 @@ async def test_a_read_does_not_return_a_version_that_a_later_save_may_drop(world
 
 @pytest.mark.parametrize("sign", ["none", "slow holders", "an overloaded holder"])
 @simulated()
-async def test_a_version_that_four_had_before_a_rivals_claim_is_read_at_once_and_stays(world, sign):
+async def test_a_version_that_four_had_before_a_rivals_claim_is_read_at_once_when_seven_know_it_and_stays(world, sign):
     file, holders = await unrepaired_file(world)
     writer, rival, reader = Hand(world, file), Hand(world, file), await world.device().open(file.cap.read_cap())
     base = (await writer.look(holders[0])).head
@@ -86,6 +86,9 @@ async def test_a_version_that_four_had_before_a_rivals_claim_is_read_at_once_and
         await writer.send(unfinished, server)
     for server in holders:
         assert await rival.claim(server, base.sequence + PROMISED + 2)
+    assert isinstance(await outcome(reader.read()), UnavailableError)
+    for server in holders[4:7]:
+        await writer.send(unfinished, server)
     if sign == "an overloaded holder":
         always(holders[9], Look, Refused(Reason.OVERLOADED))
     for server in holders if sign == "slow holders" else ():
@@ -120,15 +123,21 @@ async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world):
             reader.device.grid.peers.link(server.key).reset()
 
     await reader.device.run(fail_dials())
+    await asyncio.sleep(1)
+    assert not reading.done()
+    world.calm()
     assert await reading == b"_A"
 
 
+@pytest.mark.parametrize("noticed", [False, True])
 @pytest.mark.parametrize("sign", ["slow holders", "an overloaded holder"])
 @simulated(converges=False)
-async def test_slowness_does_not_hide_a_save_whose_notice_is_lost_while_four_holders_are_down(world, sign):
+async def test_slowness_does_not_hide_a_save_while_four_holders_are_down(world, sign, noticed):
+    """Without its notice, six answers also fit an unfinished edit that the other four will make lose."""
     file, holders = await unrepaired_file(world)
-    world.lose_notices()
+    world.lose_notices(where=lambda _: not noticed)
     await file.append(b"saved")
+    file.device.kill()
     await asyncio.sleep(1)
     for server in holders[6:]:
         server.kill()
@@ -136,7 +145,8 @@ async def test_slowness_does_not_hide_a_save_whose_notice_is_lost_while_four_hol
         always(holders[5], Look, Refused(Reason.OVERLOADED))
     for server in holders if sign == "slow holders" else ():
         server.latency_s = 0.3
-    assert await (await world.device().open(file.cap)).read() == b"_saved"
+    read = await outcome((await world.device().open(file.cap)).read())
+    assert read == b"_saved" if noticed else isinstance(read, UnavailableError)
 
 
 @simulated(converges=False)
@@ -197,7 +207,7 @@ async def test_boots_in_1970_do_not_carry_the_sequence_number_away(world):
 
 
 @simulated(seeds=range(3))
-async def test_an_open_file_goes_back_from_an_unsaved_version_that_it_read_while_few_were_in_reach(world):
+async def test_an_open_file_does_not_show_an_unsaved_version_while_few_are_in_reach(world):
     """The three servers that have it answer among the first seven, so seven denials take late answers."""
     file = await world.device().create(b"saved")
     hand = Hand(world, file)
@@ -207,7 +217,7 @@ async def test_an_open_file_goes_back_from_an_unsaved_version_that_it_read_while
         await hand.send(unsaved, server)
     reader = await world.device().open(file.cap)
     world.network.partition([reader.device], hand.holders[6:])
-    assert await reader.read() == b"unsaved"
+    assert isinstance(await outcome(reader.read()), UnavailableError)
     world.network.heal()
     for server in hand.holders[7:]:
         server.latency_s = 0.05

@@ -71,6 +71,8 @@ async def test_a_read_does_not_go_on_to_a_twin_that_seven_deny(world):
         for server in servers:
             await hand.send(draft, server)
     assert all([await hand.claim(server, 1000) for server in hand.holders])
+    for server in hand.holders[7:]:
+        await hand.send(drafts[-1], server)
     starved.release()
     await asyncio.sleep(45)
     assert await (await world.device().open(file.cap)).read() == b"_"

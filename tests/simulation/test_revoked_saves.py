@@ -29,10 +29,7 @@ async def test_a_member_is_revoked_while_the_acknowledgements_are_on_their_way(w
         lost.release()
     result = await saving
     lost.lift()
-    if restarted:
-        assert isinstance(result, OutcomeUnknownError) and "revoked" in str(result)
-    else:
-        assert result.size == 3
+    assert isinstance(result, OutcomeUnknownError) and "revoked" in str(result)
     assert await (await reader.open(file.cap)).read() == b"_AB"
 
 

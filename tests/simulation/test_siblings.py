@@ -6,12 +6,14 @@ import itertools
 
 import pytest
 
+from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.file import accept, reading
 from tenfold.protocol.file.state import Copy, FileState
 from tests.history.convergence import eventually
 from tests.simulation.by_hand import Hand
+from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
 ARRIVALS = ("", "w", "l", "wl", "lw")
@@ -45,21 +47,17 @@ def newest_with(pattern, shares=NEEDED_SHARES):
 
 
 def readable(pattern):
-    """Seven answers may all deny a sibling that is on three servers, or fit a save of a loser that is on four."""
-    if first_on(pattern, "l") >= 7:
-        return {"l"}
-    names = {newest_with(pattern), newest_with(pattern, 4)}
-    if first_on(pattern, "l") >= (NEEDED_SHARES if None in names else 4) and first_on(pattern, "w") < 7:
-        names.add("l")
-    return names
+    """While servers cannot repair: a sibling that seven got first, or the saved version if seven lack each."""
+    names = {name for name in "lw" if first_on(pattern, name) >= 7}
+    return names or ({None} if newest_with(pattern, 4) is None else set())
 
 
 @pytest.mark.parametrize("part", range(PARTS))
 @simulated()
-async def test_every_mixture_stays_readable_and_converges(world, part):
+async def test_every_mixture_shows_only_what_stays_and_converges(world, part):
     """All 1,001 mixtures of arrivals, each on servers drawn at random, with real servers, reads and repair."""
     world.history.siblings = True
-    writer, reader = world.device(), world.device()
+    writer, reader = world.device(), world.device(timeout_s=0.1)
     patterns = [world.random.sample(pattern, 10) for pattern in PATTERNS[part::PARTS]]
     files = [await writer.create(b"saved") for _ in patterns]
     await asyncio.sleep(5)
@@ -70,8 +68,11 @@ async def test_every_mixture_stays_readable_and_converges(world, part):
         for server, arrivals in zip(hand.holders, pattern, strict=True):
             for name in arrivals:
                 await hand.send(versions[name][1], server)
-        contents = [versions[name][0] if name else b"saved" for name in readable(pattern)]
-        assert await (await reader.open(file.cap)).read() in contents, pattern
+        read = await outcome((await reader.open(file.cap)).read())
+        if isinstance(read, UnavailableError):
+            assert newest_with(pattern) and max(first_on(pattern, name) for name in "lw") < 7, pattern
+        else:
+            assert read in [versions[name][0] if name else b"saved" for name in readable(pattern)], pattern
         names = {newest_with(pattern), *(["l"] if first_on(pattern, "l") >= 4 > first_on(pattern, "w") else [])}
         wanted.append([versions[name][1].header if name else base for name in names])
     world.network.heal()
@@ -112,5 +113,6 @@ async def test_the_rules_give_one_answer_for_every_placement(world):
         )
 
     for pattern in itertools.product(ARRIVALS[:3], repeat=10):
-        choice = reading.choose([answer(*place) for place in enumerate(pattern)], more=False, overdue=True)
+        answers = [answer(*place) for place in enumerate(pattern)]
+        choice = reading.choose(answers, more=False, overdue=True, writing=True)
         assert (choice.verdict, choice.header) == (reading.Verdict.FOUND, headers.get(newest_with(pattern, 4), base))

@@ -269,9 +269,9 @@ class Punctual(Turncoat):
         return replace(reply, late=[]) if isinstance(reply, Report) else reply
 
 
-@pytest.mark.parametrize("liars", [1, 3])
+@pytest.mark.parametrize(("liars", "restart"), [(1, False), (3, False), (1, True)])
 @simulated(seeds=range(3))
-async def test_repair_follows_readers_back_to_the_lower_twin_when_a_lie_ends(world, liars):
+async def test_repair_follows_readers_back_to_the_lower_twin_when_a_lie_ends(world, liars, restart):
     """Seven grant a claim before they hear of the higher twin. It wins only for as long as some of them deny that."""
     cap, holders, starved = await split(world, 7, higher=False)
     lying = [Punctual(server, world.random) for server in holders[:liars]]
@@ -280,6 +280,11 @@ async def test_repair_follows_readers_back_to_the_lower_twin_when_a_lie_ends(wor
     starved.release()
     await asyncio.sleep(30)
     (lost,) = (await holders[-1].state(cap.index)).votes.lost
+    for server in holders * restart:
+        server.kill()
+        server.start()
+        await asyncio.sleep(2)
+    await asyncio.sleep(20 * restart)
     for liar in lying:
         liar.stop()
     await asyncio.sleep(30)

@@ -66,6 +66,7 @@ async def test_acknowledgements_of_different_attempts_do_not_add_up(world):
     assert isinstance(await outcome(saving), OutcomeUnknownError)
     attempts = headers(first) | headers(later)
     assert len({header.sequence for header in attempts}) == len(attempts) > 1
+    world.calm()
     assert await file.read() == b"_A"
 
 

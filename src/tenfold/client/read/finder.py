@@ -142,18 +142,23 @@ class Finder:
             snapshot.contents.clear()
             self.cache.floors.forget(self.index)
 
-    async def find(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> tuple[Snapshot, Survey]:
-        """The saved version or a newer one, even if it marks the file deleted."""
+    async def find(
+        self, hint: Hint = NO_HINT, patience: Patience | None = None, *, watching: bool = False
+    ) -> tuple[Snapshot, Survey]:
+        """The saved version or a newer one, even if it marks the file deleted.
+
+        A caller that is `watching` will learn of later ones, so it gets the last saved one while the next is undecided.
+        """
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
         window, operation = self.peers.window, object()
         try:
             if not window.enter(operation, self.links):
                 patience.excuse(await window.wait(operation, self.links, self.index))
-            return await self._find(hint, patience)
+            return await self._find(hint, patience, watching)
         finally:
             window.leave(operation)
 
-    async def _find(self, hint: Hint, patience: Patience) -> tuple[Snapshot, Survey]:
+    async def _find(self, hint: Hint, patience: Patience, watching: bool) -> tuple[Snapshot, Survey]:
         while True:
             if not (window := self.peers.host.downlink.small).is_clear:
                 patience.excuse(await window.turn())
@@ -164,7 +169,10 @@ class Finder:
             survey.look(chunks, have)
             last = self.latest
             beside = last.fetch_beside(hint, chunks) if last and hint[1] and not last.header.plain else None
-            if header := await survey.decide(floor, returned=self._returned):
+            header = await survey.decide(floor, returned=self._returned)
+            if watching and survey.choice.verdict is Verdict.UNDECIDED and survey.choice.header:
+                header = self._newest_settled(survey, survey.choice.header)
+            if header:
                 self._returned = header.version
                 snapshot = await self.snapshot_of(survey, header, offered=header.id != have)
                 if beside and last and last.header.id == header.id:
@@ -197,7 +205,7 @@ class Finder:
         last = NO_VERSION
         while True:
             try:
-                snapshot, survey = await self.find(hint)
+                snapshot, survey = await self.find(hint, watching=True)
             except NotFoundError:
                 raise
             except UnavailableError:

@@ -335,7 +335,7 @@ def with_claim(state: FileState, claim: Claim) -> FileState:
 def with_grant(state: FileState, claim: Claim, standing: Standing) -> FileState:
     """A claim ends this server's acknowledgement of its head, so keep a receipt: that version may have been saved."""
     head = state.head
-    if standing.witness and not grants.is_current(state.grant, standing):
+    if state.grant and standing.witness and not grants.is_current(state.grant, standing):
         state = replace(state, receipt=None)  # Reports would pass it off as one of this tenure.
     if head and standing.witness and acknowledges(state, head, standing.slot):
         state = replace(state, receipt=(head.id, standing.stamp))

@@ -4,7 +4,7 @@ import hashlib
 import struct
 from typing import NamedTuple, Self
 
-from tenfold.format.statements import NO_VERSION
+from tenfold.format.statements import NO_VERSION, Version
 from tenfold.protocol.file.accept import has_lost
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.twins import twinned
@@ -51,10 +51,15 @@ def summarize(state: FileState) -> bytes:
         unjudged = bool(twinned(state.headers(), floor))
         flags = _VOTED | (_JUDGED if state.votes.lost else _WANTING * unjudged)
     exists = newest is not None and not newest.deleted
-    current = bool(complete) and held >= floor
+    current = bool(complete) and held >= floor and (not floor.sequence or _has_readable(state, complete, floor))
     wanting = held < floor or bool(state.doubts) or len(complete) < len(state.copies)
     flags |= _EXISTS * exists | _CURRENT * (exists and current) | _WANTING * wanting
     return _PACKED.pack(digest, floor.sequence, held.sequence, held.id, flags)
+
+
+def _has_readable(state: FileState, complete: list[Version], floor: Version) -> bool:
+    """A version above the saved one may be on too few servers to be recovered, and then stands in for nothing."""
+    return any(version.sequence == floor.sequence or (version.id, True) in state.findings for version in complete)
 
 
 def exists(summary: bytes) -> bool:
@@ -63,7 +68,7 @@ def exists(summary: bytes) -> bool:
 
 
 def is_current(summary: bytes) -> bool:
-    """Whether the file exists, and a complete share is held of a version that is not known to be superseded."""
+    """Whether the file exists, and a complete share is held of the saved version or of one that stays."""
     return bool(summary and summary[-1] & _CURRENT)
 
 

@@ -73,7 +73,8 @@ class Overdue:
         await asyncio.sleep(0)
         since, _ = self._waiting.pop(index)
         self._shares.notices.settle(index)
-        if _is_open(state := self._store.head(index)) or _may_shrink(state):
+        state = self._store.head(index)
+        if _is_open(state) or _may_shrink(state):
             inquiry = Inquiry(self._shares.peers, index)
             await inquiry.take(inquiry.holders.servers)
             is_done = False

@@ -1,0 +1,91 @@
+"""Bugs of saving and reading that are known and open. The README's known issues describe each."""
+
+import asyncio
+
+import pytest
+
+from tenfold.errors import TenfoldError
+from tenfold.protocol.file import accept
+from tenfold.protocol.wire.messages import Commit, Fetch
+from tenfold.protocol.wire.repair_messages import Supply
+from tests.simulation.machines import outcome
+from tests.simulation.staying import read_afresh
+from tests.simulation.test_staying import unfinished
+from tests.simulation.test_twins import LARGE, pair, split
+from tests.simulation.world import simulated
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+async def assert_saves(world, cap):
+    result = await outcome((await world.device().open(cap)).append(b"!"))
+    assert not isinstance(result, TenfoldError), result
+
+
+@known("five denials cannot pass a version over, and two shares cannot restore it")
+@simulated(converges=False)
+async def test_a_write_that_reached_two_does_not_hide_its_file_while_three_others_are_away(world):
+    file, hand, _, starved = await unfinished(world, 2)
+    for server in hand.holders[7:]:
+        server.kill()
+    starved.release()
+    await asyncio.sleep(30)
+    assert await read_afresh(world, file.cap) is not None
+
+
+@known("a version without a notice needs seven holders to know it, or four to have settled it")
+@simulated(converges=False)
+async def test_a_file_is_read_although_four_holders_fail_straight_after_its_writer(world):
+    file, hand, _, starved = await unfinished(world, 10)
+    for server in hand.holders[6:]:
+        server.kill()
+    starved.release()
+    await asyncio.sleep(30)
+    assert await read_afresh(world, file.cap) is not None
+
+
+@known("the others must fetch all that the unfinished version changed before they can take the next")
+@simulated(converges=False)
+async def test_a_small_save_does_not_fail_while_five_fetch_an_upload_that_broke_off_among_its_commits(world):
+    file = await world.device().create(b"_")
+    slow = world.holders(file)[:5]
+    commits, _ = world.hold(Commit, targets=slow), world.hold(Fetch, Supply, sources=slow)
+    uploading = asyncio.ensure_future(outcome(file.append(b"b" * LARGE)))
+    await asyncio.sleep(2)
+    file.device.kill()
+    await uploading
+    commits.lift()
+    await assert_saves(world, file.cap)
+
+
+@known("holders refuse further versions while the unconfirmed headers nearly fill a message")
+@simulated(converges=False)
+async def test_a_file_is_saved_although_failed_saves_have_piled_up_on_four_holders(world, monkeypatch):
+    monkeypatch.setattr(accept, "MAX_HEADERS_BYTES", 4000)
+    file, hand, draft, _ = await unfinished(world, 4)
+    for _ in range(12):
+        draft = hand.sign(draft.header, b"more")
+        for server in hand.holders[:4]:
+            await hand.send(draft, server)
+    result = await outcome((await world.device().open(file.cap)).replace(b"!"))
+    assert not isinstance(result, TenfoldError), result
+
+
+@known("a twin that may have been saved must be kept first, and a file has room for only so many")
+@simulated(converges=False)
+async def test_a_file_with_as_many_conflicts_as_it_can_list_is_still_saved(world, monkeypatch):
+    monkeypatch.setattr("tenfold.client.api.conflicts.MAX_CONFLICTS", 0)
+    cap, _, starved = await split(world, 5, higher=True)
+    starved.release()
+    await asyncio.sleep(20)
+    await assert_saves(world, cap)
+
+
+@known("two copies of one call look like two calls, unless the call has `once`")
+@simulated(converges=False)
+async def test_a_call_that_goes_on_in_both_copies_of_a_process_takes_effect_once(world):
+    file, twin = await pair(world)
+    await asyncio.gather(file.append(b"A"), twin.append(b"A"))
+    assert await file.read() == b"__A"

@@ -1,0 +1,119 @@
+"""A read shows only what will stay, and holders settle what a dead writer has left."""
+
+import asyncio
+
+import pytest
+
+from tenfold.client.api.health import check
+from tenfold.protocol.file.summary import is_current, summarize
+from tenfold.protocol.wire.messages import Announce, Fetch, Look, Write
+from tenfold.protocol.wire.repair_messages import Supply
+from tests.simulation.by_hand import Hand
+from tests.simulation.staying import read_afresh
+from tests.simulation.world import simulated
+
+
+async def unfinished(world, reached):
+    """A version that has reached so many holders, which cannot repair. Returns the rule that keeps them from it."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    base, starved = (await hand.look(hand.holders[0])).head, world.hold(Look, sources=world.servers)
+    draft = hand.sign(base, b"shown", saved=base.version)
+    for server in hand.holders[:reached]:
+        await hand.send(draft, server)
+    return file, hand, draft, starved
+
+
+@pytest.mark.parametrize("reached", [4, 6])
+@simulated()
+async def test_it_is_not_shown_until_seven_know_it(world, reached):
+    """Otherwise stand-ins for its holders could adopt from four that have never heard of it, or a twin could win."""
+    file, _, _, starved = await unfinished(world, reached)
+    assert await read_afresh(world, file.cap) is None
+    starved.release()
+    await asyncio.sleep(20)
+    assert await read_afresh(world, file.cap) == b"shown"
+
+
+@simulated()
+async def test_it_is_not_shown_from_three_of_six(world):
+    file, hand, _, _ = await unfinished(world, 3)
+    for server in hand.holders[6:]:
+        server.pause()
+    assert await read_afresh(world, file.cap) is None
+
+
+@simulated()
+async def test_holders_that_cannot_fetch_it_do_not_keep_it_from_being_read(world):
+    file, _, _, starved = await unfinished(world, 4)
+    world.hold(Fetch, Supply, sources=world.servers)
+    starved.release()
+    await asyncio.sleep(20)
+    assert await read_afresh(world, file.cap) == b"shown"
+
+
+@pytest.mark.parametrize(
+    ("in_time", "stopped", "content"), [(4, [0], b"shown"), (4, range(6), b"shown"), (3, [9], b"_")]
+)
+@simulated()
+async def test_what_ten_holders_have_decided_needs_fewer_from_then_on(world, in_time, stopped, content):
+    file, hand, _, starved = await unfinished(world, in_time)
+    assert all([await hand.claim(server, 1000) for server in hand.holders])
+    starved.release()
+    await asyncio.sleep(45)
+    for server in hand.holders:
+        server.kill(power=True)
+        server.start()
+    await asyncio.sleep(5)
+    for at in stopped:
+        hand.holders[at].kill()
+    assert await read_afresh(world, file.cap) == content
+
+
+async def copies(world, file):
+    return [len(state.copies) for state in (await world.states(file.cap.index)).values()]
+
+
+@simulated()
+async def test_a_replaced_version_is_freed_after_a_claim_on_five_and_a_restart(world):
+    file, hand, _, starved = await unfinished(world, 10)
+    assert all([await hand.claim(server, 1000) for server in hand.holders[:5]])
+    hand.holders[9].kill()
+    hand.holders[9].start()
+    await asyncio.sleep(3)
+    starved.release()
+    await asyncio.sleep(60)
+    assert await copies(world, file) == [1] * 10
+
+
+@simulated()
+async def test_two_that_got_a_save_long_before_the_rest_free_what_it_replaced(world):
+    file, hand, draft, starved = await unfinished(world, 2)
+    starved.release()
+    await asyncio.sleep(60)
+    for server in hand.holders[2:]:
+        await hand.send(draft, server)
+    await asyncio.sleep(60)
+    assert await copies(world, file) == [1] * 10
+
+
+@simulated()
+async def test_two_that_have_only_a_lost_later_version_do_not_count_as_having_the_file(world):
+    """They must refuse the saved one, so their shares of it are spare copies on other holders."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    hand, starved = Hand(world, file), world.hold(Look, sources=world.servers)
+    missed = world.hold(Write, Announce, targets=hand.holders[:2])
+    await file.append(b"saved")
+    missed.lift()
+    saved = (await hand.look(hand.holders[9])).head
+    lost = hand.sign(saved, b"", saved=saved.version)
+    for server in hand.holders[:2]:
+        await hand.send(lost, server)
+    starved.release()
+    await asyncio.sleep(60)
+    states = (await world.states(file.cap.index)).values()
+    assert {copy.share for state in states for copy in state.copies if copy.header == saved} == set(range(10))
+    health = await hand.device.run(check(hand.device.grid.peers, file.cap.index))
+    assert health.shares == sum(is_current(summarize(state)) for state in states) == 8

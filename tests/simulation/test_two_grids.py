@@ -1,0 +1,71 @@
+"""Six holders that have been replaced, and a liar who goes on with them, are not a second grid."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tenfold.errors import OutcomeUnknownError, UnavailableError
+from tenfold.format.refusal import Reason
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.group_messages import Poll
+from tenfold.protocol.wire.messages import Announce, Done, Look, Propose, Refused, Stored, Write
+from tests.simulation.by_hand import Hand
+from tests.simulation.machines import outcome
+from tests.simulation.taps import decode
+from tests.simulation.world import simulated
+
+
+class Frozen:
+    """Tells one device what it told it before, and says yes to all."""
+
+    def __init__(self, world, server, device, report):
+        self._server, self._device, self._report = server, device, report
+        world.history.liars += 1
+        world.network.taps.append(self)
+
+    def stop(self):
+        self._server.network.taps.remove(self)
+
+    def __call__(self, end, number, body):
+        if (end.local, end.remote) != (self._device, self._server):
+            return body
+        report = self._report
+        replies = {Look: report, Propose: replace(report, granted=True), Write: Stored(report.standing, True)}
+        reply = (replies | {Announce: Done(), Poll: Refused(Reason.BUSY)}).get(type(decode(end, body)))
+        if reply and number:
+            end.peer.inject(number, messages.encode(reply))
+        return None if reply else body
+
+
+async def split_with_liars(world, liars):
+    """The branch reaches only six holders that are cut off, and the liars. The office has saved through the rest."""
+    branch = await world.device().create(b"_")
+    await asyncio.sleep(10)
+    hand = Hand(world, branch, branch.device)
+    six, lying = hand.holders[:6], hand.holders[6 : 6 + liars]
+    for server in lying:
+        Frozen(world, server, branch.device, await hand.ask(server, Look(0, branch.cap.index)))
+    office, rest = await world.device().open(branch.cap), [server for server in world.servers if server not in six]
+    world.network.partition(six, [*rest, office.device])
+    world.network.partition([branch.device], [server for server in rest if server not in lying])
+    await asyncio.sleep(40)
+    await office.append(b"O")
+    return branch, office
+
+
+@simulated(servers=20, group_bits=0)
+async def test_one_liar_gets_no_old_read_and_no_save_out_of_them(world):
+    branch, office = await split_with_liars(world, 1)
+    for call in branch.read, lambda: branch.append(b"B"), lambda: branch.append(b"C"):
+        assert isinstance(await outcome(call()), UnavailableError | OutcomeUnknownError)
+    world.calm()
+    await asyncio.sleep(300)
+    assert b"O" in await office.read()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two liars and six replaced holders make eight witnesses")
+@simulated(servers=20, group_bits=0, converges=False)
+async def test_two_liars_get_no_old_read_out_of_them(world):
+    branch, _ = await split_with_liars(world, 2)
+    assert await outcome(branch.read()) != b"_"
