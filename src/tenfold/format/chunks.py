@@ -34,5 +34,10 @@ all_records = _chunks.all_records
 open_records = _chunks.open_records
 
 
+def is_codeword(sealed: bytes, share: int, validated: bytes) -> bool:
+    """Whether any three shares would have given the same. A record has the hashes that stand for the other nine."""
+    return records(encode(sealed), share) == validated
+
+
 def chunk_count(size: int) -> int:
     return -(-size // CHUNK_BYTES)

@@ -72,6 +72,10 @@ def chunks_under(offset: int, length: int) -> tuple[int, int]:
     return first, chunk_count(offset + length) - first if length else 0
 
 
+class MiscodedError(TenfoldError):
+    """A chunk's ten pieces are not one codeword. Only a holder of the write cap can sign that."""
+
+
 def _unseal(keys: list[bytes], first: int, sealed: bytes) -> bytes:
     """Each chunk may be sealed under any of the keys."""
     for key in keys:
@@ -198,7 +202,8 @@ class Snapshot:
             shares = good.setdefault((offer.first, leaves), {})
             shares[share] = offer.records
             if len(shares) == NEEDED_SHARES:
-                self._keep(offer.first, self._open(offer.first, list(shares.items())))
+                with suppress(MiscodedError):
+                    self._keep(offer.first, self._open(offer.first, list(shares.items())))
                 return
 
     async def _fetch(self, first: int, count: int) -> bytes:
@@ -213,6 +218,10 @@ class Snapshot:
 
     def _open(self, first: int, shares: list[tuple[int, bytes]]) -> bytes:
         sealed = chunks.decode(*shares)
+        if not chunks.is_codeword(sealed, *shares[0]):
+            raise MiscodedError(
+                "the writer coded this version wrongly, so it would read differently from other servers"
+            )
         keys = [self._key, *filter(None, [self.fetcher.peers.borrowed_keys.get(self.header.index)])]
         return _unseal(keys, first, sealed)
 

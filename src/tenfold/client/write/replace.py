@@ -12,7 +12,7 @@ from tenfold.base.waiting import ignore_failure
 from tenfold.client.local.source import WINDOW_BYTES, Progress, Source, windows_of
 from tenfold.client.read.matching import Match, Matcher, batches
 from tenfold.client.read.pieces import Pieces, RemotePieces
-from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.read.snapshot import MiscodedError, Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.placing import SHIFTED_CHUNKS, Move, Plan, plan_moves
 from tenfold.format import tree
@@ -40,7 +40,7 @@ async def replace(draft: Draft, source: Source, progress: Progress | None) -> No
     try:
         if draft.snapshot and draft.size and source.size:
             return await _reuse(draft, draft.snapshot, source, progress)
-    except (RottenError, DamagedTableError):
+    except (RottenError, DamagedTableError, MiscodedError):
         pass
     await draft.truncate(0)
     await source.write_to(draft.write, 0)
