@@ -1,7 +1,7 @@
 """The command line on a metered link: python metered.py FOLDER SERVERS LIMIT ARGUMENT...
 
-That many servers are sent at most LIMIT bytes of parts. Once they have acknowledged those, and the others have
-committed, FOLDER gets a file `stalled`. Its file `sent` has the number of bytes in all requests.
+If SERVERS is 10, each is sent at most LIMIT bytes of parts. Otherwise that many are sent no commit. Once all the rest
+has been acknowledged, FOLDER gets a file `stalled`. Its file `sent` has the number of bytes in all requests.
 """
 
 import runpy
@@ -34,10 +34,13 @@ class Meter:
         request = messages.decode_request(body)
         if isinstance(request, messages.Commit):
             ended.add(self._key)
+            if self._key in list(offered)[:servers]:
+                self._note_stall()
+                return True
             awaited.add((self._key, number))
         elif isinstance(request, messages.Part):
             offered[self._key] += len(request.records)
-            if offered[self._key] > limit and self._key in list(offered)[:servers]:
+            if offered[self._key] > limit and servers == 10:
                 ended.add(self._key)
                 self._note_stall()
                 return True

@@ -9,13 +9,13 @@ from tenfold.format import chunks, tree
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES
 from tenfold.format.deed import make_deed
-from tenfold.format.statements import Header
+from tenfold.format.statements import Header, Notice
 from tenfold.format.validate import Change
 from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import View
-from tenfold.protocol.wire.messages import Commit, Fetch, Look, Part, Records, Write
+from tenfold.protocol.wire.messages import Announce, Commit, Fetch, Look, Part, Records, Write
 from tests.format import reference
 
 
@@ -94,6 +94,12 @@ class Raw:
     async def store(self, built, shares=range(10)):
         for share in shares:
             assert (await self.ask(built.cap, share, built.write(share))).acknowledged
+        return built
+
+    async def announce(self, built, shares=range(10)):
+        notice = Announce(Notice.sign(built.cap.signer, built.header.version).raw, stamp=0)
+        for share in shares:
+            assert (await self.ask(built.cap, share, notice)).stored
         return built
 
     async def holds(self, cap, share):

@@ -1,5 +1,6 @@
 """Seven servers save, four read, and fewer give an error, never a wrong answer."""
 
+import contextlib
 import itertools
 import random
 
@@ -44,14 +45,17 @@ async def test_saves_succeed_without_three_servers_and_not_without_four(make_gri
         with pytest.raises(tenfold.UnavailableError):
             await (await client.open(file.cap)).write(0, b"never")
     assert await read_as_a_new_device(grid, file.cap) == expected
-    assert await read_as_a_new_device(grid, warm.cap) in (b"warm", b"warm!")
+    with contextlib.suppress(tenfold.UnavailableError):  # Six cannot show that the unfinished append will stay.
+        assert await read_as_a_new_device(grid, warm.cap, timeout_s=SHORT_S) in (b"warm", b"warm!")
+    getattr(grid, "start" if fault == "kill" else "resume")(6)
+    assert await read_as_a_new_device(grid, warm.cap, timeout_s=60) in (b"warm", b"warm!")
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 async def test_four_servers_serve_reads_and_three_do_not(make_grid, fault):
     grid = make_grid()
     with raw_member(grid) as raw:
-        saved = await raw.store(raw.build(range(20)))
+        saved = await raw.announce(await raw.store(raw.build(range(20))))
     getattr(grid, fault)(0, 1, 2, 5, 7, 9)
     assert await read_as_a_new_device(grid, saved.cap) == saved.plaintext
     getattr(grid, fault)(3)
@@ -66,7 +70,8 @@ async def test_any_four_servers_give_the_saved_version_or_say_unavailable(make_g
         for four in itertools.combinations(range(10), 4):
             old = await raw.store(raw.build(range(2)))
             new = raw.build([1], old, saved=old.header.version)
-            await raw.store(new, [share for share in range(10) if raw.number(old.cap, share) >= 3])
+            seven = [share for share in range(10) if raw.number(old.cap, share) >= 3]
+            await raw.announce(await raw.store(new, seven), seven)
             enough = sum(number >= 3 for number in four) >= 3
             async with tenfold.connect(grid.home, timeout_s=60 if enough else 0.01) as client:
                 for number, key in enumerate(raw.links):

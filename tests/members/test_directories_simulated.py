@@ -87,12 +87,12 @@ async def test_round_trips(world):
     assert await device.run(count(device.grid)) == {
         "cold lookup of three names": 3,
         "warm lookup of three names": 1,
-        "first create": 4,
-        "create with a time": 3,
-        "rename": 1,
-        "remove for good": 3,
-        "move": 10,
-        "remove": 5,
+        "first create": 7,
+        "create with a time": 6,
+        "rename": 2,
+        "remove for good": 4,
+        "move": 17,
+        "remove": 6,
     }
 
 

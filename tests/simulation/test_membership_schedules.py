@@ -8,7 +8,7 @@ import asyncio
 import pytest
 
 from tenfold.errors import TenfoldError, UnavailableError
-from tenfold.protocol.wire.messages import Write
+from tenfold.protocol.wire.messages import Announce, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.planted import edit, swap, together
@@ -60,9 +60,10 @@ async def _late_acknowledgements(world, lose):
     ignorant = [await lose(file, holders), *holders[7:]]
     world.hold(Write, targets=ignorant)
     world.isolate(*ignorant)
+    notices = world.hold(Announce)
     late.release()
     await asyncio.sleep(1)
-    assert not saving.done()
+    assert not (saving.done() or notices.caught)
     assert await read_from(world, file, ignorant) in (b"v1", None)
     world.calm()
     await saving
@@ -263,7 +264,7 @@ async def a_claim_hides_behind_an_unsaved_version(world):
     assert not await hand.claim(holders[0], base.sequence + 50, session=bytes(8))
 
 
-NO_POLL = edit("peers.groups:Groups.confirm", "if quorum.is_polled(view, dict.fromkeys(slots, True)):", "if True:")
+NO_POLL = edit("peers.groups:Groups.confirm", "if self.are_poll(index, list(slots)[spare:], view):", "if True:")
 ANY_STAMP = edit("protocol.file.witnesses:Witnesses.add", "setdefault(standing.stamp,", "setdefault(0,")
 NO_JOIN = edit("server.membership.seat:Seat.restate", "witness = ", "witness = self.slot != NO_SLOT or ")
 
