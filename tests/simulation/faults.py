@@ -289,7 +289,7 @@ class Faults:
 
     # ---- Plots: runs of faults that chance alone seldom lines up ----
 
-    async def probe(self):
+    async def probe(self, counts=(3, 4, 4, 4, 5, 6)):
         """A new device reads from the few servers that know least."""
         world, rng = self.world, self.random
         cap, device = self.files[0].cap, world.device(timeout_s=0.5)
@@ -300,7 +300,7 @@ class Faults:
                     known[held.server] = held.known
             known |= {server.name: NO_VERSION for server in self._just_forgot}
             ranked = sorted(self.holders, key=lambda server: (known[server.name], rng.random()))
-            near = ranked[: rng.choice((3, 4, 4, 4, 5, 6))]
+            near = ranked[: rng.choice(counts)]
             world.note(f"{device} reaches only {near}")
             world.network.join(near)
             far = [server for server in world.servers if server not in near]
@@ -341,6 +341,11 @@ class Faults:
         heal = await self.probe()
         starved.release()
         return heal
+
+    async def hear_only_laggards(self):
+        """The three that have missed a save are all that a reader hears. `miss_a_save` seldom comes to that."""
+        await self._save_without(self._pick("leave behind", self.holders, (3,)))
+        return await self.probe((3,))
 
     async def leave_undecided(self):
         """One writer dies in mid-append and another sleeps in mid-save. Readers come before and after it wakes."""
