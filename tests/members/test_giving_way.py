@@ -1,5 +1,7 @@
 """The trash gives way only to a save of the same owner that it really lets through."""
 
+import itertools
+
 import pytest
 
 from tenfold.errors import RefusedError
@@ -20,13 +22,34 @@ async def test_a_colleagues_quota_costs_a_member_none_of_their_trash():
     await home.do(f"restore {names[-1]}")
 
 
-async def test_a_tree_with_a_colleagues_file_is_passed_over():
-    home = await Household.make("mkdir project", "put project/film text")
-    await home.do("put project/comment nice", "fill junk 500000", member="sam")
-    await home.do("rm-r project", "rm junk")
+async def mixed_tree(seed=0):
+    home = await Household.make("mkdir project/sub", "put project/film text", seed=seed)
+    await home.do("fill project/sub/video 500000", "put project/sub/comment nice", member="sam")
+    await home.do("rm-r project")
     leave_room(home, "sam", 0)
+    return home
+
+
+async def test_of_a_tree_with_a_colleagues_files_only_the_members_own_give_way():
+    home = await mixed_tree()
     await home.do("fill new 300000", member="sam")
-    assert await home.trash() == ["project"]
+    await home.do("restore project")
+    files = await home.files()
+    assert files["project/film"] == "text" and "project/sub/video" not in files
+
+
+async def test_none_of_them_does_once_the_tree_is_restored():
+    kept = 0
+    for steps in itertools.count():
+        home = await mixed_tree(steps)
+        async with home.asleep("fill new 300000", steps, member="sam") as sleeper:
+            await home.do("restore project")
+            restored = await home.files()
+        assert restored.items() <= (await home.files()).items()
+        kept += "project/sub/video" in restored
+        if not sleeper.slept:
+            break
+    assert kept
 
 
 @pytest.mark.parametrize("removal", [["rm-r trip"], ["rm trip/photo", "rm trip"]], ids=len)

@@ -5,7 +5,10 @@ import json
 
 import pytest
 
+from tenfold.client.directory.belongings import visit_parts
+from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.recounting import name_arrivals
+from tenfold.client.directory.register import Register
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
 from tests.live_grid import wait_for
 from tests.members.household import Household
@@ -57,6 +60,20 @@ def test_a_cap_that_is_a_pointer_stays_with_its_name(make_grid):
     cli("revive", caps["ledger"], "-", stdin=b"a better copy")
     cli("revive", "-r", "home:")
     assert cli("get", "home:ledger").stdout == cli("get", caps["ledger"]).stdout == b"a better copy"
+
+
+async def test_the_walk_finds_what_each_name_of_a_file_lists():
+    home = await Household.make("mkdir d", "put d/note one", "save d/note two", "ln d/note note", "put d/f text")
+    await home.do("ln d/f d/g", "alias f d/f", "ln f: shortcut")
+    grid, entries, seen = home.session(), await home.entries(), []
+
+    async def visit(part):
+        seen.append(part.cap)
+        return True
+
+    await visit_parts(grid, Entry.for_cap("", home.top), visit, pytest.fail, 1)
+    assert len(seen) == len({*seen})
+    assert {*entries["d/note"].caps, Register(grid, entries["d/f"]).file.cap} <= {*seen}
 
 
 async def revive(home, cap, version, *, reach):

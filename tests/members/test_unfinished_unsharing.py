@@ -2,7 +2,7 @@
 
 import pytest
 
-from tenfold.errors import RefusedError
+from tenfold.errors import OutcomeUnknownError, RefusedError
 from tests.members.household import Household, at_each_step, cut_off
 
 
@@ -37,6 +37,16 @@ async def test_a_file_in_the_trash_does_not_give_way_to_its_own_copy():
     home.world.quotas["ann"] = 3_000_000
     assert await home.run("unshare d")
     await home.do("restore d/film")
+
+
+async def test_a_file_that_has_no_room_does_not_hold_up_the_rest_of_its_tree():
+    first = "mkdir club/deep", "fill club/film 2000000", "put club/rules text", "alias rules club/rules"
+    home = await Household.make(*first, "ln rules: club/link", "ln rules: club/deep/link", "put club/deep/f more")
+    cap = await home.cap("club/deep/f")
+    home.world.quotas["ann"] = 3_000_000
+    assert isinstance(await home.run("unshare club"), OutcomeUnknownError)
+    files = await home.files()
+    assert (files["club/link"], files["club/deep/link"], await home.shown(cap)) == ("text", "text", None)
 
 
 async def test_a_repeat_mends_the_aliases_and_links():

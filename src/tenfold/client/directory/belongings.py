@@ -50,18 +50,21 @@ async def visit_parts(
     """Each part is read only after its visit, which may revive it, and says whether to. This starts no chore."""
 
     async def enter(part: Part) -> list[Part]:
-        is_readable, found = await visit(part), _beside(session, part)
         try:
-            with suppress(NotFoundError):
-                found += await _under(session, part) if is_readable else []
+            if await visit(part):
+                with suppress(NotFoundError):
+                    return await _under(session, part)
         except TenfoldError as error:
             on_error(part, error)
-        return found
+        return []
 
     level, seen = [Part((), top)], set[Cap]()
-    while level := list({part.cap: part for part in reversed(level) if part.cap not in seen}.values())[::-1]:
-        seen.update(part.cap for part in level)
-        level = [part for found in await each(level, enter, at_once) for part in found]
+    while level:
+        new = {part.cap: part for part in reversed(level) if part.cap not in seen}
+        seen.update(new)
+        # A file is visited once, but each of its entries may list others.
+        beside = [one for part in level for one in _beside(session, part) if one.cap not in seen]
+        level = beside + [part for found in await each([*new.values()][::-1], enter, at_once) for part in found]
 
 
 def _beside(session: Session, part: Part) -> list[Part]:

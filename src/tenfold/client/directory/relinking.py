@@ -66,9 +66,12 @@ class Relinking:
         indexes = self._indexes(former)
         await each([link for link in self._known if link[1].cap and link[1].cap.index in indexes], self._relink)
 
-    async def finish(self, links: Iterable[Link]) -> None:
+    async def relink(self, links: Iterable[Link]) -> None:
         """`links` are in directories that have their fresh keys."""
         await each([*links, *await self._all_aliases()], self._relink)
+
+    async def forget(self) -> None:
+        """Every link has been met."""
         done = [name for name, old in self._noted.items() if old in self.moved]
 
         async def drop(rows: Rows) -> None:

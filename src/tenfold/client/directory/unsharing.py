@@ -117,39 +117,54 @@ class Unsharing:
     def __init__(self, session: Session, aliases: Directory | None) -> None:
         self._session = session
         self._links = Relinking(session, aliases)
+        self._met: list[Name] = []
+        """The links in the directories that have their fresh keys."""
+        self._refusal: RefusedError | None = None
 
     async def run(self, top: list[Name]) -> None:
         """`top` has the names of one file. Links in the tree, and aliases, go on leading to what they led to."""
-        waiting: defaultdict[Cap | None, list[Name]] = defaultdict(list)
-        links: list[Name] = []
         with preparing():
             await self._links.prepare(top[0].entry.write_cap)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
-            ready = [top] if await self._are_all(top) else []
-            waiting[top[0].entry.cap], move = top, partial(self._move, inside=False)
-            while ready:
-                for names in ready:
-                    del waiting[names[0].entry.cap]
-                found = [name for below in await each(ready, move, _AT_ONCE) for name in below]
-                move = partial(self._move, inside=True)
-                for name in found:
-                    (waiting[name.entry.cap] if name.entry.counted else links).append(name)
-                caps = dict.fromkeys(name.entry.cap for name in found if name.entry.counted)
-                ready = [waiting[cap] for cap in caps if await self._are_all(waiting[cap])]
-            await self._links.finish(links)
-            if left := [names[0].entry.name for names in waiting.values()]:
+            try:
+                left = await self._move_tree(top)
+            except TenfoldError:
+                with suppress(TenfoldError):
+                    await self._links.relink(self._met)
+                raise
+            await self._links.relink(self._met)
+            if self._refusal:
+                raise self._refusal
+            await self._links.forget()
+            if left:
                 raise PathError(
                     f"{left[0]!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
                     " other names that 'ln' gave; remove those, also from the trash, or unshare a directory that has"
                     " them all"
                 )
 
+    async def _move_tree(self, top: list[Name]) -> list[str]:
+        """Returns the names of the files that also have one outside."""
+        waiting: defaultdict[Cap | None, list[Name]] = defaultdict(list)
+        ready = [top] if await self._are_all(top) else []
+        waiting[top[0].entry.cap], move = top, partial(self._move, inside=False)
+        while ready:
+            for names in ready:
+                del waiting[names[0].entry.cap]
+            found = [name for below in await each(ready, move, _AT_ONCE) for name in below]
+            move = partial(self._move, inside=True)
+            for name in found:
+                waiting[name.entry.cap].append(name)
+            caps = dict.fromkeys(name.entry.cap for name in found)
+            ready = [waiting[cap] for cap in caps if await self._are_all(waiting[cap])]
+        return [names[0].entry.name for names in waiting.values()]
+
     async def _are_all(self, names: list[Name]) -> bool:
         entry = names[0].entry
         return not entry.register or {*await Register(self._session, entry).tokens()} <= {*_tokens(names)}
 
     async def _move(self, names: list[Name], *, inside: bool, former: Sequence[Cap] = ()) -> list[Name]:
-        """Returns the names in it, if it is a directory. `former` are the caps that it has just been moved from."""
+        """Returns the counted names in it, if any. `former` are the caps that it has just been moved from."""
         entry = names[0].entry
         if await self._is_dangling(names[0]):
             return []
@@ -170,9 +185,11 @@ class Unsharing:
                 raise ConflictError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
             former = [*former, *entry.caps]
         except RefusedError as refusal:
-            if refusal.reason:  # A repeat would fare no better, and the file could never be moved.
-                await _call_off_each(names)
-            raise
+            if not refusal.reason:
+                raise
+            await _call_off_each(names)  # A repeat would fare no better, and the file could never be moved.
+            self._refusal = refusal  # Smaller files may fit.
+            return []
         self._links.note_moved(former, new)
         freeing: list[Chore] = []
         for holder, old in names:
@@ -194,7 +211,8 @@ class Unsharing:
         names = [Name(below, child) for child in await below.entries()]
         with suppress(NotFoundError):
             names += [Name(trash, child) for child in await trash.entries()]
-        return [name for name in names if name.entry.cap]
+        self._met += [name for name in names if name.entry.cap and not name.entry.counted]
+        return [name for name in names if name.entry.cap and name.entry.counted]
 
     async def _is_dangling(self, name: Name) -> bool:
         """Whether someone has deleted the file by its cap, and so left no cap that works. A pointer can come back."""

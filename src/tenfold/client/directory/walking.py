@@ -137,7 +137,7 @@ class Walk:
             try:
                 await file_and_drop(self._session, directory, rows)
             except (RefusedError, UnavailableError):
-                unfiled = [one for row in rows if (one := _item(place, place.trash, entry_for(row, directory), row))]
+                unfiled = [one for row in rows if (one := unfiled_item(place, row))]
         filed = await self.in_trash(place)
         names = {item.entry.name for item in filed}
         unfiled = [item for item in unfiled if item.entry.name not in names]
@@ -163,6 +163,11 @@ class Walk:
 
 async def items_at(session: Session, place: Place) -> list[Item]:
     return await Walk(session).items_at(place)
+
+
+def unfiled_item(place: Place, row: Entry) -> Item | None:
+    assert place.directory
+    return _item(place, place.trash, entry_for(row, place.directory), row)
 
 
 def _item(place: Place, trash: WriteCap, entry: Entry, row: Entry | None = None) -> Item | None:
