@@ -61,6 +61,8 @@ class Wire:
         self.down_bytes_s = down_mbit_s and down_mbit_s * 1e6 / 8
         self.udp = self.tcp = True
         """Whether each gets through."""
+        self.resets_tcp = False
+        """A firewall on the machine refuses every dial at once."""
         self.meddle = lambda data, deliver: deliver(data)
         """Sees each datagram, in both directions."""
         self.sent = Counter()
@@ -180,6 +182,8 @@ class _Ways:
     async def stream(self):
         wire, server = self._wire, self._server
         wire.sent["dials"] += 1
+        if wire.resets_tcp:
+            raise ConnectionRefusedError
         for _ in range(int(CONNECT_S)):
             if wire.tcp and server.up:
                 await asyncio.sleep(server.trip_s)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.format.refusal import Reason
-from tenfold.protocol.wire.messages import Done, Look, Pin, Pinned, Propose, Refused, Watch, Write
+from tenfold.protocol.wire.messages import Done, Fetch, Look, Pin, Pinned, Propose, Refused, Watch, Write
 from tenfold.protocol.wire.repair_messages import Mend
 from tests.repair.scripts import check, head, restored
 from tests.simulation.by_hand import Hand
@@ -112,6 +112,19 @@ async def test_a_server_that_always_pleads_overload_holds_up_neither_repair_nor_
     await restored(world, file, limit_s=8)
     assert (await check(world, file)).shares == 9
     liar.kill()
+
+
+@simulated()
+async def test_servers_that_plead_overload_when_asked_for_proof_only_fail_their_proofs(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(1)
+    for liar in (liars := world.servers[:3]):
+        always(liar, Fetch, Refused(Reason.OVERLOADED))
+    health = await check(world, file)
+    assert (health.shares, len(health.damaged)) == (7, 3)
+    for liar in liars:
+        liar.kill()
+        liar.start()
 
 
 @pytest.mark.parametrize("others_s", [0.0005, 0.05])

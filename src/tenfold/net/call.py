@@ -375,13 +375,16 @@ class Call:
                 self._end(Ending.UNREACHABLE)
                 return
             request.reply = Incoming(piece.length)
+        had = request.reply.have
         if (body := request.reply.add(piece)) is not None:
             request.probes = is_blind
             if request.lost_units and self.heard_at < request.missed_at + self._known.round_trip.least_s / 2:
                 request.lost_units = 0  # They came sooner than they could have been sent again, so they were overtaken.
             self._finish(request, body, self.heard_at)
             return
-        request.arrived, request.heard_at = True, self.heard_at
+        request.arrived = True
+        if request.reply.have != had:
+            request.heard_at = self.heard_at
         if not request.unsent:
             request.left_at = self.heard_at
             self._expect(request)
@@ -546,6 +549,12 @@ class Call:
     def need(self, path: Path) -> Need:
         patience = [request.patient for request in self._requests.values() if request.path is path]
         return Need.URGENT if not (self._epoch and all(patience)) else Need.PATIENT if patience else Need.NONE
+
+    def datagrams_due_at(self) -> float:
+        if self._closed or self._refused or not self._carriers.has_datagrams:
+            return -math.inf
+        sent = (request.sent_at for request in self._requests.values() if request.weight and request.sent_at)
+        return (min(sent, default=-math.inf) if self._epoch else self._began_at) + self._known.round_trip.stuck_s()
 
     def leave(self, path: Path) -> None:
         was_stream = path is not self._carriers.datagrams

@@ -13,6 +13,7 @@ from tenfold.net.uplink import Carrier, Owner, Path
 
 STREAM_S = 2.0
 """How long a stream may at first owe an echo before it is replaced. A router may have forgotten it."""
+_POLL_S = 0.01
 
 
 class Ways(Protocol):
@@ -35,6 +36,9 @@ class Session(Owner, Protocol):
     def on_refused(self) -> None: ...
 
     def need(self, path: Path) -> Need: ...
+
+    def datagrams_due_at(self) -> float:
+        """Until when an answer to the datagrams that have been sent may simply be on its way."""
 
     def leave(self, path: Path) -> None:
         """What is on this path must go on by the stream."""
@@ -146,7 +150,11 @@ class Carriers:
             stream = await self._ways.stream()
         except OSError:
             self._calls.free_stream(self)
-            self._dialling, self._is_connecting, self._wanted_since = None, False, math.inf
+            self._is_connecting = False
+            # A firewall refuses a stream sooner than any server could answer.
+            while self._session.heard_at < dialled_at and self._uplink.now() < self._session.datagrams_due_at():
+                await asyncio.sleep(_POLL_S)
+            self._dialling, self._wanted_since = None, math.inf
             self._session.on_unreachable(only_stream=self._session.heard_at >= dialled_at)
             return
         self._dialling, self._is_connecting = None, False

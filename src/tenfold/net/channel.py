@@ -61,7 +61,7 @@ class Request(Outgoing, eq=False, kw_only=True):
     missed_at: float = 0.0
     """When the first of those was found missing."""
     heard_at: float = 0.0
-    """When the last piece of an unfinished reply came."""
+    """When the last new piece of an unfinished reply came."""
 
     @property
     def is_delayed(self) -> bool:

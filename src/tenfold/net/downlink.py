@@ -3,17 +3,22 @@
 Requests beyond it wait here, where their time counts against no server. The window grows while replies are prompt,
 and shrinks when more of them are late or lose packets than three servers in ten could cause. Large replies have a
 window of their own, so small ones never wait for them.
+
+Up to three servers may be slow on purpose. Their replies count as bad for no more than their own length, and keep
+their room only for as long as those of other servers take.
 """
 
 import asyncio
 import heapq
 import itertools
+from collections import Counter
 from collections.abc import Callable
 
 from tenfold.net.channel import Request
 from tenfold.net.packets import UNIT_BYTES
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
 from tenfold.net.round_trip import RoundTrip
+from tenfold.protocol.file.reading import LIARS
 
 Start = Callable[[Request, float], None]
 
@@ -31,6 +36,7 @@ _PASSING_BYTES_S = 20_000
 _IDLE_S = 0.375
 _REVIEW_S = 0.02
 _YIELDING_S = 3.0
+_COMPARED_SERVERS = 10
 _QUEUE_S = 0.5
 """The longest that a reply is taken to stand behind others on a crowded line."""
 
@@ -46,6 +52,10 @@ class Window:
         self._turns = asyncio.Lock()
         self._order = itertools.count()
         self._done_bytes = self._bad_bytes = 0
+        self._credit_bytes: Counter[RoundTrip] = Counter()
+        """By server, the good bytes among those that are done, or less than none for more bad ones than it has sent."""
+        self._took_s: dict[RoundTrip, float] = {}
+        """By server, how long its last reply was in the window."""
         self._cut_at = self._answered_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
@@ -65,7 +75,7 @@ class Window:
         `on_pace` with those of other servers.
         """
         now, entry = self._now(), self._inside.get(request)
-        if not request.number or (request.heard_at > now - lately_s and (on_pace or not self.is_clear)):
+        if not request.number or (request.heard_at > now - lately_s and (on_pace or (entry and not self.is_clear))):
             return True
         return entry is not None and self.is_crowded and now < entry[0] + entry[1].probe_s + _QUEUE_S
 
@@ -98,14 +108,26 @@ class Window:
         length, (entered_at, round_trip) = request.reply_bytes, entry
         is_limit = 2 * self._inside_bytes > self.size_bytes
         self._inside_bytes -= length
-        self._answered_at = now if answered else self._answered_at
+        if answered:
+            self._answered_at = now
+            self._took_s.pop(round_trip, None)
+            self._took_s[round_trip] = now - entered_at
+            if len(self._took_s) > _COMPARED_SERVERS:
+                del self._took_s[next(iter(self._took_s))]
         if answered and entered_at > self._cut_at and (is_limit or self._done_bytes):
             delay_s = 0.0 if request.patient else now - entered_at - round_trip.least_s
             is_late = request.probes or delay_s > self._late_s
             bad_bytes = length if is_late else _LOSS_WEIGHT * UNIT_BYTES * request.lost_units
-            self._judge(length, bad_bytes, is_limit and not bad_bytes and delay_s < _PROMPT * self._late_s, now)
+            grows = is_limit and not bad_bytes and delay_s < _PROMPT * self._late_s
+            self._judge(length, self._charge(round_trip, length, bad_bytes), grows, now)
         if self._waiting:
             self._admit(now)
+
+    def _charge(self, server: RoundTrip, length: int, bad_bytes: int) -> int:
+        """How many more bytes count as bad."""
+        before = self._credit_bytes[server]
+        self._credit_bytes[server] = after = before + length - bad_bytes
+        return length - (max(0, after) - max(0, before))
 
     def _judge(self, length: int, bad_bytes: int, grows: bool, now: float) -> None:
         self._done_bytes += length
@@ -117,6 +139,7 @@ class Window:
                 self.size_bytes = min(self.size_bytes + length * (_GROWTH if self._cut_at else 0.9), _MOST_BYTES)
             return
         self._done_bytes = self._bad_bytes = 0
+        self._credit_bytes.clear()
 
     def _admit(self, now: float) -> None:
         while self._waiting and self._inside_bytes < self.size_bytes:
@@ -134,10 +157,19 @@ class Window:
         self._timer, now = None, self._now()
         is_idle = now > max((self._answered_at, *(request.heard_at for request in self._inside))) + _IDLE_S
         wait_s = _IDLE_S if is_idle else 1.5 * self._late_s
+        longest_s = 2 * self._usual_s(now)
         for request, (entered_at, round_trip) in list(self._inside.items()):
-            if now > max(entered_at, request.heard_at) + round_trip.probe_s + wait_s:
+            progressed_at = min(max(entered_at, request.heard_at), entered_at + longest_s)
+            if now > progressed_at + round_trip.probe_s + wait_s:
                 self.leave(request, now, answered=False)
         self._review_later()
+
+    def _usual_s(self, now: float) -> float:
+        """How long replies are taking, but for those of the three slowest servers."""
+        took_s = dict(self._took_s)
+        for entered_at, server in self._inside.values():
+            took_s[server] = max(took_s.get(server, 0.0), now - entered_at)
+        return sorted(took_s.values(), reverse=True)[: LIARS + 1][-1] if took_s else 0.0
 
 
 class Downlink:

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from tenfold.net.cap import Cap
-from tenfold.net.pace import NEAR_S, Flight, Pace
+from tenfold.net.pace import NEAR_S, TARGET_S, Flight, Pace
 from tenfold.net.packets import DATAGRAM_BYTES, EVERY_UNIT, OVERHEAD_BYTES, RETEST_MARK, UNIT_BYTES, Packet
 from tenfold.net.pieces import ALL, MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
 
@@ -25,6 +25,8 @@ _MAKING_WAY_S = 0.02
 """The queue makes way for what passes it within this long of its last piece. Any longer, and it could be starved."""
 _FLIGHT_S = 0.06
 """What is on its way may be a round trip's worth and this much more."""
+_RESTED_S = 0.5
+"""After so long without a piece or an echo, none of this machine's bytes are in the line's queue."""
 _MOST_FLIGHT_BYTES = 4 << 20
 _IP_BYTES = 28
 _WIRE_FACTOR = (DATAGRAM_BYTES + _IP_BYTES) / UNIT_BYTES
@@ -64,6 +66,7 @@ class Path:
         self.flights: deque[tuple[int, Flight]] = deque()
         self.flying_bytes = self.unmarked_bytes = self.mark = 0
         self.heard_at = 0.0
+        self.measured_at = -math.inf
         self.cap = Cap()
         """The other end's."""
 
@@ -94,6 +97,10 @@ class Uplink:
         self.least_units = 0
         """What a stream may have on its way whatever the rate. A server's small replies keep a thin line busy."""
         self._piece_at = self._held_back_at = self._echoed_at = -math.inf
+        self._resumed_at = -math.inf
+        """When it last began to send after a rest."""
+        self._grown_s: float | None = None
+        """By how much the first echo since then was later than its peer's quickest."""
         self._timer: asyncio.TimerHandle | None = None
         self._inward, self._outward = Cap(), Cap()
         self._capped_until = math.inf
@@ -204,15 +211,28 @@ class Uplink:
             path.flying_bytes -= flight.length
             if sent == mark:
                 break
-        now = path.heard_at = self._echoed_at = self.now()
+        now, owner = self.now(), path.owner
+        if path.measured_at < self._resumed_at <= flight.sent_at:
+            self._allow_for_growth(path, flight, now)
+        path.heard_at = self._echoed_at = now
         path.cap.obey(body, now)
-        owner = path.owner
         owner.least_s = min(owner.least_s, now - flight.sent_at)
         self._passed = max(self._passed, flight.total)
         if flight.length:
             self.pace.echoed(flight, now, owner.least_s, owner)
         if self._streams and (not self._timer or (self.least_units and not flights)):
             self._pump()
+
+    def _allow_for_growth(self, path: Path, flight: Flight, now: float) -> None:
+        """The first echo after a rest has waited for nothing of this machine's, so if it is late, the route has grown.
+
+        Each peer's quickest round trip may then rise by that much. Its next echoes correct that, if need be.
+        """
+        if self._grown_s is None:
+            self._grown_s = now - flight.sent_at - flight.length / self.pace.bytes_s - path.owner.least_s
+        path.measured_at = now
+        if self._grown_s > TARGET_S:
+            path.owner.least_s += self._grown_s
 
     def _wake(self) -> None:
         """In the next turn of the loop, by when a save has handed over all ten of its messages."""
@@ -292,6 +312,8 @@ class Uplink:
         """The last piece of a stream's turn asks for an echo, and so does the last datagram of a message."""
         assert path.carrier
         units = message.take(most_units)
+        if now > max(self._piece_at, self._echoed_at) + _RESTED_S:
+            self._resumed_at, self._grown_s = now, None
         self._piece_at = now
         length = min(units.stop * UNIT_BYTES, len(message.body)) - units.start * UNIT_BYTES + OVERHEAD_BYTES + _IP_BYTES
         self._total += length

@@ -84,7 +84,8 @@ class Gathering(Generic[T]):
         self._awaited: dict[Source, Request] = {}
         self._inbox: deque[tuple[Source, Message | None]] = deque()
         self._signal = Signal()
-        self._shed = self._disowned = 0
+        self._shed: set[bytes] = set()
+        self._disowned: set[bytes] = set()
         self._lacking: list[bytes] = []
         is_thrifty = suppliers.thrifty or (count > EDITED_CHUNKS and self._peers.host.downlink.small.is_crowded)
         self._spare = 0 if is_thrifty else min(needed, spares(count))
@@ -183,16 +184,18 @@ class Gathering(Generic[T]):
     async def _take(self, source: Source, reply: Message | None) -> bool:
         del self._awaited[source]
         if isinstance(reply, Refused):
-            self._shed += is_shed(reply)
-            if self._shed >= TOO_MANY_SHED:
+            if is_shed(reply):
+                self._shed.add(source[0])
+            if len(self._shed) >= TOO_MANY_SHED:
                 raise ShedFetchError
             if reply.reason == Reason.DAMAGED:
                 self._lacking.append(source[0])
                 if self._span[1]:
                     self._suppliers.note_gaps(source, reply.missing, self._span)
                 return False
-            self._disowned += reply.reason == Reason.NOT_HELD
-            if self._suppliers.presumed and self._disowned > LIARS:
+            if reply.reason == Reason.NOT_HELD:
+                self._disowned.add(source[0])
+            if self._suppliers.presumed and len(self._disowned) > LIARS:
                 raise GoneError("the servers no longer hold that version")
         try:
             if reply is None:

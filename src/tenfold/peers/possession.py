@@ -16,7 +16,7 @@ from tenfold.format.tree import Span
 from tenfold.peers.fetch import compute, records_in
 from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
-from tenfold.peers.round import is_shed
+from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.timing import PIN_EVERY_S
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Message, Pin, Pinned, Refused
 
@@ -24,6 +24,28 @@ WHOLE_CHUNKS = 2048
 SAMPLES = 300
 """Of a larger share. Losing 1% of it is noticed 95 times in 100."""
 _TIMEOUTS = 3
+
+
+class Busy:
+    """The servers that plead overload during one inspection. Up to three may lie, and only fail their proofs."""
+
+    def __init__(self) -> None:
+        self._pleading: set[bytes] = set()
+        self._given_up: set[bytes] = set()
+
+    async def ask(self, peers: Peers, key: bytes, request: Message) -> Message | None:
+        patience = Patience(peers.host, peers.timeout_s)
+        while is_shed(reply := await peers.ask(key, request, _TIMEOUTS * peers.timeout_s)):
+            self._pleading.add(key)
+            if is_general := len(self._pleading) >= TOO_MANY_SHED:
+                patience.allow((_TIMEOUTS - 1) * peers.timeout_s)
+            if key in self._given_up or patience.spent():
+                if is_general:
+                    raise OverloadedError
+                self._given_up.add(key)
+                return None
+            await patience.pause()
+        return reply
 
 
 async def proves(
@@ -41,11 +63,18 @@ async def proves(
 
 
 async def gaps(
-    peers: Peers, key: bytes, header: Header, share: int, samples: int = SAMPLES, whole_chunks: int = WHOLE_CHUNKS
+    peers: Peers,
+    key: bytes,
+    header: Header,
+    share: int,
+    samples: int = SAMPLES,
+    whole_chunks: int = WHOLE_CHUNKS,
+    busy: Busy | None = None,
 ) -> list[Span] | None:
     """The chunks of a share that a server admits to lacking, or None if it does not prove that it has the rest."""
     pin, pinned_at = Pin(header.index, header.id), peers.host.now()
-    pinned = await _ask(peers, key, pin)
+    ask = partial((busy or Busy()).ask, peers, key)
+    pinned = await ask(pin)
     if not (isinstance(pinned, Pinned) and share in pinned.shares):
         return None
     missing = tree.merge(dict(zip(pinned.shares, pinned.missing, strict=False)).get(share, ()))
@@ -57,7 +86,7 @@ async def gaps(
             peers.link(key).send(pin, lambda _: None)
         while pieces := tree.subtract([span], tree.clip(missing, *span)):
             first, count = pieces[0]
-            reply = await _ask(peers, key, Fetch(header.index, header.id, share, first, count))
+            reply = await ask(Fetch(header.index, header.id, share, first, count))
             if isinstance(reply, Refused) and tree.clip(tree.merge(reply.missing), first, count):
                 missing = tree.merge([*missing, *reply.missing])
                 continue
@@ -83,12 +112,3 @@ def _sample(random: Random, spans: Sequence[Span], count: int) -> list[int]:
     before = [0, *accumulate(length for _, length in spans)]
     places = sorted(random.sample(range(before[-1]), count))
     return [spans[at][0] + place - before[at] for place in places for at in [bisect_right(before, place) - 1]]
-
-
-async def _ask(peers: Peers, key: bytes, request: Message) -> Message | None:
-    patience = Patience(peers.host, _TIMEOUTS * peers.timeout_s)
-    while is_shed(reply := await peers.ask(key, request, _TIMEOUTS * peers.timeout_s)):
-        if patience.spent():
-            raise OverloadedError
-        await patience.pause()
-    return reply

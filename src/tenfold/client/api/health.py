@@ -18,7 +18,7 @@ from tenfold.format.tree import Span
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
-from tenfold.peers.possession import WHOLE_CHUNKS, gaps
+from tenfold.peers.possession import WHOLE_CHUNKS, Busy, gaps
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
@@ -80,6 +80,7 @@ class _Inspection:
         """The proved shares of `header`, each with the chunks that it lacks."""
         self.fewest = 0
         """The distinct shares of its worst chunk."""
+        self._busy = Busy()
         self._proofs: dict[tuple[bytes, bytes, int], list[Span] | None] = {}
 
     @property
@@ -147,7 +148,7 @@ class _Inspection:
 
     async def _gaps(self, key: bytes, header: Header, share: int) -> list[Span] | None:
         if (key, header.id, share) not in self._proofs:
-            self._proofs[key, header.id, share] = await gaps(self.peers, key, header, share)
+            self._proofs[key, header.id, share] = await gaps(self.peers, key, header, share, busy=self._busy)
         return self._proofs[key, header.id, share]
 
     async def _holding(self, key: bytes) -> Holding | None:

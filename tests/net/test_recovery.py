@@ -1,0 +1,81 @@
+"""No slow server, spell of loss or change of route holds a device back for long. In virtual time."""
+
+import asyncio
+
+import pytest
+
+from tenfold.net.answer import Answer
+from tenfold.net.pieces import units_in
+from tests.net.test_sessions import ask
+from tests.net.test_uplink import save
+from tests.net.wire import request, wired
+
+
+@pytest.mark.parametrize("repeats", [False, True])
+@wired(servers=10)
+async def test_a_server_that_trickles_its_replies_does_not_hold_the_window(wire, monkeypatch, repeats):
+    async def trickle(answer, number, body):
+        exchange, path = answer._exchanges[number], answer.datagrams
+        for unit in [0] * 100 if repeats else range(units_in(len(body)) - 1):
+            units = range(unit, unit + 1)
+            path.carrier.send(answer.keys.pieces(answer.epoch, 0, number, exchange.tag, body, units, 0, False))
+            await asyncio.sleep(0.25)
+
+    def send(answer, number, body):
+        if answer.receiver._server is wire.servers[0]:
+            trickling.append(asyncio.ensure_future(trickle(answer, number, body)))
+        else:
+            honest(answer, number, body)
+
+    (slow, *others), honest, trickling = wire.device(), Answer.send, []
+    await asyncio.gather(*(ask(wire, link, 100, 1500, reply_bytes=1500) for link in (slow, *others)))
+    monkeypatch.setattr(Answer, "send", send)
+    slow._downlink.small.size_bytes = 16 << 10
+    for _ in range(12):
+        slow.send(request(wire.random, 100, 31_000), lambda reply: None, reply_bytes=1500)
+    assert max(await asyncio.gather(*(ask(wire, link, 100, 1500, reply_bytes=1500) for link in others))) < 1
+    for task in trickling:
+        task.cancel()
+
+
+@wired(servers=10)
+async def test_one_servers_losses_do_not_shrink_the_window(wire):
+    links = wire.device()
+    await save(wire, links, 100)
+    window, before = links[0]._downlink.small, links[0]._downlink.small.size_bytes
+    for _ in range(5):
+        asked = [link.send(request(wire.random, 100, 100), lambda reply: None, reply_bytes=15_000) for link in links]
+        asked[0].lost_units = 100
+        await asyncio.gather(*(one.answered() for one in reversed(asked)))
+    assert window.size_bytes >= before
+
+
+@pytest.mark.parametrize("trouble", ["loss", "no datagrams"])
+@wired(servers=10, seeds=range(3))
+async def test_a_device_whose_streams_are_refused_recovers_with_its_datagrams(wire, trouble):
+    async def answers():
+        return sum(map(bool, await asyncio.gather(*(link.ask(request(wire.random, 2500, 100), 5) for link in links))))
+
+    links = wire.device()
+    wire.loss, wire.udp, wire.resets_tcp = (0.3, True, True) if trouble == "loss" else (0, False, False)
+    for _ in range(50):
+        await answers()
+        await asyncio.sleep(0.2)
+    wire.loss, wire.udp, wire.resets_tcp, wire.generation = 0, True, True, wire.generation + 1
+    for _ in range(5):
+        await answers()
+        await asyncio.sleep(1.1)
+    assert [await answers() for _ in range(20)] == [10] * 20
+
+
+@pytest.mark.parametrize(("trip_s", "grown_s"), [(0.005, 0.04), (0.02, 0.04), (0.02, 0.015)])
+@wired(servers=10)
+async def test_an_upload_fills_the_line_if_its_route_has_grown_during_a_rest(wire, trip_s, grown_s):
+    links = wire.device()
+    for server in wire.servers:
+        server.trip_s = trip_s
+    await save(wire, links, 2500)
+    for server in wire.servers:
+        server.trip_s += grown_s
+    await asyncio.sleep(5)
+    assert await save(wire, links, 1_000_000) < 1.3 * 10 * 1_000_000 / wire.bytes_s
