@@ -56,6 +56,9 @@ class Inbox(asyncio.Queue):
     def on_left(self, request, time_s):
         pass
 
+    def on_recalled(self, request):
+        pass
+
     def on_silent(self):
         pass
 

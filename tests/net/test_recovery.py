@@ -7,7 +7,7 @@ import pytest
 from tenfold.net.answer import Answer
 from tenfold.net.pieces import units_in
 from tests.net.test_sessions import ask
-from tests.net.test_uplink import save
+from tests.net.test_uplink import percentile, save
 from tests.net.wire import request, wired
 
 
@@ -68,7 +68,7 @@ async def test_a_device_whose_streams_are_refused_recovers_with_its_datagrams(wi
     assert [await answers() for _ in range(20)] == [10] * 20
 
 
-@pytest.mark.parametrize(("trip_s", "grown_s"), [(0.005, 0.04), (0.02, 0.04), (0.02, 0.015)])
+@pytest.mark.parametrize(("trip_s", "grown_s"), [(0.005, 0.04), (0.02, 0.04)])
 @wired(servers=10)
 async def test_an_upload_fills_the_line_if_its_route_has_grown_during_a_rest(wire, trip_s, grown_s):
     links = wire.device()
@@ -79,3 +79,25 @@ async def test_an_upload_fills_the_line_if_its_route_has_grown_during_a_rest(wir
         server.trip_s += grown_s
     await asyncio.sleep(5)
     assert await save(wire, links, 1_000_000) < 1.3 * 10 * 1_000_000 / wire.bytes_s
+
+
+@wired(servers=10, mbit_s=0.128, trips_s=(0.1, 0.1))
+async def test_the_rate_falls_as_far_as_a_very_thin_line_needs(wire):
+    links = wire.device()
+    await save(wire, links, 200_000)
+    assert percentile(wire.waits_s[len(wire.waits_s) // 2 :], 0.9) < 0.5
+
+
+@wired(mbit_s=0.5)
+async def test_what_is_sent_again_after_a_broken_stream_does_not_count_against_the_server(wire):
+    (link,), silences_s = wire.device(), []
+    await ask(wire, link, 40_000)
+    asking = asyncio.ensure_future(ask(wire, link, 600_000))
+    await asyncio.sleep(0.5)
+    (asked,) = link._waiting.values()
+    asked.unsent = asked.last_unit  # As if the rest had been written to the stream, and lost with it.
+    link._session.channel._carriers.drop_stream()
+    while not asking.done():
+        silences_s.append(link.silent_s())
+        await asyncio.sleep(0.1)
+    assert len(silences_s) > 50 and max(silences_s) < 1

@@ -145,8 +145,8 @@ async def test_check_shows_no_older_copy_when_the_proof_of_the_newest_is_lost(wo
         assert health.shares == (9 if left_behind else 10)
         return [holding.sequence for holding in health.servers if holding.id == server.key.hex()]
 
-    async def loses_one(peers, key, header, share):
-        return None if header == own.header else await gaps(peers, key, header, share)
+    async def loses_one(peers, key, header, share, **options):
+        return None if header == own.header else await gaps(peers, key, header, share, **options)
 
     assert await shown() == [own.header.sequence]
     with mock.patch("tenfold.client.api.health.gaps", loses_one):

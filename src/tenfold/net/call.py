@@ -402,6 +402,10 @@ class Call:
         if request.weight and count > 1:
             self._uplink.pace.lost(request.left_at, self.heard_at, self)
         if self._may_resend(request, count, too_long=count > _RESENT_DATAGRAMS):
+            if not request.weight:
+                request.sent_at = 0.0
+                self._unechoed = deque(entry for entry in self._unechoed if entry[1] != request.number)
+                self._caller.on_recalled(request)
             self._transmit(request, lacking)
 
     def _may_resend(self, request: Request, lost_units: int, *, too_long: bool) -> bool:

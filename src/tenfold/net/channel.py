@@ -150,6 +150,9 @@ class Caller(Protocol):
     def on_left(self, request: Request, time_s: float) -> None:
         """A request that had to wait for the uplink has gone, or has gone again by the stream."""
 
+    def on_recalled(self, request: Request) -> None:
+        """Part of a request that had left was lost with its stream, and waits for the uplink again."""
+
     def on_frame(self, request: Request, body: bytes, now: float) -> None:
         """A reply."""
 

@@ -46,7 +46,7 @@ class _Session:
         self.good_until = 0.0
         """Until then it need not be checked for being idle or worn out."""
         self.waiting: dict[int, Request] = {}
-        self.on_left, self.on_frame = link.on_left, link.on_frame
+        self.on_left, self.on_recalled, self.on_frame = link.on_left, link.on_recalled, link.on_frame
         self._link = link
 
     def on_open(self, round_trip_s: float) -> None:
@@ -260,6 +260,10 @@ class Link:
                 self._heard_at = time_s
             self._owed += 1
         asked.owed_at = time_s
+
+    def on_recalled(self, asked: Request) -> None:
+        self._owed -= bool(asked.owed_at and not asked.patient)
+        asked.owed_at = 0.0
 
     def on_frame(self, asked: Request, body: bytes, now: float) -> None:
         del self._waiting[asked.number]

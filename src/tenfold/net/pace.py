@@ -19,6 +19,10 @@ from typing import NamedTuple
 TARGET_S = 0.008
 FIRST_BYTES_S = 2.5e6
 LEAST_BYTES_S = 3e4
+"""The rate gives way no further, unless the line has shown that it cannot carry so much."""
+_THINNEST_BYTES_S = 2e3
+_OF_BEST = 0.6
+_TALLY_S = 3.0
 MOST_BYTES_S = 8e9
 NEAR_S = 0.002
 """A peer this near is not beyond a home router. It is late because a processor is busy."""
@@ -88,6 +92,11 @@ class Pace:
         self._queued_bytes_s = 0.0
         """The most that the line has delivered since its queue was last short."""
         self._passed = 0
+        self._least_bytes_s = LEAST_BYTES_S
+        self._tally = _Spell(0.0, 0)
+        """Since when this machine has had more to send than it might, and how much has been echoed since."""
+        self._best_bytes_s = 0.0
+        """Of those tallies, since echoes last paused."""
         self._recent: deque[Flight] = deque()
         """Those that have been echoed in the last few round trips of a spell at the full rate."""
 
@@ -112,7 +121,8 @@ class Pace:
         self.proved_bytes += flight.length if queue_s < 4 * TARGET_S else 0
         self._passed = max(self._passed, flight.total)
         if passed_s > _IDLE_S:
-            self._clear_s, self._spell = 0.0, None
+            self._clear_s, self._spell, self._best_bytes_s = 0.0, None, 0.0
+        self._count(flight, now, anew=passed_s > _IDLE_S or not flight.held_back)
         if flight.held_back:
             self._steer(now, passed_s, self._sent_bytes_s(flight, passed_s))
         else:
@@ -123,8 +133,15 @@ class Pace:
         if sent_at > self._cut_at:
             self._losses = {other: at for other, at in self._losses.items() if at > now - _RECENT_S} | {peer: now}
             if len(self._losses) >= _PEERS:
-                self.bytes_s = self.line_bytes_s = max(self.bytes_s / 2, LEAST_BYTES_S)
+                self.bytes_s = self.line_bytes_s = max(self.bytes_s / 2, self._least_bytes_s)
                 self._losses, self._cut_at, self._clear_s = {}, now, 0.0
+
+    def _count(self, flight: Flight, now: float, *, anew: bool) -> None:
+        began_at, total = self._tally.began_at, self._tally.total + flight.length
+        if not anew and now > began_at + _TALLY_S:
+            self._best_bytes_s = max(self._best_bytes_s, total / (now - began_at))
+            self._least_bytes_s = min(max(_OF_BEST * self._best_bytes_s, _THINNEST_BYTES_S), LEAST_BYTES_S)
+        self._tally = _Spell(now, 0) if anew or now > began_at + _TALLY_S else _Spell(began_at, total)
 
     def _sent_bytes_s(self, flight: Flight, passed_s: float) -> float:
         """How fast bytes have really been leaving, or infinity where that is not yet known."""
@@ -152,7 +169,7 @@ class Pace:
         steered = self.bytes_s * ((trip_s + wanted_s) / (trip_s + max(queue_s, min(fresh_s, wanted_s)))) ** rounds
         if steered > self.bytes_s and self.bytes_s < _THIN_BYTES_S:
             steered = min(steered, max(self.bytes_s, _AHEAD * sent_bytes_s))
-        self.bytes_s = max(min(steered, MOST_BYTES_S), LEAST_BYTES_S)
+        self.bytes_s = max(min(steered, MOST_BYTES_S), self._least_bytes_s)
         if queue_s < 2 * TARGET_S:
             self.line_bytes_s = max(self.bytes_s, self.line_bytes_s * 0.8**rounds)
         self._watch_queue(now, queue_s, trip_s)
@@ -167,7 +184,7 @@ class Pace:
             delivered_bytes_s = (self._passed - spell.total) / (now - spell.began_at)
             self._spell = _Spell(now, self._passed)
             self._queued_bytes_s = max(self._queued_bytes_s, delivered_bytes_s)
-            if delivered_bytes_s < max(_FALLEN * self._queued_bytes_s, LEAST_BYTES_S):
+            if delivered_bytes_s < max(_FALLEN * self._queued_bytes_s, self._least_bytes_s):
                 more_s = queue_s + min(_OWN_TIMES * queue_s, _MOST_OWN_S)
                 self._slack_s = min(self.slack_s(now) + more_s, _MOST_SLACK_S)
                 self._slack_until = now + _SLACK_FOR_S
