@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.net.answer import Answer
 from tenfold.net.pieces import units_in
+from tenfold.peers.timing import LATE_S
 from tests.net.test_sessions import ask
 from tests.net.test_uplink import percentile, save
 from tests.net.wire import request, wired
@@ -100,4 +101,4 @@ async def test_what_is_sent_again_after_a_broken_stream_does_not_count_against_t
     while not asking.done():
         silences_s.append(link.silent_s())
         await asyncio.sleep(0.1)
-    assert len(silences_s) > 50 and max(silences_s) < 1
+    assert len(silences_s) > 50 and max(silences_s) < LATE_S

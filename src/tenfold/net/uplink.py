@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from tenfold.net.cap import Cap
-from tenfold.net.pace import NEAR_S, TARGET_S, Flight, Pace
+from tenfold.net.pace import FIRST_BYTES_S, NEAR_S, Flight, Pace
 from tenfold.net.packets import DATAGRAM_BYTES, EVERY_UNIT, OVERHEAD_BYTES, RETEST_MARK, UNIT_BYTES, Packet
 from tenfold.net.pieces import ALL, MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
 
@@ -25,8 +25,12 @@ _MAKING_WAY_S = 0.02
 """The queue makes way for what passes it within this long of its last piece. Any longer, and it could be starved."""
 _FLIGHT_S = 0.06
 """What is on its way may be a round trip's worth and this much more."""
-_RESTED_S = 0.5
-"""After so long without a piece or an echo, none of this machine's bytes are in the line's queue."""
+_RESTED_S = (0.5, 10.0)
+"""After so long without a piece or an echo, none of this machine's bytes are in the line's queue. The longer time is
+for when the last piece has not been echoed."""
+_SCOUTS = 4
+_LEAST_GROWTH_S = 0.025
+"""Less may be a small save of another device on the line, and starves no upload."""
 _MOST_FLIGHT_BYTES = 4 << 20
 _IP_BYTES = 28
 _WIRE_FACTOR = (DATAGRAM_BYTES + _IP_BYTES) / UNIT_BYTES
@@ -94,13 +98,18 @@ class Uplink:
         """The same for the queue, and what it has made way for."""
         self._total = self._passed = 0
         """Those bytes, and how many of them are known to be past the line's queue."""
+        self._marked = 0
+        """How many had been sent by the last piece that asked for an echo."""
         self.least_units = 0
         """What a stream may have on its way whatever the rate. A server's small replies keep a thin line busy."""
         self._piece_at = self._held_back_at = self._echoed_at = -math.inf
+        self._lacks_room = False
         self._resumed_at = -math.inf
         """When it last began to send after a rest."""
+        self._scouted = 0.0
+        """The pieces up to this total are the first since then, whose echoes time the route."""
         self._grown_s: float | None = None
-        """By how much the first echo since then was later than its peer's quickest."""
+        """By how much the first of those echoes was later than its peer's quickest."""
         self._timer: asyncio.TimerHandle | None = None
         self._inward, self._outward = Cap(), Cap()
         self._capped_until = math.inf
@@ -200,6 +209,7 @@ class Uplink:
         now = self.now()
         path.flights.append((path.mark, Flight(now, length, self._total, now < self._held_back_at + _FLIGHT_S)))
         path.flying_bytes += length
+        self._marked = self._total if length else self._marked
         return path.mark
 
     def echoed(self, path: Path, mark: int, body: bytes) -> None:
@@ -229,9 +239,11 @@ class Uplink:
         Each peer's quickest round trip may then rise by that much. Its next echoes correct that, if need be.
         """
         if self._grown_s is None:
+            if flight.total > self._scouted:
+                return
             self._grown_s = now - flight.sent_at - flight.length / self.pace.bytes_s - path.owner.least_s
         path.measured_at = now
-        if self._grown_s > TARGET_S:
+        if self._grown_s > _LEAST_GROWTH_S:
             path.owner.least_s += self._grown_s
 
     def _wake(self) -> None:
@@ -243,6 +255,8 @@ class Uplink:
         if self._timer:
             self._timer.cancel()
         self._timer = None
+        if self._lacks_room:  # On a thin line, the echo that ends such a wait may be long in coming.
+            self._held_back_at = self.now()
         while True:
             while self._datagrams and self._datagrams[0][1] not in self._datagrams[0][0]:
                 self._datagrams.popleft()
@@ -251,6 +265,9 @@ class Uplink:
                 self._wake_for_caps()
                 return
             now = self.now()
+            if now > max(self._piece_at, self._echoed_at) + _RESTED_S[self._passed < self._marked]:
+                self._resumed_at, self._grown_s = now, None
+                self._scouted = self._total + _SCOUTS * (self._scout_bytes() + _ONE_DATAGRAM)
             free_at = max(self._free_at if self._datagrams else self._paced_at, self.pace.free_at(self._total))
             is_owed = self.least_units and not (self._datagrams or path.flights)
             if not is_owed and (wait_s := free_at - now - (_BURST_S if self._datagrams else _PIECE_S)) > 0:
@@ -272,9 +289,16 @@ class Uplink:
             wait_s = max(self._capped_until - self.now(), 0.001)
             self._cap_timer = asyncio.get_running_loop().call_later(wait_s, self._wake)
 
+    def _usual_piece_bytes(self) -> float:
+        return min(max(self.pace.bytes_s * _PIECE_S, self.least_units * UNIT_BYTES), MAX_PIECE_BYTES)
+
+    def _scout_bytes(self) -> float:
+        """While the rate is only a guess, nobody knows how long a larger piece takes of the line."""
+        return 0 if self.pace.bytes_s == FIRST_BYTES_S else self._usual_piece_bytes()
+
     def _take_turn(self, path: Path, now: float) -> None:
         self._streams[path] = self._streams.pop(path)
-        piece_bytes = min(max(self.pace.bytes_s * _PIECE_S, self.least_units * UNIT_BYTES), MAX_PIECE_BYTES)
+        piece_bytes = self._scout_bytes() if self._total < self._scouted else self._usual_piece_bytes()
         if not path.small:
             piece_bytes = min(piece_bytes, self._outward.piece_bytes, path.cap.piece_bytes)
         units, waiting = max(1, int(piece_bytes // UNIT_BYTES)), path.small or path.large
@@ -285,7 +309,7 @@ class Uplink:
 
     def _next_stream(self) -> Path | None:
         """A stream with nothing on its way comes first, and needs no room, so silent peers cannot hold it up."""
-        self._capped_until, now = math.inf, self.now()
+        self._capped_until, self._lacks_room, now = math.inf, False, self.now()
         found, found_until, flight_s = None, math.inf, _FLIGHT_S + self.pace.slack_s(now)
         for path in list(self._streams):
             if not (path.small or path.large):
@@ -301,7 +325,7 @@ class Uplink:
             window = min(self.pace.bytes_s * (least_s + flight_s), self.pace.proved_bytes)
             has_room = path.flying_bytes < min(window, _MOST_FLIGHT_BYTES)
             if not (has_room and (least_s < NEAR_S or self._total - self._passed < window)):
-                self._held_back_at = now
+                self._held_back_at, self._lacks_room = now, True
                 if not path.flights:
                     self._capped_until = min(self._capped_until, yields_until)
             elif yields_until < found_until:
@@ -312,8 +336,6 @@ class Uplink:
         """The last piece of a stream's turn asks for an echo, and so does the last datagram of a message."""
         assert path.carrier
         units = message.take(most_units)
-        if now > max(self._piece_at, self._echoed_at) + _RESTED_S:
-            self._resumed_at, self._grown_s = now, None
         self._piece_at = now
         length = min(units.stop * UNIT_BYTES, len(message.body)) - units.start * UNIT_BYTES + OVERHEAD_BYTES + _IP_BYTES
         self._total += length
