@@ -8,6 +8,7 @@ import pytest
 from tenfold.cli.copying import Copy
 from tenfold.cli.ends import GridEnd, LocalEnd
 from tenfold.errors import BadInputError, UnavailableError
+from tests.operations.test_cooperative import Member
 
 
 def contents(root):
@@ -54,6 +55,16 @@ def test_sources_that_would_replace_each_other_are_left_alone(fails, grid, root)
     before = contents(root)
     assert "has not been copied" in fails(2, "cp", "-r", f"{root.cap()}/from/.", f"{root.cap()}/to")
     assert contents(root) == before
+
+
+def test_a_source_in_the_trash_does_not_give_way_to_its_own_copy(shared_grid):
+    member, data = Member(shared_grid, "copying", quota="2 MB"), os.urandom(1_500_000)
+    member("alias", "create", "home")
+    member("put", "-", "home:old", stdin=data)
+    cap = member("cap", "write", "home:old").text
+    member("rm", "home:old")
+    member("cp", cap, "home:new", code=4)
+    assert member("get", cap).stdout == data
 
 
 def test_a_link_to_a_file_that_was_saved_by_renaming_gets_its_own_content(cli, grid, root, tmp_path):

@@ -96,6 +96,32 @@ def test_a_path_leads_into_the_directory_that_has_just_taken_its_name(here, root
     assert [entry.name for entry in (root / "old/sub").entries()] == ["page"]
 
 
+@pytest.mark.parametrize("target", ["renamed", "sub/moved"])
+def test_programs_share_a_file_that_another_device_has_renamed_between_their_opens(here, root, target):
+    (root / "sub").mkdir()
+    stored = (root / "file").create(b"....")
+    with open(here / "file", "r+b", buffering=0) as first:
+        (root / "file").rename(root / target)
+        first.write(b"1")
+        with open(here / target, "r+b", buffering=0) as second:
+            os.pwrite(second.fileno(), b"2", 1)
+        os.pwrite(first.fileno(), b"3", 2)
+    assert stored.read() == b"123."
+
+
+MOVED = pytest.mark.xfail(strict=True, raises=OSError, reason="nothing says to which directory a file has been moved")
+
+
+@pytest.mark.parametrize("target", ["renamed", pytest.param("sub/moved", marks=MOVED)])
+def test_the_mode_of_an_open_file_can_be_set_after_another_device_has_renamed_it(here, root, target):
+    (root / "sub").mkdir()
+    (root / "file").create(b"x")
+    with open(here / "file", "rb") as file:
+        (root / "file").rename(root / target)
+        os.fchmod(file.fileno(), 0o600)
+    assert (root / target).entry().mode == 0o600
+
+
 def test_a_failure_that_only_a_child_was_told_makes_the_command_fail(here, root):
     stored = (root / "file").create(b"old")
     descriptor = os.open(here / "file", os.O_RDWR)

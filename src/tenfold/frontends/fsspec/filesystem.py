@@ -34,6 +34,7 @@ from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
 from tenfold.errors import BadInputError, ConflictError, NotFoundError
+from tenfold.format.caps import Cap
 from tenfold.frontends.fsspec import moving, patterns
 from tenfold.frontends.fsspec.addresses import check_apart, place_of
 from tenfold.frontends.fsspec.connections import shared_grid
@@ -245,10 +246,12 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
             elif entry.cap.directory:
                 await self._makedirs(path2, exist_ok=True)
             else:
-                async with self.grid.twin.path(entry.cap).downloaded() as data:
-                    await self._pipe_file(path2, data)
+                with trash.sparing(entry.cap), trash.sparing(place.root if isinstance(place.root, Cap) else entry.cap):
+                    async with self.grid.twin.path(entry.cap).downloaded() as data:
+                        await self._pipe_file(path2, data)
 
-        await by_name((await self._at(path1)).entry, copy)
+        place, trash = await self._at(path1), self.grid.twin.trash  # A source there must not give way to its own copy.
+        await by_name(place.entry, copy)
 
     def touch(self, path: str, truncate: bool = True, **_: Any) -> None:
         if truncate or not self.exists(path):

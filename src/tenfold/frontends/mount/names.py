@@ -4,13 +4,14 @@ import contextlib
 import errno
 import logging
 from collections.abc import AsyncIterator
+from functools import partial
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
 from tenfold.client.directory.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
-from tenfold.frontends.mount.clock import NEVER
+from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.node import Node
@@ -137,13 +138,18 @@ class Names:
             node.entry = entry if mtime_ns is None else entry.timed(mtime_ns, stat)
             return
         async with self._changing((parent, node.entry.name)):
-            try:
-                node.entry = await self._nodes.directory(parent).set_attributes(
-                    node.entry.name, mode=mode, mtime_ns=mtime_ns, stat=stat, same_as=node.entry
-                )
-            except NoSuchEntryError:
-                node.detach()
-                raise os_error(errno.ESTALE) from None
+            directory = self._nodes.directory(parent)
+            change = partial(directory.set_attributes, mode=mode, mtime_ns=mtime_ns, stat=stat, same_as=node.entry)
+            with contextlib.suppress(NoSuchEntryError):
+                node.entry = await change(node.entry.name)
+                return
+            node.detach()
+            for entry in await directory.entries() if node.view else ():  # Another device may have renamed it.
+                if entry.names_same(node.entry):
+                    node.entry = await change(entry.name)
+                    parent.doubted_at = now()
+                    return
+            raise os_error(errno.ESTALE)
 
     # ---- Internals ----
 
