@@ -45,6 +45,14 @@ async def test_little_more_than_the_files_comes_down_a_thin_line(world, count, s
     assert 1 < sum(received) / count / size < 1.45
 
 
+@simulated(packets=True, seeds=range(3))
+async def test_large_reads_that_share_a_line_of_two_megabits_all_end_well(world):
+    (files, contents), device = await saved(world, 4, 1_000_000), world.device()
+    device.set_line(2, 20)
+    async with asyncio.timeout(30):  # Their bytes take the line 18 s.
+        assert await read_all(device, files) == contents
+
+
 @simulated(packets=True)
 async def test_a_supplier_that_hangs_is_still_replaced_on_a_crowded_line(world):
     (files, contents), device = await saved(world, 40, 60_000), world.device()

@@ -250,6 +250,8 @@ class Call:
             self.heard_at = now  # There is no other news in it.
         elif not self._heard(path, packet, now):
             return
+        if path is self._carriers.stream:
+            self._carriers.stream_heard_at = now
         if length > MAX_DATAGRAM_MESSAGE_BYTES:
             self._uplink.note_large(packet)
         request = self._requests.get(number)

@@ -64,6 +64,7 @@ class Carriers:
     def __init__(self, session: Session, ways: Ways, calls: Calls) -> None:
         self.datagrams, self.stream = Path(session), Path(session)
         self.stream_answers = False
+        self.stream_heard_at = -math.inf
         self.endpoint: Endpoint | None = None
         self._session, self._ways, self._calls, self._uplink = session, ways, calls, calls.uplink
         self._wanted_since = math.inf
@@ -100,7 +101,9 @@ class Carriers:
         return self._uplink.owed_since(self.stream) if self.stream_answers else self._wanted_since
 
     def replace_dead_stream(self, now: float) -> None:
-        if self.stream.carrier and now > self._uplink.owed_since(self.stream) + self._stream_s:
+        """An echo may wait behind a long reply, so any packet shows that the stream lives."""
+        owed_since = max(self._uplink.owed_since(self.stream), self.stream_heard_at)
+        if self.stream.carrier and now > owed_since + self._stream_s:
             self._stream_s *= 2
             self.drop_stream()
 

@@ -15,6 +15,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from tenfold.net.channel import Request
+from tenfold.net.inflow import Inflow
 from tenfold.net.packets import UNIT_BYTES
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
 from tenfold.net.round_trip import RoundTrip
@@ -42,7 +43,10 @@ _QUEUE_S = 0.5
 
 
 class Window:
-    def __init__(self, now: Callable[[], float], first_bytes: int, least_bytes: int, late_s: float) -> None:
+    def __init__(
+        self, now: Callable[[], float], first_bytes: int, least_bytes: int, late_s: float, inflow: Inflow | None = None
+    ) -> None:
+        self._inflow = inflow
         self.size_bytes: float = first_bytes
         self._now, self._least_bytes, self._late_s = now, least_bytes, late_s
         self._few_bytes = first_bytes * 2 // 3
@@ -74,10 +78,15 @@ class Window:
         A server could send slowly on purpose. So arriving pieces count only while the line is full, or the reply is
         `on_pace` with those of other servers.
         """
+        if self.is_behind_others(request):
+            return True
         now, entry = self._now(), self._inside.get(request)
         if not request.number or (request.heard_at > now - lately_s and (on_pace or (entry and not self.is_clear))):
             return True
         return entry is not None and self.is_crowded and now < entry[0] + entry[1].probe_s + _QUEUE_S
+
+    def is_behind_others(self, request: Request) -> bool:
+        return self._inflow is not None and self._inflow.excuses(request, self._now())
 
     async def turn(self) -> float:
         """Wait, in turn with other operations, until no request does. Returns how long that took.
@@ -94,8 +103,7 @@ class Window:
     def enter(self, request: Request, round_trip: RoundTrip, start: Start, now: float) -> bool:
         """Whether it may leave at once. If not, it is given to `start` when it may."""
         if not self._waiting and self._inside_bytes < self.size_bytes:
-            self._inside[request] = now, round_trip
-            self._inside_bytes += request.reply_bytes
+            self._let_in(request, round_trip, now)
             return True
         turn = now + request.reply_bytes / _PASSING_BYTES_S
         heapq.heappush(self._waiting, (turn, next(self._order), request, round_trip, start))
@@ -103,6 +111,11 @@ class Window:
         return False
 
     def leave(self, request: Request, now: float, *, answered: bool) -> None:
+        if self._inflow:
+            self._inflow.finish(request, answered=answered)
+        self._free_room(request, now, answered=answered)
+
+    def _free_room(self, request: Request, now: float, *, answered: bool) -> None:
         if not (entry := self._inside.pop(request, None)):
             return
         length, (entered_at, round_trip) = request.reply_bytes, entry
@@ -141,11 +154,16 @@ class Window:
         self._done_bytes = self._bad_bytes = 0
         self._credit_bytes.clear()
 
+    def _let_in(self, request: Request, round_trip: RoundTrip, now: float) -> None:
+        self._inside[request] = now, round_trip
+        self._inside_bytes += request.reply_bytes
+        if self._inflow:
+            self._inflow.expect(request, now)
+
     def _admit(self, now: float) -> None:
         while self._waiting and self._inside_bytes < self.size_bytes:
             *_, request, round_trip, start = heapq.heappop(self._waiting)
-            self._inside[request] = now, round_trip
-            self._inside_bytes += request.reply_bytes
+            self._let_in(request, round_trip, now)
             start(request, now)
 
     def _review_later(self) -> None:
@@ -160,8 +178,8 @@ class Window:
         longest_s = 2 * self._usual_s(now)
         for request, (entered_at, round_trip) in list(self._inside.items()):
             progressed_at = min(max(entered_at, request.heard_at), entered_at + longest_s)
-            if now > progressed_at + round_trip.probe_s + wait_s:
-                self.leave(request, now, answered=False)
+            if now > progressed_at + round_trip.probe_s + wait_s and not self.is_behind_others(request):
+                self._free_room(request, now, answered=False)
         self._review_later()
 
     def _usual_s(self, now: float) -> float:
@@ -176,7 +194,7 @@ class Downlink:
     def __init__(self, now: Callable[[], float]) -> None:
         self.small = Window(now, 192 << 10, 16 << 10, 0.25)
         """At first it has room for a read of 64 KiB."""
-        self.large = Window(now, 2 << 20, 512 << 10, 2.0)
+        self.large = Window(now, 2 << 20, 512 << 10, 2.0, Inflow())
 
     def window(self, request: Request) -> Window:
         return self.large if request.reply_bytes > MAX_DATAGRAM_MESSAGE_BYTES else self.small

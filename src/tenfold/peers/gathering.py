@@ -122,7 +122,7 @@ class Gathering(Generic[T]):
             hedge_s = timing.hedge_s((peers.link(key) for key, _ in self._awaited), self._reply_bytes)
             is_queued = any(not request.number for request in self._awaited.values())
             if not await self._signal.until(self._worth_waking, max(hedge_s, suppliers.thrifty * LATE_S / 4)):
-                if is_queued:
+                if is_queued or any(map(self._is_behind_others, self._awaited.values())):
                     deadline = peers.host.now() + peers.timeout_s
                 if is_queued or self._is_line_full(hedge_s):
                     continue  # To ask another server would only add to what waits for this device's line.
@@ -136,6 +136,9 @@ class Gathering(Generic[T]):
                 if await self._take(*self._inbox.popleft()):
                     deadline = peers.host.now() + peers.timeout_s
         return list(good.items())
+
+    def _is_behind_others(self, asked: Request) -> bool:
+        return self._peers.host.downlink.window(asked).is_behind_others(asked)
 
     def _is_line_full(self, lately_s: float) -> bool:
         """Whether enough replies are on their way. Those that share a line take as long as one after the other."""
