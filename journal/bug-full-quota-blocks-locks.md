@@ -1,0 +1,10 @@
+# One member's full quota blocked everybody's locks on a file
+
+An independent tester of the connectors found it. `SELECT` gave "disk I/O error" to the database's owner.
+
+**Cause.** Taking a lease grows it, and it counts against whoever first locked.
+
+**Fix.** Leases use the overdraft. Their content is unchanged, so 0.4.0 understands them. A member who is more than 1
+MiB over a lowered quota still blocks the leases that they made.
+
+**Test.** `tests/mount/test_locked_content.py`.
