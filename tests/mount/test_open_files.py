@@ -109,6 +109,14 @@ def test_programs_share_a_file_that_another_device_has_renamed_between_their_ope
     assert stored.read() == b"123."
 
 
+def test_a_file_can_be_written_while_a_link_that_may_only_read_it_is_open(here, grid, root):
+    stored = (root / "file").create(b"old")
+    (root / "link").link(grid.path(stored.cap.read_cap()))
+    with open(here / "link", "rb"):
+        (here / "file").write_bytes(b"new")
+    assert stored.read() == b"new"
+
+
 MOVED = pytest.mark.xfail(strict=True, raises=OSError, reason="nothing says to which directory a file has been moved")
 
 

@@ -93,7 +93,8 @@ class Files:
 
         A process that holds an `fcntl` lock need not take it again for each descriptor that it opens.
         """
-        renamed = [other.view for other in shared.handles if other.node.names == node.names == 1]
+        homes = [other for other in shared.handles if other.node.entry.counted and node.entry.counted]
+        renamed = [other.view for other in homes if other.node.names == node.names == 1]
         same = (view for view in (shared.locked_view, *renamed) if view and view.shows(snapshot))
         return next(same, None) or View(self._grid, shared.file, snapshot)
 
@@ -101,6 +102,7 @@ class Files:
         view = node.view
         if not view:
             raise os_error(errno.ESTALE)
+        view.file = shared.file  # Its first program may have come through a link that only reads.
         if flags & os.O_ACCMODE and not shared.make:
             shared.file.expect_edit()
         handle = Handle(next(self._ids), node, view, shared, bool(flags & (os.O_ACCMODE | os.O_TRUNC)))

@@ -54,6 +54,7 @@ class OpenFile:
         for handle in self.handles:
             if handle.view is view:
                 handle.view = handle.node.view = into
+        into.file = self.file
         view.close()
 
     def discards(self, node: Node) -> bool:
