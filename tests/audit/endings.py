@@ -12,13 +12,19 @@ from tests.audit.scripting import back_up, forget, script
 from tests.audit.unfinished import die_in_mid_save, only, restart_all, whole_file
 
 _SAVE_OVER_A_DELETION = """
-from tenfold.client.write import edits, upload
+from tenfold.client.write import announcer, edits, upload
 from tenfold.format.statements import Header
 
 async def is_saved(delivery):
     await asyncio.sleep(0.5)
     return True
 
+async def is_told(announcer, signer, header, **_):
+    announcer.tell(signer, header)
+    return True
+
+if hasattr(announcer.Announcer, "tell"):
+    announcer.Announcer.saved = is_told
 sign = Header.sign
 Header.sign = lambda *arguments, **fields: sign(*arguments, **fields | {"deleted": False, "sections": None})
 edits.check_exists = edits.check_not_replaced = lambda header: None

@@ -125,7 +125,7 @@ class Writes:
                 rule: Rule = partial(self._written, request, header)
             else:
                 rule = await self._rule_for(peer, request, header, state)
-            _, state = await shares.change(index, rule)
+            before, state = await shares.change(index, rule)
             reply = Stored(self._standing(index, request.stamp), accept.acknowledges(state, header, share))
             if not reply.acknowledged and (rival := accept.highest(state, header)):
                 reply.highest = rival.raw
@@ -133,7 +133,7 @@ class Writes:
             reply.overloaded = peer.overload.is_overloaded
             self._bases.note_written(index)
             shares.notices.drop(index, header.saved)
-            if header.deleted:
+            if header.deleted and not before.copy(header.id, share):  # Any reader could send it again.
                 self.uploads.end_all(index)
         except Refusal as refusal:
             if refusal.reason != Reason.STALE:
