@@ -6,7 +6,7 @@ import pytest
 
 from tenfold.admin.groups import STRANDED_ADVICE, Losses
 from tenfold.format.chunks import CHUNK_BYTES
-from tests.repair.scripts import restored
+from tests.repair.scripts import head, restored
 from tests.simulation.planted import swap
 from tests.simulation.test_eras import empty, unrecorded
 from tests.simulation.test_membership_schedules import stored_everywhere
@@ -68,8 +68,35 @@ async def test_a_damaged_copy_is_left_out(world):
 
 
 @simulated(converges=False)
-async def test_the_advice_changes_when_the_shares_cannot_be_carried(world):
+async def test_disks_with_no_room_for_the_new_shares_serve_the_old_files_and_take_them_later(world):
+    old, new, content, disks = await saved_meanwhile(world, 8)
+    with swap("server.membership.carrier.reserved_bytes", lambda store: 2 * store.free_bytes - 100_000)():
+        await put_back(world, disks)
+        assert await unrecorded(world, old, "read") == b"old"
+        await asyncio.sleep(100)
+        assert all(server.server.membership.carrier.waiting_bytes for server in disks)
+    await asyncio.sleep(100)
+    assert await unrecorded(world, new, "read") == content
+    assert not any(map(carried, disks))
+
+
+@simulated(converges=False)
+async def test_the_copies_of_a_busy_file_do_not_pile_up(world):
+    _, new, _, disks = await saved_meanwhile(world, 7)
+    world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 500_000)())  # Room for one.
+    for _ in range(20):
+        await new.append(b".")
+        assert max(len(carried(server)) for server in disks) <= 1
+    await asyncio.sleep(10)
+    for server in disks:
+        (name,) = carried(server)
+        assert (await head(server, new)).id.hex() in name and not server.server.membership.carrier.left_behind
+
+
+@pytest.mark.parametrize("missing", [8, 10])
+@simulated(converges=False)
+async def test_the_advice_changes_when_the_shares_cannot_be_carried(world, missing):
     world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 100_000)())
-    await saved_meanwhile(world, 8)
+    await saved_meanwhile(world, missing)
     statuses = [await server.run(server.server.reporter.status()) for server in world.servers]
-    assert Losses.of(statuses).advice.endswith(STRANDED_ADVICE)
+    assert Losses.of(statuses).warning.endswith(STRANDED_ADVICE)

@@ -139,8 +139,8 @@ async def _ports(census: Census, answering: list[ServerEntry]) -> AsyncIterator[
 
 def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
     """Servers that answer but cannot catch up leave files unavailable."""
-    if warning := Losses.of(statuses).warning:
-        yield _problem(warning)
+    if (losses := Losses.of(statuses)).warning:
+        yield (_problem if losses.headline else _note)(losses.warning)
     elif renewed := {prefix for status in statuses if status for prefix, _ in status.old_files}:
         yield _note(f"{counted(len(renewed), 'group')} began afresh after losing disks; older files may be gone")
     if lost := count_unrecoverable(statuses):
@@ -210,8 +210,13 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
         yield _ok("the server runs and has caught up")
     else:
         yield _note("the server runs, and does not count until it has caught up with its peers")
-    if warning := Losses.of([status]).warning:
-        yield _problem(f"on this server, {warning}")
+    if (losses := Losses.of([status])).warning:
+        yield _problem(f"on this server, {losses.warning}") if losses.headline else _note(losses.warning)
+    if status.uncarried_bytes:
+        yield _problem(
+            f"{show_size(status.uncarried_bytes)} of shares that were saved while this disk was missing wait in the"
+            " server's own folder; they are taken in once the disk has room, so free some or raise 'disk'"
+        )
     if status.disk_stalled_ms >= STALLED_MS:
         yield _problem(f"the disk has not finished a write for {status.disk_stalled_ms // 1000} s")
     if status.twin_address:

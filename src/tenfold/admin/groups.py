@@ -24,8 +24,9 @@ OLD_FILES_ADVICE = (
     " must run 'tenfold revive'; 'tenfold cp -r --salvage' copies out what is left."
 )
 STRANDED_ADVICE = (
-    " Too much has been saved meanwhile for the servers to carry over to those disks, so keep the data folders that"
-    " are in use now, and put back three disks at a time, waiting in between until the new files have ten shares."
+    "Too much has been saved since the disks were lost for the servers to carry over to them. If they are to be put"
+    " back, keep the data folders that are in use now, and put back three disks at a time, waiting in between until the"
+    " new files have ten shares."
 )
 
 
@@ -61,11 +62,11 @@ class Losses(NamedTuple):
     @property
     def advice(self) -> str:
         advice = LOST_DISKS_ADVICE if self.groups else OLD_FILES_ADVICE if self.files else ""
-        return advice and advice + STRANDED_ADVICE * self.stranded
+        return f"{advice} {STRANDED_ADVICE}".lstrip() if self.stranded else advice
 
     @property
     def warning(self) -> str:
-        return self.headline and f"{self.headline}. {self.advice}"
+        return f"{self.headline}. {self.advice}" if self.headline else self.advice
 
 
 def count_unrecoverable(statuses: Iterable[Status | None]) -> int:

@@ -123,8 +123,8 @@ async def _status(arguments: argparse.Namespace) -> None:
             ("Scrubbing", f"{show_size(status.scrubbed_bytes)} checked, {status.damage_found:,} damaged"),
         ]
     )
-    if warning := Losses.of([status]).warning:
-        print(f"\nOn this server, {warning}")
+    if (losses := Losses.of([status])).warning:
+        print(f"\nOn this server, {losses.warning}" if losses.headline else f"\n{losses.warning}")
 
 
 async def _leave(arguments: argparse.Namespace) -> None:

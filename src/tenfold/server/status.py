@@ -93,6 +93,7 @@ class Reporter:
             features=tuple(sorted(FEATURES)),
             silent_s=tuple(membership.silent_s().items()),
             departing=membership.departing,
+            uncarried_bytes=membership.carrier.waiting_bytes,
             stranded_files=len(membership.carrier.left_behind),
             unrecoverable=tuple(self._repair.unrecoverable().items()),
             twin_address=membership.twin_address,

@@ -98,6 +98,8 @@ class Status(Message):
     """For each group, the prefix and the number of saved files of which repair finds fewer than three shares."""
     twin_address: Address | None = None
     """Where another process keeps announcing itself with this server's key."""
+    uncarried_bytes: Count = 0
+    """Shares from a substitute data folder that wait beside the keys, because this one has no room for them."""
 
 
 class GroupStatus(Record, frozen=True):
