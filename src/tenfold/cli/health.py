@@ -21,6 +21,7 @@ from tenfold.peers.peers import Peers
 from tenfold.protocol.file.reading import WRITE_QUORUM
 
 FILES_AT_ONCE = 16
+_MOST_POINTERS = 16
 
 Action = Callable[[Peers, bytes], Awaitable[health.Health]]
 
@@ -56,13 +57,14 @@ async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> Non
 
 
 async def _act(grid: Grid, entry: Entry, action: Action) -> health.Health:
-    """A cap or a link may lead to a pointer. If that is sound, the answer is about the file with the content."""
+    """A cap or a link may lead to a pointer. The answer is about the content, unless a pointer is in more danger."""
     assert entry.cap
-    found, file = await action(grid.peers, entry.cap.index), grid.file(entry.cap)
-    if not entry.counted and found.shares >= WRITE_QUORUM and not (found.deleted or found.bygone):
-        with suppress(TenfoldError):
-            await file.stat()
-    return found if file.content_cap == entry.cap else await action(grid.peers, file.content_cap.index)
+    trail = [await action(grid.peers, entry.cap.index)]
+    while (
+        not entry.counted and (index := trail[-1].successor) and not trail[-1].bygone and len(trail) <= _MOST_POINTERS
+    ):
+        trail.append(await action(grid.peers, bytes.fromhex(index)))
+    return min(reversed(trail), key=lambda found: min(found.shares, WRITE_QUORUM))
 
 
 async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> None:

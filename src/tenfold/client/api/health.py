@@ -10,7 +10,8 @@ from tenfold.client.cache.contents import Contents
 from tenfold.client.read.finder import absent_error, check_exists
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import RefusedError, UnavailableError
-from tenfold.format.caps import ReadCap
+from tenfold.format import pointer
+from tenfold.format.caps import ReadCap, VerifyCap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import NO_VERSION, Header
@@ -55,6 +56,8 @@ class Health(msgspec.Struct, frozen=True):
     """Servers that said they had a share and could not prove all of it, because it has rotted or is on its way."""
     bygone: bool = False
     """The version is from before its group lost most of its disks, so the file cannot be read until it is revived."""
+    successor: str | msgspec.UnsetType = msgspec.UNSET
+    """If the version is a pointer, the storage index that it leads to."""
 
     def summary(self) -> str:
         if not self.version:
@@ -106,7 +109,9 @@ class _Inspection:
         bygone = not chosen.deleted and chosen.sequence < least_sequence(
             groups.view(inquiry.index), inquiry.counted.values()
         )
-        return Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
+        health = Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
+        successor = pointer.successor(chosen, VerifyCap(chosen.index))
+        return msgspec.structs.replace(health, successor=successor.index.hex()) if successor else health
 
     async def _candidates(self) -> list[Header]:
         """The versions that a read could return, newest first.
