@@ -50,3 +50,12 @@ async def test_a_stand_in_frees_the_memory_for_a_group_that_it_has_handed_back(w
     await world.until(lambda: world.holders(file) == holders)
     await asyncio.sleep(600)
     assert not stand_in.server.store.row_bytes
+
+
+@known("no save waits for its share to be copied beside the keys")
+@simulated(converges=False)
+async def test_the_last_save_outlasts_a_crash_after_which_eight_disks_are_back(world):
+    _, new, content, disks = await saved_meanwhile(world, 8)
+    await new.append(b"?")
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") == content + b"?"

@@ -63,7 +63,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
     async with AsyncExitStack() as stack:
         store = Store.open(FolderDisk(settings.data, stalls), folder.disk_bytes)
         stack.push_async_callback(store.close)
-        _claim(store, folder)
+        _check_owner(store, folder)
         opened = _identity_of(settings.data)
         keys = stack.enter_context(closing(FolderDisk(folder.path / PROGRESS_FOLDER, stalls)))
         host = Host()
@@ -98,6 +98,10 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
                 stack.enter_context(serve_metrics(settings.metrics, server.reporter.status))
         with _listening(settings.listen):
             await server.start(settings.listen)
+        # A folder from before owners were noted may be another server's.
+        if (store.fresh or server.membership.had_last_run) and not store.get_meta(_OWNER):
+            with suppress(DiskFullError):
+                store.put_meta(_OWNER, folder.entry.key)
         log.info("listening", extra={"listen": settings.listen, "id": folder.entry.key, "pid": os.getpid()})
         on_listening()
         failure, stopped = asyncio.create_task(store.failed()), asyncio.create_task(stop.wait())
@@ -110,13 +114,9 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
             raise failure.result()
 
 
-def _claim(store: Store, folder: ServerFolder) -> None:
+def _check_owner(store: Store, folder: ServerFolder) -> None:
     """Another server's views, and its mark for leaving, must not pass for this one's."""
-    key, owner = folder.entry.key, store.get_meta(_OWNER)
-    if not owner:
-        with suppress(DiskFullError):
-            store.put_meta(_OWNER, key)
-    elif owner != key:
+    if (owner := store.get_meta(_OWNER)) and owner != folder.entry.key:
         other = folder.roster.by_key.get(owner)
         whose = other.name if other else "a server that this one's roster does not list"
         raise BadInputError(

@@ -42,6 +42,8 @@ class RollbackGuard:
         self._views = msgspec.msgpack.decode(raw, type=Point) if (raw := store.get_meta(_VIEWS)) else Point()
         self._found = Progress(Point(self._views.run, self._store.durable_change), self._views)
         """The data folder as it was at the start."""
+        self.had_last_run = False
+        """Whether the key folder shows that this server's last run was on this data folder. Known after `judge`."""
         self._known = self._found.files
         """The latest change of an earlier run that this one has taken into account."""
         self._joined: dict[Group, int] = {}
@@ -78,6 +80,7 @@ class RollbackGuard:
                 self._logged[entry.index] = entry.state
         if notes.progress:
             self._known = max(self._known, notes.progress.files)
+            self.had_last_run = notes.progress.views.run == self._found.views.run
         ages = [age_of(self._found, notes.progress, missing) for missing in (notes.missing, *notes.later)]
         return Age.RETURNED if Age.RETURNED in ages else ages[0]
 

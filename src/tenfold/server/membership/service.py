@@ -87,6 +87,10 @@ class Membership:
         return self._newsroom.twin_address
 
     @property
+    def had_last_run(self) -> bool:
+        return self._local.guard.had_last_run
+
+    @property
     def contacts(self) -> Contacts:
         return self._local
 
