@@ -100,3 +100,22 @@ async def test_the_advice_changes_when_the_shares_cannot_be_carried(world, missi
     await saved_meanwhile(world, missing)
     statuses = [await server.run(server.server.reporter.status()) for server in world.servers]
     assert Losses.of(statuses).warning.endswith(STRANDED_ADVICE)
+
+
+@simulated(converges=False)
+async def test_what_was_left_behind_is_repaired_from_three_substitutes(world):
+    world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 0)())
+    old, new, content, disks = await saved_meanwhile(world, 10)
+    three = list(disks)[:3]
+    for server in disks:
+        server.kill()
+    substitutes = {server: server.snapshot() for server in three}
+    await put_back(world, disks)
+    await asyncio.sleep(20)
+    for server in three:
+        server.kill()
+    real = {server: server.snapshot() for server in three}
+    await put_back(world, substitutes)
+    await restored(world, new, limit_s=60)
+    await put_back(world, real)
+    assert [await unrecorded(world, file, "read") for file in (old, new)] == [b"old", content]
