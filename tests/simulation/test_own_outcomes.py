@@ -105,3 +105,16 @@ async def test_a_retry_with_the_same_condition_works_after_any_number_of_refusal
             await file.append(bytes(2 * CHUNK_BYTES), if_version=version)
         version = version or (await file.stat()).version
     await file.write(0, b"T", if_version=version)
+
+
+@simulated()
+async def test_a_colleagues_fast_clock_does_not_leave_an_edit_unknown(world):
+    file = await created(world, b"")
+    colleagues = [await opened(world, file.cap) for _ in range(15)]
+    colleagues[0].device.skew_s = 3600.0
+    for colleague in colleagues:
+        await colleague.append(b".")
+    await asyncio.sleep(130)
+    await colleagues[0].append(b".")
+    await file.append(b"!")
+    assert await file.read() == b"." * 16 + b"!"

@@ -31,11 +31,13 @@ async def waited_for(world, file, call):
 
 
 @simulated()
-async def test_an_edit_where_the_device_wrote_a_week_ago_is_one_write(world):
+async def test_an_edit_where_the_device_wrote_a_minute_ago_is_one_write_and_a_later_one_claims(world):
     _, _, file = await elsewhere(world)
     assert await waited_for(world, file, lambda: file.write(50_000, b"first")) == [Propose, Write]
-    file.device.skew_s += 7 * 86400
+    file.device.skew_s += 60
     assert await waited_for(world, file, lambda: file.write(50_100, b"again")) == [Write]
+    file.device.skew_s += 7 * 86400
+    assert await waited_for(world, file, lambda: file.write(50_200, b"later")) == [Propose, Write]
 
 
 @simulated()
@@ -124,7 +126,7 @@ async def test_a_write_that_was_overtaken_brings_the_next_claim_back_with_it(wor
     created, content, file = await elsewhere(world)
     await file.write(50_000, b"first")
     await created.write(50_005, b"rival")
-    await asyncio.sleep(100)
+    await asyncio.sleep(80)
     assert await waited_for(world, file, lambda: file.write(50_010, b"again")) == [Write]
     assert await created.read(49_999, 17) == content[49_999:50_000] + b"firstrivalagain" + content[50_015:50_016]
 

@@ -37,13 +37,12 @@ def next_editors(
     return editors | {tag: mark}, forgotten
 
 
-def can_mark_freshly(base: Header, idle_us: int, wall_us: int) -> bool:
-    """Whether a mark made now would be as high as those of others who have saved meanwhile.
+def can_mark_freshly(idle_us: int) -> bool:
+    """Whether a mark made now is sure to be above all that others' saves have made the file forget meanwhile.
 
-    If not, as when the file's numbers are ahead of the clock, no header might show what became of the version.
+    Their clocks may be ahead. If it were not, no header could show what became of the version.
     """
-    newest = max([base.sequence, *base.editors.values()])
-    return max(0, clock_number(wall_us) - newest) >= idle_us - (RECENT_US - _SLACK_US)
+    return idle_us <= RECENT_US - _SLACK_US
 
 
 def is_only_save(base: Header | None, newer: Header) -> bool:

@@ -3,7 +3,7 @@
 Saving is single-register Paxos, with the sequence number as the ballot. A *session* claims a number from seven holders,
 builds on the version that their answers show, and has saved once seven acknowledge its own. Those acknowledgements also
 promise it the next few numbers. That *standing claim* lasts until another session claims a higher one, so a device
-that edits a file alone claims only once, however long it pauses.
+that edits a file alone claims again only after a long pause.
 
 The caller is told only when seven holders have also stored the *notice*, in which the writer signs that the version is
 saved. Any seven answers then have one honest proof of it. Under a standing claim, which a copy of the device may share,
@@ -111,7 +111,7 @@ class StandingClaim(Struct, frozen=True):
         """Any standing claim is safe to use. One that has been overtaken costs the time to hear the nearest refusal."""
         if not descends_from(floor, self.base, self.ancestors):
             return False
-        return not self.base or editors.can_mark_freshly(self.base, abs(wall_us - self.current_us), wall_us)
+        return not self.base or editors.can_mark_freshly(abs(wall_us - self.current_us))
 
 
 class Session(Struct):
