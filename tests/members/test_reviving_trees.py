@@ -9,7 +9,9 @@ from tenfold.client.directory.belongings import visit_parts
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.recounting import name_arrivals
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.removing import lease_cap
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
+from tenfold.errors import BygoneError
 from tests.live_grid import wait_for
 from tests.members.household import Household
 
@@ -74,6 +76,18 @@ async def test_the_walk_finds_what_each_name_of_a_file_lists():
     await visit_parts(grid, Entry.for_cap("", home.top), visit, pytest.fail, 1)
     assert len(seen) == len({*seen})
     assert {*entries["d/note"].caps, Register(grid, entries["d/f"]).file.cap} <= {*seen}
+
+
+async def test_a_file_whose_lease_was_on_the_lost_disks_can_be_deleted():
+    async def bygone():
+        raise BygoneError
+
+    home = await Household.make("put f text")
+    grid, lease = home.session(), lease_cap(await home.cap("f"))
+    await grid.file(lease).create(b"", None, new_key=True)
+    grid.file(lease).stat = bygone
+    assert await home.run("final f", grid) is None
+    assert home.world.stored == {home.top.index}
 
 
 async def revive(home, cap, version, *, reach):

@@ -72,6 +72,12 @@ async def test_also_if_that_one_was_the_last_in_use_when_it_went_there():
     assert await home.trash() == ["f", "old/f"]
 
 
+@pytest.mark.parametrize("first", [["put old/f text", "ln gone:f f"], ["put f text", "ln f gone:f"]], ids=["out", "in"])
+async def test_also_if_the_link_was_made_through_an_alias_of_a_removed_tree(first):
+    home = await Household.make("mkdir old", "alias gone old", first[0], "rm-r old", first[1], "rm f")
+    assert await home.trash() == ["old", "f"]
+
+
 async def test_tidying_mends_the_marks_that_an_older_release_left_in_the_trash():
     home = await Household.make("put ledger text", "mkdir old", "ln ledger old/ledger")
     entry = (await home.entries())["old/ledger"]

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pytest
 
+from tenfold.client.directory.table import Table
 from tenfold.errors import ConflictError, OutcomeUnknownError, UnavailableError
 from tests.members.household import Household, at_each_step, cut_off
 
@@ -76,6 +77,13 @@ async def test_a_cap_outlives_a_move_that_died_and_the_old_name_and_ends_with_th
         if grid.steps >= 0:
             break
     assert await home.shown(cap) is None
+
+
+async def test_a_move_that_died_leaves_no_hidden_row_with_which_an_older_release_would_delete_the_cap():
+    async for home in cut_off(NOTE, "mv a/note b/note"):
+        grid = home.session()
+        for entry in (await Table(grid, home.top).listing()).entries:
+            assert not any(row.pointers for row in (await Table(grid, entry.cap).listing()).hidden)
 
 
 async def test_a_move_keeps_the_cap_of_a_name_that_was_saved_by_renaming():

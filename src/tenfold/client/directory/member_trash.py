@@ -96,10 +96,8 @@ class MemberTrash:
     async def expire_everywhere(self) -> _Reach:
         """The same for all that the member can reach. Returns what it found."""
         reach = await self._reach()
-        left = await unexpired(self._session, reach.items)
-        with suppress(TenfoldError):  # Release 0.4.0 left the hard links that it removed marked as in use.
-            linked = [item.entry for item in left if item.removed_us and item.entry.register]
-            await each(linked, lambda entry: Register(self._session, entry).doubt())
+        await self._doubt_removed(reach)  # Release 0.4.0 left them marked.
+        await unexpired(self._session, reach.items)
         await each(reach.elsewhere, self._expire_in, 8)  # Their directories may be gone.
         return reach
 
@@ -191,6 +189,15 @@ class MemberTrash:
                 raise error
         found = [one.entry for one in reach.items if one.entry.cap == entry.cap] + [edge.entry for edge in rows]
         return tokens <= {one.token for one in found if one.counted}
+
+    async def doubt_removed(self) -> None:
+        """Has no hard link that lies in the trash pass for one that is in use."""
+        await self._doubt_removed(await self._reach())
+
+    async def _doubt_removed(self, reach: Walk) -> None:
+        with suppress(TenfoldError):
+            linked = [item.entry for item in reach.removed if item.entry.register]
+            await each(linked, lambda entry: Register(self._session, entry).doubt())
 
     async def recount(self) -> None:
         """After a revival, which may have left two rows that each own one file. See `recounting.py`."""

@@ -32,6 +32,7 @@ from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import BeingUnsharedError, IntoItselfError, NoSuchEntryError, finishing, preparing
 from tenfold.client.directory.pointers import bring_along, hand_over
 from tenfold.client.directory.register import FIRST, Register
+from tenfold.client.directory.removing import with_pointers_packed
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.table import Table
@@ -370,7 +371,8 @@ async def _drop(rows: Rows, entry: Entry, holder: Upkeep, name: str) -> Entry:
         return entry
     row = entry.hide(f"{entry.mover:016x}"[-8:], State.EXPECTED if entry.pointers else State.DISCARDED, 0)
     rows.session.chores.moved_out[row.name] = other_is_gone
-    return await rows.renew(row.but(mover=entry.mover, mode=entry.mode, turn=entry.turn))
+    row = await rows.renew(with_pointers_packed(row.but(mover=entry.mover, mode=entry.mode)))
+    return row.but(pointers=entry.pointers, turn=entry.turn)
 
 
 async def _clear_the_way(trail: Trail, destination: Upkeep, directory: Entry) -> None:

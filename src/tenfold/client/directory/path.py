@@ -266,9 +266,14 @@ class GridPath:
 
     async def link(self, source: "GridPath") -> Entry:
         """Gives what is at `source` this name too. A file lasts until its last name goes; a bare cap's, for ever."""
-        holder = await self.holder()
+        holder, trail = await self._way_to_holder()
         if source.names:
-            return await holder.link(self.name, await source.parent._directory(), source.name)
+            above = await source.parent.trail()
+            entry = await holder.link(self.name, source.parent._directory_of(above[-1]), source.name)
+            is_plain = source.root == self.root and all(one.counted for one in (*trail[1:], *above[1:]))
+            if entry.register and not is_plain:  # One of the two names may lie in a removed tree.
+                await self.grid.trash.doubt_removed()
+            return entry
         await holder.add(entry := Entry.for_cap(self.name, await source.cap()))
         return entry
 

@@ -23,7 +23,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
 from tenfold.client.write.draft import Draft
-from tenfold.errors import ConflictError, NotFoundError, RefusedError
+from tenfold.errors import BygoneError, ConflictError, NotFoundError, RefusedError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
@@ -39,6 +39,12 @@ Before = Callable[[Draft], Awaitable[None]] | None
 def lease_cap(cap: WriteCap) -> WriteCap:
     """The file in which mounts record who has this one locked. It goes when this one does."""
     return WriteCap(tagged_hash("lease", cap.body))
+
+
+def with_pointers_packed(row: Entry) -> Entry:
+    """For the row of a name that has moved. Release 0.4.0 would delete the pointers with it, if it saw them."""
+    packed = Entry.for_cap("-", row.write_cap).but(pointers=row.pointers).pack(row.write_cap)
+    return row.without_caps().but(digest=packed) if row.pointers else row
 
 
 def strays_cap(cap: WriteCap) -> WriteCap:
@@ -71,7 +77,9 @@ class Removal:
         if row in self._freed or cap in above:
             return
         register = Register(self._session, row) if row.register else None
-        if row.pointers and not row.turning and register and (row.mover or await register.unconfirmed()):
+        if row.mover and row.digest:
+            await self._keep_strays(row.but(pointers=Entry.parse("-", row.digest, cap).pointers))
+        elif row.pointers and not row.turning and register and await register.unconfirmed():
             await self._keep_strays(row)
         else:
             for old in row.pointers:
@@ -103,8 +111,10 @@ class Removal:
             await together((job() for job in jobs), len(jobs))
 
     async def delete_if_made(self, cap: WriteCap) -> None:
-        if await presence(self._session.file(cap)) is not Presence.ABSENT:
-            await self._delete(cap, missing_ok=True)
+        with suppress(BygoneError):  # A lease or a change log is not revived.
+            if await presence(self._session.file(cap)) is Presence.ABSENT:
+                return
+        await self._delete(cap, missing_ok=True)
 
     async def delete_directory(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> None:
         """Only a version that was seen empty is deleted, so an entry that another device adds is seen or refused."""

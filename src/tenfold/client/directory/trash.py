@@ -21,7 +21,7 @@ from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import Presence, Rows, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import KEPT_S, is_bound_for_trash
+from tenfold.client.directory.trashed import KEPT_S, Label, is_bound_for_trash
 from tenfold.client.directory.unsharing import Name, call_off
 from tenfold.client.directory.walking import Item, Place, Walk, items_at, listing
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
@@ -318,4 +318,8 @@ async def empty(session: Session, directory: WriteCap) -> None:
     walk = await Walk(session).through([Place.of(directory)])
     with finishing("only some of the trash may be emptied"):
         await discard(session, [item for item in walk.items if item.label and not item.place.removed_us])
-        await finish_freeing(session, half_freed(walk))
+        await finish_freeing(session, [edge for edge in half_freed(walk) if _was_trash(edge, walk)])
+
+
+def _was_trash(edge: Edge, walk: Walk) -> bool:
+    return edge.holder in walk.places or bool(Label.split(edge.entry.name.partition(HIDDEN)[2]))

@@ -204,7 +204,7 @@ class Upkeep:
         """Frees the file of a row that this session holds, unless it has been given a name."""
 
         def released(now: Entry | None) -> Entry | None:
-            return given_up(now if pointers else now and now.without_caps())
+            return given_up(now if pointers else now and now.but(digest=b""))
 
         self.let_go(row)
         return self._chores.start(self.cap, row.name, partial(self._discard, row, released))
@@ -461,7 +461,7 @@ async def _trash_instead(seen: Entry, rows: Rows) -> None:
     """A move gave this name up for another, which someone has removed since."""
     if (row := await rows.row(seen.name)) and row.state is State.DISCARDED:
         await rows.set(row.name, None)
-        await rows.trash(row.but(name=row.name.partition(HIDDEN)[0]))
+        await rows.trash(row.but(name=row.name.partition(HIDDEN)[0], digest=b""))
 
 
 def _is_unfinished(entry: Entry) -> bool:

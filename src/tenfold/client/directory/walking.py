@@ -112,6 +112,16 @@ class Walk:
     def items(self) -> list[Item]:
         return [item for items in self.places.values() for item in items]
 
+    @property
+    def removed(self) -> list[Item]:
+        """Also what is in a removed directory that the walk reached first by an alias or a link."""
+        items, entered = [item for item in self.items if item.label], set()
+        for item in items:
+            if item.entry.counted and (inside := item.inside) and inside.trash not in entered:
+                entered.add(inside.trash)
+                items += [one for one in self.places.get(inside.trash, ()) if not one.label]
+        return items
+
     async def through(self, places: Iterable[Place]) -> "Walk":
         """Adds all that is in these places and under them, removed or not."""
 
