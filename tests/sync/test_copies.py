@@ -168,15 +168,17 @@ def die():
     raise Killed
 
 
-@pytest.mark.parametrize("mount", ["the same", "another"])
+@pytest.mark.parametrize("mount", ["the same", "another", "another, since an upgrade"])
 async def test_on_fat_only_a_file_with_a_new_time_is_taken_for_an_edit(a, on_grid, monkeypatch, mount):
     """A copy there has the same stamps as the original, but for inode numbers, which a mount changes too."""
     monkeypatch.setattr("tenfold.frontends.sync.folder._keeps_ctime", lambda probe: False)
     a.write(NEW)
     await a.once_in_process()
-    if mount == "another":
+    if mount != "the same":
         with closing(Record(a / ".tenfold-sync/synced.db")) as record:
-            record.note("folder", b"another inode")
+            record.note("folder", b"1" + record.notes["folder"])  # Another inode.
+            if "upgrade" in mount:
+                record.note("lock changed", None)
     a.write({"plan": OLD["plan"], "other": b"edited"})
     os.utime(a / "plan", (10**9, 10**9)), os.utime(a / "other", (2**32, 2**32))
     await a.once_in_process()

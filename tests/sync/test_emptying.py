@@ -1,13 +1,17 @@
 """An emptied folder deletes nothing, a move is no deletion, and an edit beats one."""
 
+import asyncio
 import os
 import shutil
+from contextlib import contextmanager
+from types import SimpleNamespace
 
 import pytest
 
 import tenfold
 from tenfold import Kind
 from tenfold.frontends.sync import displaced
+from tenfold.frontends.sync.engine import Engine
 from tenfold.frontends.sync.patience import BUSY_S, DELETION_S, DWINDLING_S, MUCH_S, QUIET_S, Patience
 from tenfold.frontends.sync.planner import Do, Step, plan
 from tenfold.frontends.sync.scanning import LocalTree
@@ -199,3 +203,41 @@ async def test_files_that_are_written_anew_while_the_old_ones_are_being_fetched_
     await a.once_in_process()
     a.once()
     assert a.files() == on_grid() == new
+
+
+async def test_a_file_that_was_being_sent_when_the_folder_was_emptied_is_fetched_too(a, on_grid, monkeypatch):
+    async def emptying(steps, step, *arguments):
+        a.shell("rm -r *")
+        engines[0]._on_local([""])
+        while len(a.files()) < 2:  # The others are fetched again.
+            await asyncio.sleep(0.01)
+        await agree(steps, step, *arguments)
+
+    async def once(engine):
+        engines.append(engine)
+        return await engine_once(engine)
+
+    a.write(FILES)
+    a.once()
+    a.write({"z": b"edited"})
+    agree, engine_once, engines = Steps._agree_on_save, Engine.once, []
+    monkeypatch.setattr(Steps, "_agree_on_save", emptying)
+    monkeypatch.setattr(Engine, "once", once)
+    await a.once_in_process()
+    assert a.files() == on_grid() == FILES | {"z": b"edited"}
+
+
+async def test_a_move_is_found_on_a_disk_whose_listings_have_no_inode_numbers(a, on_grid, monkeypatch):
+    @contextmanager
+    def without_inodes(place):
+        with scandir(place) as entries:
+            yield [SimpleNamespace(name=e.name, path=e.path, is_dir=e.is_dir, inode=lambda: 2**32 - 1) for e in entries]
+
+    a.write(FILES)
+    a.once()
+    a.shell("mkdir old.tmp && mv z old.tmp/")
+    scandir = os.scandir
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "scandir", without_inodes)
+        await a.once_in_process()
+    assert on_grid() == FILES

@@ -102,6 +102,15 @@ def test_a_change_of_a_files_time_alone_is_synced(a, b):
     assert (b / "f").stat().st_mtime == 10**9
 
 
+@known("a save by renaming gives it a new identity, and left-out directories are not watched")
+def test_a_file_that_is_moved_to_a_left_out_directory_and_saved_there_at_once_is_not_deleted(a, on_grid):
+    a.write({"f": b"f", "other": b"other"})
+    a.once()
+    a.shell("mkdir old.tmp && mv f old.tmp/ && sed -i s/f/F/ old.tmp/f")
+    a.once(code=None)
+    assert "f" in on_grid()
+
+
 @known("each attempt to add a file draws a new key")
 async def test_an_interrupted_upload_of_a_new_file_is_resumed(a, monkeypatch):
     async def cut_off(file, *arguments, **options):

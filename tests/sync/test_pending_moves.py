@@ -50,3 +50,12 @@ def test_an_unrecorded_save_does_not_bring_back_a_directory_whose_name_a_file_ha
     pair.a.add("report", pair.a.new(Kind.FILE, b"one file"))
     wanted = {"archive/other": b"archive/other", "archive/report/parts/1": b"edited", "report": b"one file"}
     assert pair.settle() == wanted
+
+
+def test_a_directory_whose_identity_has_not_lasted_is_moved_whole():
+    pair = Pair("team/", "team/doc")
+    pair.a.move("team", "moved")
+    pair.world.settle([pair.a], random.Random(0))
+    pair.b.add("team/new", pair.b.new(Kind.FILE, b"new"))
+    pair.b.all()["team"].identity = "as on FAT after a write"
+    assert pair.settle() == {"moved/doc": b"team/doc", "moved/new": b"new"}

@@ -11,7 +11,8 @@ from tenfold.frontends.sync import system
 from tenfold.frontends.sync.content import Checked
 from tenfold.frontends.sync.scanning import LocalTree
 from tests.live_grid import wait_for
-from tests.sync.test_left_out import LIST, SECRET, Scanned
+from tests.sync.test_copies import restore
+from tests.sync.test_left_out import LIST, SECRET, Scanned, save
 
 
 def test_a_list_that_has_changed_since_the_last_run_comes_first(a, root, on_grid):
@@ -141,3 +142,37 @@ def test_what_is_new_is_sent_there_once_nothing_left_out_has_just_vanished(fickl
     fickle.offered()
     (fickle.top / "new").mkdir(), (fickle.top / "new/.env").write_bytes(b"new")
     assert fickle.offered() == {b"new"}
+
+
+def test_what_is_rotated_stays_out_where_identities_do_not_last(tmp_path, monkeypatch):
+    monkeypatch.setattr(system, "_LIBC", None)
+    (tmp_path / "private").mkdir(), (tmp_path / "private/diary").write_bytes(SECRET)
+    (tmp_path / LIST).write_text("private/")
+    os.utime(tmp_path / "private", (1, 1))
+    (folder := Scanned(tmp_path)).offered()
+    (tmp_path / "private/more").touch(), (tmp_path / "private").rename(tmp_path / "old"), (tmp_path / "private").mkdir()
+    folder.restart()
+    assert not folder.offered()
+
+
+def test_a_file_that_is_saved_and_then_given_a_longer_name_stays_out(tmp_path):
+    (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(SECRET)
+    (folder := Scanned(tmp_path)).offered()
+    save(tmp_path / ".env", b"a new secret")
+    (tmp_path / ".env").rename(tmp_path / ".env.old"), (tmp_path / "other").write_bytes(b"other")
+    assert folder.offered() == {b"other"}
+    (tmp_path / ".env.example").write_bytes(b"made later")
+    assert folder.offered() == {b"other", b"made later"}
+
+
+def test_what_is_kept_out_stays_out_when_an_older_backup_is_restored(a, root, on_grid, tmp_path):
+    a.write({"x": b"x"})
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    a.write({LIST: b".env", ".env": SECRET})
+    a.once()
+    (root / LIST).put(b"")
+    a.once()
+    restore(tmp_path / "backup", a.top, "by renaming")
+    a.once()
+    assert SECRET not in on_grid().values() and ".env" in a.status()["kept_out"]

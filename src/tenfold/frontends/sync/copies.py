@@ -22,6 +22,7 @@ import msgspec
 from tenfold.base import system
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.content import modified_ns
+from tenfold.frontends.sync.exclusions import Spare
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.record import Record
@@ -78,14 +79,17 @@ class Origin:
         }
         differ = {key for key, value in self._notes.items() if record.notes.get(key, value) != value}
         # FAT numbers its inodes anew at each mount. A copy has a later ctime, where the disk has those.
-        same_time = record.notes.get("lock changed") == self._notes["lock changed"] and sys.platform != "win32"
-        self._is_renumbered = "folder" in differ and same_time
+        same_time = record.notes.get("lock changed") == self._notes["lock changed"]
+        if "folder" in differ and "lock changed" not in record.notes and not keeps_ctime:  # Release 0.4.0 wrote it.
+            same_time = record.notes["folder"].partition(b":")[2] == self._notes["folder"].partition(b":")[2]
+        self._is_renumbered = "folder" in differ and same_time and sys.platform != "win32"
         self._may_be_copy = not keeps_ctime and sys.platform != "win32"
         mark = _read(self._mark) if self._mark else _Mark()
         is_behind = mark.lock == self._identities[1] and mark.turn > self._turn
         self._is_copy = is_behind or bool(differ & {"folder", "database"} and not self._is_renumbered)
         self._turn = max(self._turn, mark.turn) if is_behind else self._turn
         self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -OLDER_S
+        self.spare = Spare(self._mark.with_suffix(".left-out"), self._is_copy) if self._mark else None
         self._shown = b""
         self._show_turn()
 

@@ -106,10 +106,16 @@ class Displaced:
     def _search(self, aliases: Mapping[str, str], gone: Mapping[str, str]) -> Iterator[tuple[str, str]]:
         """What is nowhere else is taken to be in a directory that cannot be listed, if that may have received it."""
         inodes, left, closed = {footing_of(alias)[0] for alias in aliases}, set(aliases.values()), ""
+        lists_inodes: dict[str, bool] = {}  # By directory. Many FUSE disks do not.
         for path, entry in self._walk():
             if not entry:
                 closed = closed or (path if self._may_have_received(self._on_disk(path)) else "")
-            elif str(entry.inode()) in inodes and (one := aliases.get(_identity_at(entry.path), "")) in left:
+                continue
+            if (directory := parent_of(path)) not in lists_inodes:
+                lists_inodes[directory] = footing_of(_identity_at(entry.path))[0] == str(entry.inode())
+            if (not lists_inodes[directory] or str(entry.inode()) in inodes) and (
+                one := aliases.get(_identity_at(entry.path), "")
+            ) in left:
                 left.remove(one)
                 yield one, path
                 if not left:

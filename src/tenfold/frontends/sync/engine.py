@@ -11,16 +11,16 @@ from contextlib import suppress
 from tenfold.base import system, waiting
 from tenfold.base.tasks import until_one_ends
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, DeletedError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.health import LOOKING, Pulse
 from tenfold.frontends.sync.lists_first import hold_for_lists, needs_lists
-from tenfold.frontends.sync.patience import Patience, goes_back
+from tenfold.frontends.sync.patience import Patience
 from tenfold.frontends.sync.planner import Do, Step, plan
 from tenfold.frontends.sync.record import UnwritableError
+from tenfold.frontends.sync.refilling import Refilling
 from tenfold.frontends.sync.remote import RemoteTree, identity_of
 from tenfold.frontends.sync.replaced import LINGER_S
 from tenfold.frontends.sync.scanning import LocalTree
@@ -55,12 +55,12 @@ class Engine:
             folder.is_being_written,
             self._watcher,
             trusts_record=folder.keeps_ctime,
+            spare=folder.origin.spare,
         )
         self.remote = RemoteTree(grid, trail, self._record.synced, self._record.attempts, place)
         self._workers = Workers(Steps(folder, self.local, self.remote).run, self._on_ended, self.local.open_files)
         self._patience = Patience()
-        self._emptied: dict[str, Synced] = {}
-        """What was forgotten when the folder was emptied, and has not been fetched again yet."""
+        self._refilling = Refilling(self._record)
         self._dirty = {TOP}
         self._written: set[str] = set()
         """Those of the dirty paths that the watcher has named, on a disk whose stamps may hide a write."""
@@ -172,23 +172,12 @@ class Engine:
     def _steps(self) -> list[Step]:
         local, record = self.local.nodes, self._record
         busy = self._workers.busy
-        if self._emptied:  # A program may only have been making its files anew.
-            self._emptied = {
-                path: was
-                for path, was in self._emptied.items()
-                if path not in record.synced and path in self.remote.nodes
-            }
-            back = {path: self._emptied.pop(path) for path in self._emptied.keys() & local.keys() - busy}
-            record.put({path: was for path, was in back.items() if not goes_back(local[path], was)})
+        self._refilling.go_on(local, self.remote.nodes, busy)
         arrivals = {path for path in self._patience.arrivals if path in local} | busy - local.keys()
         arrivals |= {step.path for step in self._workers.running if step.do is Do.FETCH and not step.local}
         steps = plan(local, self.remote.nodes, record.synced, record.attempts, arrivals)
         if steps and steps[0].do is Do.REFILL:  # At once, since a fetch that ends would hide that.
-            log.warning("every synced file is gone from the folder, so none is deleted, and they are fetched again")
-            self._emptied |= {
-                at: was for at, was in record.synced.items() if at not in local and was.local.kind is Kind.FILE
-            }
-            record.forget_missing(local.keys() | arrivals)
+            self._refilling.begin(local, busy)
             return self._steps()
         return steps
 

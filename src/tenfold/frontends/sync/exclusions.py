@@ -7,7 +7,7 @@ back. So each thing that a list leaves out is noted in a file, before any step i
 - by its identity, wherever it is moved, unless it takes a synced file's name, which is how programs save. The
   identity is remembered even when another thing has taken its path, as after `sed -i.bak`;
 - by the path that it had before a directory above it was renamed;
-- by a likeness, where identities do not last (`likeness.py`).
+- by a likeness, where its identity has not lasted (`likeness.py`).
 
 What no scan has seen yet is judged also by the list and the path that it had until this scan. That alone covers what
 has a temporary name, such as `*.tmp`, which is never noted while it is listed, since it is meant to get another.
@@ -18,6 +18,7 @@ import time
 from collections.abc import Container, Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -58,6 +59,13 @@ class _Stored(msgspec.Struct):
     """Of the folder's own directory. If that has another, so has everything."""
 
 
+class Spare(NamedTuple):
+    """A second copy of the file, in the device's own folder, where a restore of the synced one does not reach."""
+
+    file: Path
+    is_needed: bool
+
+
 def ask_to_release(top: Path, path: str) -> None:
     """The process that syncs the folder takes this up, now or when it starts."""
     _write(top / OWN_FOLDER / _RELEASES.replace("*", os.urandom(8).hex()), os.fsencode(path))
@@ -76,7 +84,8 @@ def _write(file: Path, data: bytes) -> None:
 class Exclusions:
     """A scan calls `begin`, then `judge` for each thing, directories before what they hold, and then `end`."""
 
-    def __init__(self, top: Path, synced: Mapping[str, Synced]) -> None:
+    def __init__(self, top: Path, synced: Mapping[str, Synced], spare: Spare | None = None) -> None:
+        self._spare = spare
         self._top, self._file, self._synced = top, top / OWN_FOLDER / _FILE, synced
         try:
             stored = msgspec.msgpack.decode(self._file.read_bytes(), type=_Stored)
@@ -88,6 +97,8 @@ class Exclusions:
             ) from None
         self.rules = Rules({os.fsdecode(name): data for name, data in stored.lists.items()} if stored else {})
         self._noted = {os.fsdecode(path): one for path, one in stored.exclusions.items()} if stored else {}
+        if is_merged := bool(spare and (spare.is_needed or not stored)):
+            self._noted |= self._read_spare()
         self._by_identity = {one.identity: path for path, one in self._noted.items() if one.identity}
         self._strays = stored.strays if stored else {}
         """By identity, the rules of things that have lost their paths, and may yet be found under others."""
@@ -107,8 +118,14 @@ class Exclusions:
         self._inode = stored.inode if stored else ""
         self._likeness: Likeness | None = None
         self._has_scanned = False
-        self._unsaved = not stored
+        self._unsaved = is_merged or not stored or bool(spare and not spare.file.exists())
         self._outdated = True
+
+    def _read_spare(self) -> dict[str, Exclusion]:
+        with suppress(FileNotFoundError, msgspec.DecodeError):
+            stored = msgspec.msgpack.decode(self._spare.file.read_bytes() if self._spare else b"", type=_Stored)
+            return {os.fsdecode(path): one for path, one in stored.exclusions.items()}
+        return {}
 
     def requests(self) -> list[Path]:
         return list(self._file.parent.glob(_RELEASES))
@@ -138,14 +155,15 @@ class Exclusions:
         inode, old = str(self._file.parent.stat().st_ino), self._inode
         self._inode, self._unsaved = inode, self._unsaved or inode != old
         noted = {path: (one.identity, one.is_directory) for path, one in self._noted.items() if one.identity}
-        if noted and old in ("", inode) and keeps_births(str(self._file.parent)):
-            # Only what is older than its mount can be in a lower layer.
-            mounted = birth_of(root) if (root := mount_above(self._file.parent)) else 0
-            noted = {path: one for path, one in noted.items() if birth_of(one[0]) < mounted}
         if not noted:
             return None
-        others = [was.local.identity for was in list(self._synced.values())]
-        return Likeness(self._top, noted, others, same_inodes=self._has_scanned)
+        fickle = set(noted)
+        if old in ("", inode) and keeps_births(str(self._file.parent)):
+            # Only what is older than its mount can be in a lower layer.
+            mounted = birth_of(root) if (root := mount_above(self._file.parent)) else 0
+            fickle = {path for path in noted if birth_of(noted[path][0]) < mounted}
+        others = [was.local.identity for was in list(self._synced.values())] if fickle else []
+        return Likeness(self._top, noted, fickle, others, same_inodes=self._has_scanned)
 
     def keep_hideouts(self, hideouts: dict[str, Hideout]) -> None:
         self.hideouts, self._unsaved = hideouts, self._unsaved or hideouts != self.hideouts
@@ -169,7 +187,7 @@ class Exclusions:
             was = self._synced.get(path)
             is_new = not (was or path in nodes or before in self._synced or identity in self._places)
             if self._likeness and is_new and known == path:
-                known = self._likeness.former_path(path, identity, is_directory) or path
+                known = self._likeness.former_path(before, identity, is_directory) or path
             is_shared = was and (was.local.identity == identity or (was.local.kind is Kind.FILE and not is_directory))
             names = (path,) if is_shared else (path, before, known)
             rule = next((self._noted[at].rule for at in names if at in self._noted), "")
@@ -217,7 +235,10 @@ class Exclusions:
                 lists = {os.fsencode(name): data for name, data in self.rules.lists.items() if isinstance(data, bytes)}
                 noted = {os.fsencode(path): one for path, one in self._noted.items()}
                 stored = _Stored(lists, noted, self._strays, self.hideouts, self._inode)
-                _write(self._file, msgspec.msgpack.encode(stored))
+                _write(self._file, data := msgspec.msgpack.encode(stored))
+                if self._spare:
+                    with suppress(OSError):  # A device's folder may be read-only.
+                        _write(self._spare.file, data)
                 self._unsaved = False
             while self._requests:
                 self._requests.pop().unlink(missing_ok=True)

@@ -33,7 +33,7 @@ LOCK_FILE = "lock"
 class Folder:
     """Its database is inside it, so the two are unmounted, copied and restored together.
 
-    The device's `home` has only a mark, so that a bare mount point is not filled, and a restore is noticed.
+    The device's `home` has only what `copies.py` needs to notice a bare mount point or a restore.
     """
 
     def __init__(self, top: Path, home: Path | None) -> None:

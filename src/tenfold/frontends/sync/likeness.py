@@ -1,15 +1,20 @@
-"""Knowing a left-out thing again where identities do not last.
+"""Knowing a left-out thing again when both its name and its identity have changed between two scans.
 
-On a disk with no time of birth, such as exFAT, each write changes an identity. A copy, or FAT's next mount, changes all
-of them, and overlayfs that of whatever it copies up from a lower layer.
-So when something that was left out has vanished, whatever is new and resembles it stays out.
+A save by renaming changes a file's identity. So when one vanishes, a new file beside it that has its name within its
+own stays out, such as `.env.old`.
+
+Other identities are *fickle*. On a disk with no time of birth, such as exFAT, each write changes them. So does a copy,
+FAT's next mount, or overlayfs as it copies something up from a lower layer. There much less of a likeness is enough.
 """
 
 import os
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from pathlib import Path
 
+from tenfold.frontends.sync.system import identity_of
 from tenfold.frontends.sync.trees import birth_of, footing_of, name_of, parent_of
+
+_Trait = tuple[str, object, bool]
 
 
 class Likeness:
@@ -19,38 +24,47 @@ class Likeness:
     """
 
     def __init__(
-        self, top: Path, noted: Mapping[str, tuple[str, bool]], others: Iterable[str], *, same_inodes: bool
+        self,
+        top: Path,
+        noted: Mapping[str, tuple[str, bool]],
+        fickle: Container[str],
+        others: Iterable[str],
+        *,
+        same_inodes: bool,
     ) -> None:
         self._top, self._noted, self._same_inodes = top, noted, same_inodes
         self._others = list(filter(None, others))
-        self._by_trait: dict[tuple[str, str, bool], list[str]] = {}
+        self._by_trait: dict[_Trait, list[str]] = {}
         for path, (identity, is_directory) in noted.items():
             for trait in _traits(path, identity, is_directory):
-                self._by_trait.setdefault(trait, []).append(path)
+                if path in fickle or trait[0] == "longer name":
+                    self._by_trait.setdefault(trait, []).append(path)
 
     def former_path(self, path: str, identity: str, is_directory: bool) -> str:
         """The left-out path that this new thing may have had, if there is one."""
         for trait in _traits(path, identity, is_directory):
             for former in self._by_trait.get(trait, ()):
-                if self._has_left(former, by_inode=trait[0] == "inode") and not self._is_other(trait):
+                is_like = trait[0] != "longer name" or name_of(former) in name_of(path)
+                if is_like and self._has_left(former, trait[0]) and not self._is_other(trait):
                     return former
         return ""
 
-    def _has_left(self, path: str, *, by_inode: bool) -> bool:
+    def _has_left(self, path: str, trait: str) -> bool:
+        """If its name is in use, it may only have been written to. Then only its inode or its time is a likeness."""
         try:
-            inode = os.lstat(self._top / path).st_ino
+            now, was = identity_of(place := str(self._top / path), os.lstat(place)), self._noted[path][0]
         except OSError:
             return True
-        return by_inode and self._same_inodes and str(inode) != footing_of(self._noted[path][0])[0]
+        is_another = footing_of(now) != footing_of(was) and (self._same_inodes or birth_of(now) != birth_of(was))
+        return is_another and trait in ("inode", "time")
 
-    def _is_other(self, trait: tuple[str, str, bool]) -> bool:
+    def _is_other(self, trait: _Trait) -> bool:
         """Files that were made together have one time."""
-        return trait[0] == "time" and any(str(birth_of(other)) == trait[1] for other in self._others)
+        return trait[0] == "time" and any(birth_of(other) == trait[1] for other in self._others)
 
 
-def _traits(path: str, identity: str, is_directory: bool) -> Iterator[tuple[str, str, bool]]:
+def _traits(path: str, identity: str, is_directory: bool) -> Iterator[_Trait]:
     yield "inode", footing_of(identity)[0], is_directory
-    yield "time", str(birth_of(identity)), is_directory
+    yield "time", birth_of(identity), is_directory
     yield "name", name_of(path), is_directory
-    if is_directory:
-        yield "parent", parent_of(path), is_directory
+    yield "parent" if is_directory else "longer name", parent_of(path), is_directory

@@ -185,12 +185,18 @@ class _Side:
     def still_has(self, path: str) -> bool:
         """Whether the path has what was synced there, edited or not. Anything else must not be moved in its place.
 
-        Programs give a local file a new identity as they save it. That is an edit, unless the old one has been kept.
+        A local file gets a new identity as it is saved, and on some disks a directory does as names are added to it.
+        That is an edit, unless the old one has been kept under another name, or the directory has none of its files.
         """
         node, was = self.tree.get(path), self.was[path]
-        is_saved = node and isinstance(was, Local) and node.kind is was.kind and was.kind is not Kind.DIRECTORY
-        kept = (self.tree[at] for at in self.unlike) if is_saved and was.identity in self.identities else ()
-        return _is_same(node, was) or bool(is_saved and all(one.skip for one in kept if one.identity == was.identity))
+        if _is_same(node, was) or not (node and isinstance(was, Local) and node.kind is was.kind):
+            return _is_same(node, was)
+        others = (self.tree[at] for at in self.unlike) if was.identity in self.identities else ()
+        if any(one.identity == was.identity and not one.skip for one in others):
+            return False
+        under = self.was if was.kind is Kind.DIRECTORY else ()
+        files = [at for at in under if at.startswith(f"{path}/") and self.was[at].kind is not Kind.DIRECTORY]
+        return not files or any(at in self.tree and not has_changed(self.tree[at], self.was[at]) for at in files)
 
     def is_directory(self, path: str) -> bool:
         return path in self.tree and self.tree[path].kind is Kind.DIRECTORY

@@ -14,7 +14,7 @@ from tenfold.errors import BadInputError
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import digest_of, stamp_of
 from tenfold.frontends.sync.displaced import Displaced
-from tenfold.frontends.sync.exclusions import Exclusions
+from tenfold.frontends.sync.exclusions import Exclusions, Spare
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
 from tenfold.frontends.sync.system import identity_of, is_open_for_writing
 from tenfold.frontends.sync.trees import (
@@ -57,10 +57,11 @@ class LocalTree:
         watcher: Watcher | None = None,
         *,
         trusts_record: bool = True,
+        spare: Spare | None = None,
     ) -> None:
         self.top, self._is_being_written = top, is_being_written
         self.nodes: dict[str, Local] = {}
-        self.exclusions = Exclusions(top, synced)
+        self.exclusions = Exclusions(top, synced, spare)
         self.scanned_s = 0.0
         """When the last full scan began."""
         self._watcher = watcher or Watcher(top)
