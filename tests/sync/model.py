@@ -15,9 +15,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync import planner
 from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.trees import (
-    DELETED,
     TOP,
-    UNKNOWN,
     Attempt,
     Local,
     Remote,
@@ -232,9 +230,7 @@ class Device(Disk):
     def confirm(self, step):
         thing = self.theirs(step)
         if planner.is_recreated(step.local, step.remote, step.synced) and step.path not in self.attempts:
-            is_same = thing.content == step.synced.local.content.removeprefix(DELETED)
-            remote = remote_node(thing) if is_same else replace(step.remote, content=UNKNOWN)
-            return self.put({step.path: Synced(step.synced.local, remote)})
+            return self.put({step.path: planner.after_comparing(step.synced, thing.content, remote_node(thing))})
         for attempt in self.attempts[step.path]:
             if attempt.sent and (attempt.sent.kind, attempt.sent.content) == (Kind.FILE, thing.content):
                 return self.agree(step, attempt.sent, remote_node(thing))

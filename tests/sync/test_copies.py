@@ -11,6 +11,7 @@ import pytest
 from tenfold import Kind
 from tenfold.client.directory import ancestry
 from tenfold.format.caps import WriteCap
+from tenfold.frontends.sync.copies import RestoredError
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, is_revived
 from tenfold.frontends.sync.record import Record
@@ -184,3 +185,13 @@ async def test_on_fat_only_a_file_with_a_new_time_is_taken_for_an_edit(a, on_gri
     await a.once_in_process()
     found = on_grid()
     assert (found["plan"], found["other"], len(found)) == (NEW["plan"], b"edited", 4)
+
+
+def test_a_record_that_was_restored_in_place_is_not_written_to_on_closing(a, backup):
+    a.once()
+    with closing(Folder(a.top, a.home)) as folder:
+        folder.record.note("not flushed", b"yet")
+        restore(backup, a.top, "in place")
+        with pytest.raises(RestoredError):
+            folder.check_present()
+    assert (a / ".tenfold-sync/synced.db").read_bytes() == (backup / ".tenfold-sync/synced.db").read_bytes()

@@ -209,7 +209,7 @@ async def test_a_file_that_was_being_sent_when_the_folder_was_emptied_is_fetched
     async def emptying(steps, step, *arguments):
         a.shell("rm -r *")
         engines[0]._on_local([""])
-        while len(a.files()) < 2:  # The others are fetched again.
+        while "z" in (seen := steps._local.nodes) or not {"d/x", "d/y"} <= seen.keys():  # The others are fetched again.
             await asyncio.sleep(0.01)
         await agree(steps, step, *arguments)
 

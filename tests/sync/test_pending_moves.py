@@ -59,3 +59,12 @@ def test_a_directory_whose_identity_has_not_lasted_is_moved_whole():
     pair.b.add("team/new", pair.b.new(Kind.FILE, b"new"))
     pair.b.all()["team"].identity = "as on FAT after a write"
     assert pair.settle() == {"moved/doc": b"team/doc", "moved/new": b"new"}
+
+
+def test_a_file_that_has_taken_the_old_name_is_not_moved_once_the_new_directory_is_there(a, root, on_grid):
+    a.write({"own/draft": b"for the team", "other": b"other"})
+    a.once()
+    a.shell("mkdir team && mv own/draft team/")
+    (root / "own/draft").remove(), (root / "own/draft").create(b"private")
+    a.once()
+    assert on_grid() == {"team/draft": b"for the team", "own/draft": b"private", "other": b"other"}

@@ -98,6 +98,7 @@ class Origin:
         with suppress(FileNotFoundError):
             if not self._record.is_replaced and (not self._shown or self._turn_file.read_bytes() == self._shown):
                 return
+        self._record.is_restored = True
         self._write_mark(self._turn + 1)
         raise RestoredError(self._top)
 

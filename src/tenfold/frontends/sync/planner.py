@@ -139,6 +139,13 @@ def is_recreated(local: Local | None, remote: Remote | None, was: Synced | None)
     )
 
 
+def after_comparing(was: Synced, content: bytes, remote: Remote) -> Synced:
+    """What to record of a recreated file. If it is another, it counts as changed, and must not follow a move."""
+    if content == was.local.content.removeprefix(DELETED):
+        return Synced(was.local, remote)
+    return Synced(replace(was.local, identity=""), replace(remote, content=UNKNOWN))
+
+
 def _with_notice(step: Step) -> Step:
     """A deletion is recorded before it is followed.
 

@@ -78,7 +78,7 @@ class Record:
         """When it last changed before it was opened."""
         self._connection = sqlite3.connect(path, isolation_level=None)
         self._run = self._connection.execute
-        self._flushed = 0
+        self._flushed, self.is_restored = 0, False
         with self._explaining():
             self._run("PRAGMA locking_mode = EXCLUSIVE")  # It then needs no shared memory, which some disks lack.
             (written_in,) = self._run("PRAGMA user_version").fetchone()
@@ -174,10 +174,11 @@ class Record:
             self._flushed = self._connection.total_changes
 
     def close(self) -> None:
-        self._connection.close()
+        """If a restore has reached it, the log that this process has open must not be played into what that brought."""
         with suppress(OSError):
-            if _inode(self.path) != self.inode and _inode(self._log) == self._log_inode:
-                self._log.unlink()  # It would be played into the database that has taken this one's name.
+            if self.is_restored and _inode(self._log) == self._log_inode:
+                os.truncate(self._log, 0)
+        self._connection.close()
 
     @contextmanager
     def _explaining(self) -> Iterator[None]:

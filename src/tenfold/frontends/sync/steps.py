@@ -35,12 +35,12 @@ from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.planner import Do, Step, has_changed, is_recreated, is_revived
+from tenfold.frontends.sync.planner import Do, Step, after_comparing, has_changed, is_recreated, is_revived
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
-from tenfold.frontends.sync.trees import DELETED, TOP, UNKNOWN, Attempt, Local, Remote, Synced, parent_of
+from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, parent_of
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
 
 log = logging.getLogger(__name__)
@@ -428,10 +428,7 @@ class Steps:
         async with self._fetched(step.path, entry, None) as (_, theirs, remote):
             if is_revived(remote, step.synced.remote):
                 raise ChangedError
-        is_same = theirs.content == step.synced.local.content.removeprefix(DELETED)
-        self._record.put(
-            {step.path: Synced(step.synced.local, remote if is_same else replace(remote, content=UNKNOWN))}
-        )
+        self._record.put({step.path: after_comparing(step.synced, theirs.content, remote)})
 
     async def _move_record(self, step: Step) -> None:
         self._record.move(step.path, step.to)
