@@ -6,8 +6,8 @@ An independent tester of the connectors found it. `pandas.read_parquet` dropped 
 
 **Fix.** A reader that goes straight to a Parquet file's rows must have the version whose footer was read last. One of a
 JSON file must have the version of the reader that DuckDB has measured. Otherwise it raises `ConflictError`. Keeping a
-version for a moment would have given other callers old data. Two DuckDB queries of one Parquet file that overlap in one
-process can still be confused, if a save falls between their footers.
+version for a moment would have given other callers old data. The footer that
+a thread has read and not yet used counts too, since queries may overlap.
 
 **Cost.** Queries fail that race with a save: 58 of 381 in the tester's script, with a save every few tenths of a
 second.

@@ -1,6 +1,7 @@
 """While a colleague saves a file, fsspec shows its old or its new content, and a query reads one version or fails."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import duckdb
 import pandas
@@ -79,6 +80,44 @@ def table(rows, ending):
     if ending == "json":
         return frame.to_json(orient="records", lines=True).encode()
     return frame.to_parquet(row_group_size=10_000)
+
+
+def test_a_query_does_not_go_by_the_footer_that_a_later_one_has_read(fs, top):  # noqa: F811
+    """These are DuckDB's steps. Each query has its own thread, and a third reads the rows."""
+
+    def measured():
+        file = fs.open(path)
+        fs.size(path)
+        return file
+
+    def read_footer():
+        with measured() as file:
+            file.seek(file.size - 100)
+            file.read(100)
+
+    def read_rows():
+        with measured() as file:
+            file.seek(4)
+            return file.read(10)
+
+    fs.pipe(path := f"{top}/ledger.parquet", table(5, "parquet"))
+    read_footer()
+    fs.grid.path(path).put(table(9, "parquet"))
+    with ThreadPoolExecutor(1) as later, ThreadPoolExecutor(1) as worker:
+        later.submit(read_footer).result()
+        with measured(), pytest.raises(tenfold.ConflictError):
+            worker.submit(read_rows).result()
+        assert len(worker.submit(read_rows).result()) == 10
+
+
+@pytest.mark.parametrize("content", [b'{"amount": 1}', b"plain text"])
+def test_only_json_is_held_to_the_size_that_an_open_file_was_measured_at(fs, top, content):  # noqa: F811
+    fs.pipe(path := f"{top}/export", b"{}")
+    with fs.open(path):
+        fs.size(path)
+        fs.pipe(path, content)
+        with fs.open(path) as file, pytest.raises(tenfold.ConflictError) if b"{" in content else nullcontext():
+            assert file.read() == content
 
 
 @pytest.mark.parametrize("rows", [(5, 9), (20_000, 23_000), (23_000, 20_000)])

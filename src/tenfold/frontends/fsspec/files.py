@@ -61,6 +61,9 @@ class _Raw(Reader):
         self.shown = True
         return super()._read(length)
 
+    def head(self) -> bytes:
+        return self._snapshot.read(0, READ_BUFFER_BYTES)
+
 
 class VersionReader(io.BufferedReader):
     """It can be pickled, as Dask does to send it to a worker. The copy reads the same version, from the same place."""
@@ -71,7 +74,7 @@ class VersionReader(io.BufferedReader):
         super().__init__(reader_at(place, _Raw), READ_BUFFER_BYTES)
         self.fs, self.path, self._place = system, path, place
         self._queries: Queries = system.queries
-        self._opener: int | None = threading.get_ident()
+        self.opener: int | None = threading.get_ident()
         """Until the first read."""
         self._turn = threading.RLock()
         self._sought: dict[int, int] | None = None
@@ -92,6 +95,10 @@ class VersionReader(io.BufferedReader):
     def content(self) -> str:
         return self.raw.stat.last_change
 
+    @property
+    def is_json(self) -> bool:
+        return "json" in self.path.rpartition("/")[2].lower() or self.raw.head().lstrip()[:1] in (b"{", b"[")
+
     def read(self, size: int | None = -1, /) -> bytes:
         with self._turn:
             self._prepare(None if size is None or size < 0 else size)
@@ -107,7 +114,7 @@ class VersionReader(io.BufferedReader):
         return count
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
-        if whence == io.SEEK_END and self._opener is not None:
+        if whence == io.SEEK_END and self.opener is not None:
             self._queries.check_end(self)
         with self._turn:
             position = super().seek(offset, whence)
@@ -126,9 +133,9 @@ class VersionReader(io.BufferedReader):
                 self._sought.clear()
             else:
                 super().seek(position)
-        if self._opener is not None:
-            self._queries.check_first_read(self, self._opener, self.tell(), length)
-            self._opener = None
+        if self.opener is not None:
+            self._queries.check_first_read(self, self.tell(), length)
+            self.opener = None
 
     def renew(self) -> bool:
         """Go over to the current version, unless anything of the first has been seen."""

@@ -18,6 +18,7 @@ from tenfold.errors import ConflictError
 _REMEMBERED = 16_384
 _FOOTER_END = b"PAR1"
 _SAME_QUERY_S = 2.0
+_FORGOTTEN_S = 600.0
 _CHANGED = "the file has changed since this query began to read it; run the query again"
 
 
@@ -25,6 +26,11 @@ class Part(Protocol):
     """One of a query's readers."""
 
     path: str
+    opener: int | None
+    """The thread that opened it, until its first read."""
+
+    @property
+    def is_json(self) -> bool: ...
 
     @property
     def content(self) -> str: ...
@@ -54,9 +60,8 @@ class Queries:
         self._measured: WeakSet[Part] = WeakSet()
 
     def note_measured(self, part: Part) -> None:
-        if "json" in part.path.rpartition("/")[2].lower():
-            with self._lock:
-                self._measured.add(part)
+        with self._lock:
+            self._measured.add(part)
 
     def note_read(self, part: Part, end: int, data: bytes | memoryview) -> None:
         if end == part.size and data[-len(_FOOTER_END) :] == _FOOTER_END:
@@ -66,7 +71,7 @@ class Queries:
                 self._footers[part.path] = part.content
                 if len(self._footers) > _REMEMBERED:
                     self._footers.popitem(last=False)
-                self._unused = {key: one for key, one in self._unused.items() if now - one.read_at < _SAME_QUERY_S}
+                self._unused = {key: one for key, one in self._unused.items() if now - one.read_at < _FORGOTTEN_S}
                 self._unused[threading.get_ident()] = _Footer(part.path, part.content, part.size, id(part), now)
         elif self._unused:
             with self._lock:
@@ -86,14 +91,20 @@ class Queries:
         if time.monotonic() - own.read_at < _SAME_QUERY_S:
             raise ConflictError(_CHANGED)
 
-    def check_first_read(self, part: Part, opener: int, start: int, length: int | None) -> None:
+    def check_first_read(self, part: Part, start: int, length: int | None) -> None:
         with self._lock:
-            measured = [] if part in self._measured else self._measured
-            earlier = {one.content for one in measured if one.path == part.path and not one.closed}
-            if start and length is not None and start + length != part.size and part.path in self._footers:
-                earlier.add(self._footers[part.path])
-                own = self._unused.pop(opener, None)
-                if own and own.path == part.path and time.monotonic() - own.read_at < _SAME_QUERY_S:
-                    earlier.add(own.content)
-        if earlier - {part.content}:
+            measured = [one for one in self._measured if one.path == part.path and not one.closed]
+            seeks_rows = start and length is not None and start + length != part.size
+            footers = self._footers_for(part, measured) if seeks_rows else set()
+        sizes = set() if part in measured else {one.content for one in measured}
+        if footers - {part.content} or (sizes - {part.content} and part.is_json):
             raise ConflictError(_CHANGED)
+
+    def _footers_for(self, part: Part, measured: list[Part]) -> set[str]:
+        """The contents whose footers it may be going by. DuckDB keeps an idle reader in the thread that read one."""
+        footers = [self._unused.get(one.opener) for one in measured if one.opener and one is not part]
+        own = self._unused.pop(part.opener or 0, None)
+        if own and time.monotonic() - own.read_at < _SAME_QUERY_S:
+            footers.append(own)
+        last = {self._footers[part.path]} if part.path in self._footers else set()
+        return last | {footer.content for footer in footers if footer and footer.path == part.path}
