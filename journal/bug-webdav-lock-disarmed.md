@@ -6,7 +6,8 @@ saving by `MOVE`.
 **Cause.** One expected version was kept for each locked file, which any `GET` moved and only `PUT` checked.
 
 **Fix.** Each lock keeps the versions that its holder has seen, of all that it covers. `PUT`, `MOVE` and `COPY` check
-them. For `MOVE` and `COPY` that is just before the change, and not within it.
+them.
+A save that comes while a `MOVE` is under way refuses it, or becomes a conflict copy.
 
 **Cost.** Locking a directory reads its whole tree.
 

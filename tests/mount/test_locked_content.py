@@ -11,8 +11,9 @@ import pytest
 
 import tenfold
 from tenfold.frontends.mount.view import Saved, View
+from tests.live_grid import wait_for
 from tests.mount.mounting import at_once, needs_fuse, sh
-from tests.operations.test_cooperative import Member
+from tests.operations.test_cooperative import Member, coop, publish
 
 pytestmark = needs_fuse
 
@@ -155,6 +156,21 @@ def test_a_member_whose_quota_is_full_can_lock_and_read_a_database(shared_grid, 
     mount = start_mount(member.home, root.cap())
     with contextlib.closing(sqlite3.connect(mount / "unlocked")) as database:
         assert database.execute("SELECT n FROM t").fetchall() == [(7,)]
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="taking a lease grows it, and it counts against its maker")
+def test_a_colleague_whose_quota_was_lowered_far_does_not_block_a_lock(shared_grid, start_mount, here, root, opened):
+    (root / "file").create(b"x")
+    member = Member(shared_grid, "once a reader")
+    member("put", "-", stdin=bytes(3_000_000))
+    theirs = start_mount(member.home, root.cap())
+    with open(theirs / "file") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+    theirs.stop()
+    coop(shared_grid, "quota", "once a reader", "1 MB")
+    publish(shared_grid)
+    wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
+    fcntl.flock(opened(here / "file"), fcntl.LOCK_SH)
 
 
 def test_a_save_that_cannot_be_told_from_another_devices_is_known_by_its_content(grid, monkeypatch):

@@ -4,6 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tenfold.errors import ConflictError
+from tenfold.frontends.webdav.copying import Terms, copy
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 
 WISH = b'<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>'
@@ -37,6 +39,22 @@ def test_a_locks_holder_must_itself_read_a_colleagues_save(server, root, locked,
     assert (save(b"three"), stored.read()) == (412, b"theirs")
     server("GET", "d/doc", User_Agent="editor")
     assert (save(b"merged"), stored.read()) == (204, b"merged")
+
+
+@pytest.mark.parametrize("method", ["MOVE", "COPY"])
+def test_a_save_that_comes_after_the_locks_check_is_not_overwritten_either(grid, root, method):
+    """These are the steps that follow the check."""
+    stored, source = (root / "doc").create(b"old"), root / "tmp"
+    source.create(b"mine")
+    seen = stored.stat().last_change
+    stored.replace(b"theirs")
+    with pytest.raises(ConflictError):
+        if method == "MOVE":
+            grid.thread.run(lambda: source.twin.rename(root.twin / "doc", if_version=seen))
+        else:
+            trail, terms = [root.entry(), source.entry()], Terms(True, {seen}, lambda source, made: None)
+            grid.thread.run(lambda: copy(trail, root.twin / "doc", terms, deep=False))
+    assert (stored.read(), source.open().read()) == (b"theirs", b"mine")
 
 
 def test_a_directorys_lock_covers_new_files(server, root):

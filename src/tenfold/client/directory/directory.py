@@ -237,6 +237,7 @@ class Directory(Upkeep):
         *,
         replace: bool = True,
         keep_cap: bool = True,
+        if_version: str = "",
         in_use: InUse = _unused,
         trail: Trail | None = None,
         program: Hashable = None,
@@ -250,7 +251,7 @@ class Directory(Upkeep):
         target.cap.write_cap()
         freeing: list[Chore] = []
 
-        terms = Terms(replace, keep_cap, in_use)
+        terms = Terms(replace, keep_cap, in_use, if_version)
 
         async def move() -> Moved:
             if target.cap != self.cap:

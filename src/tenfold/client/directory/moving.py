@@ -53,6 +53,7 @@ class Terms(NamedTuple):
     replace: bool
     keep_cap: bool
     in_use: InUse
+    if_version: str = ""
 
 
 class SameFile(Exception):
@@ -89,7 +90,7 @@ async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entr
     if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
         old = await rows.put(entry, replace=terms.replace)
         return Moved(entry, old), old
-    heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name))
+    heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name), terms.if_version)
     await rows.set(heir.name, heir)
     return Moved(heir, displaced), rest
 

@@ -283,10 +283,13 @@ class GridPath:
         """A modification time holds until the file next changes."""
         return await (await self.holder()).set_attributes(self.name, mode=mode, mtime_ns=mtime_ns)
 
-    async def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = True) -> Entry | None:
+    async def rename(
+        self, target: "GridPath", *, replace: bool = True, keep_cap: bool = True, if_version: str = ""
+    ) -> Entry | None:
         """As POSIX `rename`. Returns the entry that lost the target's name.
 
         The caps of a file that is replaced go on to show the moved one, or without `keep_cap` stop working.
+        With `keep_cap` and `if_version`, a file that would end by this must have last been changed by that version.
         """
         source, above = start = await self._way_to_holder()
         destination, staying = start if target.names and target.parent == self.parent else await target._way_to_holder()
@@ -296,6 +299,7 @@ class GridPath:
             target.name,
             replace=replace,
             keep_cap=keep_cap,
+            if_version=if_version,
             trail=target.parent.trail,
             wait=True,
         )

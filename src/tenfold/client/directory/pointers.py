@@ -17,7 +17,7 @@ from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.write import once
 from tenfold.client.write.draft import Draft
-from tenfold.errors import BygoneError, NotFoundError, TenfoldError
+from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
@@ -41,7 +41,7 @@ class Unsettled(Exception):
         self.entry = entry
 
 
-async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
+async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "") -> Handover:
     """Has the caps of an entry that is losing its place lead to another. The caller writes the heir's row."""
     if not (old.kind is heir.kind is Kind.FILE and old.counted and heir.counted) or old.next_cap:
         return Handover(heir, old, old, False)
@@ -54,7 +54,7 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
         raise Unsettled(old)
     replaced_at = _replaced_at(heir) | _replaced_at(old)
     if ends:
-        replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir)
+        replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir, if_version)
     kept = [old.write_cap] if ends and (old.given or not old.pointers) and len(old.pointers) < MAX_POINTERS else []
     if kept and old.register:
         await _discard(rows, old.name, Register(rows.session, old).file.cap)
@@ -112,7 +112,7 @@ def _replaced_at(entry: Entry) -> dict[Cap, int]:
     return dict(zip(entry.pointers, entry.replaced_at[1:], strict=False))
 
 
-async def _take_leave(session: Session, old: Cap, heir: Entry) -> int:
+async def _take_leave(session: Session, old: Cap, heir: Entry, if_version: str) -> int:
     """Returns the old file's number. If programs count their edits of it, an heir that has no such record gets it.
 
     A file that cannot be asked is taken to be at its first version, so that all it has is kept.
@@ -127,6 +127,8 @@ async def _take_leave(session: Session, old: Cap, heir: Entry) -> int:
         stat = await session.file(old).stat()
     except TenfoldError:
         return 1
+    if if_version and if_version != stat.last_change:  # Any later save is kept as a conflict copy.
+        raise ConflictError("the file that was to be replaced has changed")
     if stat.header and Header.parse(stat.header).section(Tag.ONCE):
         with preparing(), suppress(_NeedlessError, NotFoundError):
             await session.file(heir.write_cap).edit(inherit)

@@ -1,5 +1,6 @@
 """DELETE, MOVE and COPY, once WsgiDAV has checked their conditions."""
 
+from functools import partial
 from http import HTTPStatus
 
 from tenfold.client.api.blocking import GridPath
@@ -8,7 +9,7 @@ from tenfold.client.directory.errors import IntoItselfError
 from tenfold.client.directory.nesting import is_on, lies_in
 from tenfold.format.caps import Cap
 from tenfold.frontends.links import leads_through_a_link
-from tenfold.frontends.webdav.copying import copy
+from tenfold.frontends.webdav.copying import Terms, copy
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import reveal
 from tenfold.frontends.webdav.resource import Resource
@@ -31,8 +32,10 @@ class Arrangeable(Resource):
     def handle_move(self, destination: str) -> bool:
         self.check_writable()
         old, target = self._destination(destination, moving=True)
+        seen = old._expected_versions() if old else None
         if old and Kind.DIRECTORY in (old.entry.kind, self.entry.kind):
             old._delete()
+            seen = None
         replace = self.environ["HTTP_OVERWRITE"] == "T"
         if self.entry.kind is Kind.DIRECTORY:  # Its move needs the whole path.
             try:
@@ -40,7 +43,8 @@ class Arrangeable(Resource):
             except IntoItselfError as error:
                 raise failure(HTTPStatus.FORBIDDEN, str(error)) from None
         else:
-            self.place.rename(target, replace=replace)
+            rename = partial(self.place.twin.rename, replace=replace, if_version=next(iter(seen or ()), ""))
+            self.provider.grid.thread.run(lambda: rename(target.twin))
         if old and not self.provider.history.was_made_here(old.cap):
             self.provider.history.forget(self.cap)
         else:
@@ -59,9 +63,8 @@ class Arrangeable(Resource):
 
         old, target = self._destination(destination, moving=False)
         replace = self.environ["HTTP_OVERWRITE"] == "T"
-        self.provider.grid.thread.run(
-            lambda: copy(self.trail, target.twin, deep=depth_infinity, replace=replace, on_copied=on_copied)
-        )
+        terms = Terms(replace, old._expected_versions() if old else None, on_copied)
+        self.provider.grid.thread.run(lambda: copy(self.trail, target.twin, terms, deep=depth_infinity))
         return True
 
     def _destination(self, destination: str, *, moving: bool) -> tuple["Arrangeable | None", GridPath]:
@@ -75,11 +78,16 @@ class Arrangeable(Resource):
         if old and self._goes_with(old.entry):
             raise failure(HTTPStatus.FORBIDDEN, "the destination is the source, or contains it")
         self.environ[CREATED], self.environ[DESTINATION] = not old, destination
-        if old:
-            old.check_seen()
         if moving and self.entry.kind is Kind.FILE:  # An editor moves the old file aside, and then deletes it.
             self.check_seen()
         return old, self.provider.grid.path(holder.cap) / path.rpartition("/")[2]
+
+    def _expected_versions(self) -> set[str] | None:
+        """Those that the request may replace here, if it holds a lock or names an ETag."""
+        seen = self.check_seen()
+        if seen is None and self.entry.kind is Kind.FILE and "[" in self.environ.get("HTTP_IF", ""):
+            seen = self.versions()
+        return None if seen is None else set(seen.values())
 
     def _goes_with(self, other: Entry) -> bool:
         """Whether deleting another entry would take this name, or what it is a link to."""

@@ -1,26 +1,33 @@
 """COPY. WsgiDAV's own empties the destination first, through links too, so a failure would lose it."""
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
+from tenfold.errors import ConflictError
 from tenfold.format.caps import Cap
 from tenfold.frontends.replaced import by_name
 
 FILES_AT_ONCE = 8
 
 
-async def copy(
-    trail: list[Entry], target: GridPath, *, deep: bool, replace: bool, on_copied: Callable[[Cap, Cap], None]
-) -> None:
+class Terms(NamedTuple):
+    replace: bool
+    versions: set[str] | None
+    """If given, no other version of any file is overwritten."""
+    on_copied: Callable[[Cap, Cap], None]
+
+
+async def copy(trail: list[Entry], target: GridPath, terms: Terms, *, deep: bool) -> None:
     """Makes `target` the same as the last entry of `trail`. A file that is there already keeps its cap.
 
     One with hard links is replaced instead. Another of its names may be part of this copy, and get other content.
     """
-    grid, entry = target.grid, trail[-1]
+    grid, entry, (replace, versions, on_copied) = target.grid, trail[-1], terms
     if not entry.cap:
         await target.symlink(entry.target, mtime_ns=entry.mtime_ns, replace=replace)
         return
@@ -34,7 +41,11 @@ async def copy(
         mtime_ns = (await grid.path(entry.cap).info(entry)).mtime_ns
         async with grid.path(entry.cap).downloaded() as data:
             if old and old.kind is Kind.FILE and not await (await target.holder()).has_other_names(old):
-                file = await target.put(data)
+                file = await target.open()
+                version = None if versions is None else (await file.stat()).last_change
+                if versions is not None and version not in versions:
+                    raise ConflictError(f"another device has saved {old.name!r} since it was read")
+                await file.replace(data, if_version=version)
                 await target.set_attributes(mode=entry.mode, mtime_ns=mtime_ns)
             else:
                 file = await target.create(data, mode=entry.mode, mtime_ns=mtime_ns, replace=replace)
@@ -52,7 +63,7 @@ async def copy(
 
     async def copy_child(child: Entry) -> None:
         way = [Entry.for_cap("", cap), *trail, child]  # A link may lead into the copy as well as into the source.
-        await copy(way, inside / child.name, deep=True, replace=replace, on_copied=on_copied)
+        await copy(way, inside / child.name, terms, deep=True)
 
     await each([child for child in children if child.kind is not Kind.DIRECTORY], copy_child, FILES_AT_ONCE)
     await each([child for child in children if child.kind is Kind.DIRECTORY], copy_child, 1)

@@ -3,6 +3,7 @@
 import re
 import time
 from collections.abc import Callable
+from dataclasses import replace
 from functools import cached_property
 from http import HTTPStatus
 from urllib.parse import quote
@@ -94,20 +95,20 @@ class Resource(Properties):
             return Info(self.entry, 0, 0, "")
         if info.entry.kind is self.entry.kind:
             self.entry = self.trail[-1] = info.entry
-        return info
+        seen = info.entry.cap and self.provider.grid.twin.file(info.entry.cap).last_seen
+        return replace(info, version=seen.last_change) if seen and seen.version == info.version else info
 
     def versions(self) -> Versions:
         """Of the files that are here, or anywhere under here."""
         return {key_of(self.path): self.info.version}
 
-    def check_seen(self) -> bool:
-        """For a change that would lose what is here. Says whether the request is bound by a lock on it."""
-        locked = self.provider.locked
-        if (bound := locked.concerns(key_of(self.path), self.environ)) and not locked.has_seen(
-            self.versions(), self.environ
-        ):
+    def check_seen(self) -> Versions | None:
+        """For a change that would lose what is here. If the request shows a lock on it, returns what it may replace."""
+        if not self.provider.locked.concerns(key_of(self.path), self.environ):
+            return None
+        if not self.provider.locked.has_seen(versions := self.versions(), self.environ):
             raise failure(HTTPStatus.PRECONDITION_FAILED, "another device has saved the file since it was read")
-        return bound
+        return versions
 
     def get_display_name(self) -> str:
         return _NOT_IN_XML.sub("\ufffd", self.name)
