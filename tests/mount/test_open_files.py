@@ -6,6 +6,10 @@ import os
 
 import pytest
 
+from tenfold.errors import DeletedError
+from tenfold.frontends.mount.files import Files
+from tenfold.frontends.mount.handles import OpenFile
+from tenfold.frontends.mount.nodes import Nodes
 from tests.live_grid import wait_for
 from tests.mount.mounting import needs_fuse, sh
 
@@ -76,6 +80,58 @@ def test_a_file_that_was_renamed_into_place_is_never_shown_as_it_was_before(here
         temporary.replace(text := b"the whole text %d" % number)
         (root / "doc.tmp").rename(root / "doc")
         assert (here / "doc").read_bytes() == text
+
+
+def test_a_name_whose_file_is_replaced_as_it_is_looked_up_has_the_new_size(grid, root, monkeypatch):
+    async def replace_and_stat(nodes, cap):
+        monkeypatch.undo()
+        await (root.twin / "doc").create(b"the new text", replace=True)
+        return await nodes._stat(cap)
+
+    async def size():
+        nodes = Nodes(grid.twin, await root.twin.cap())
+        node = await nodes.look_up(nodes.root, "doc", 1)
+        await nodes.close()
+        return node.stat.size
+
+    (root / "doc").create(b"old")
+    monkeypatch.setattr(Nodes, "_stat", replace_and_stat)
+    assert grid.thread.run(size) == 12
+
+
+TWICE = pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel repeats an open only once")
+
+
+@pytest.mark.parametrize("last_moment", ["before the second lookup", pytest.param("after it", marks=TWICE)])
+def test_an_open_succeeds_while_its_file_is_being_replaced(grid, root, monkeypatch, last_moment):
+    """These are the kernel's steps. The first open finds the name as it was, and the file deleted."""
+
+    async def replace():
+        await (root.twin / "doc").create(b"new", replace=True)
+
+    async def deleted(*arguments):
+        monkeypatch.undo()
+        raise DeletedError("the file has been deleted")
+
+    async def open_twice():
+        nodes = Nodes(grid.twin, await root.twin.cap())
+        files = Files(nodes, None)
+        try:
+            monkeypatch.setattr(OpenFile, "current", deleted)
+            with pytest.raises(OSError, match=os.strerror(errno.ESTALE)):
+                await files.open(await nodes.look_up(nodes.root, "doc", 0), os.O_RDONLY, 1)
+            await replace()
+            files.note_lookup(1, nodes.root)
+            node = await nodes.look_up(nodes.root, "doc", 1)
+            if last_moment == "after it":
+                await replace()
+            await files.close(handle := await files.open(node, os.O_RDONLY, 1))
+            return handle.view.size
+        finally:
+            await nodes.close()
+
+    (root / "doc").create(b"the old text")
+    assert grid.thread.run(open_twice) == 3
 
 
 @pytest.mark.parametrize("first", ["open", "create", "list", "remove"])

@@ -126,6 +126,8 @@ class Files:
             if moved or named is not node:
                 raise self._send_back(caller, node, began_at) if named or moved else os_error(errno.ESTALE)
             return await asking
+        except NotFoundError:  # It has been replaced since its name was asked about.
+            raise self._send_back(caller, node, began_at) from None
         finally:
             abandon([asking])
 

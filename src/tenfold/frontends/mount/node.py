@@ -58,6 +58,8 @@ class Node:
     cached_version: str = ""
     """The version whose pages the kernel may still have."""
     removed: bool = False
+    is_gone: bool = False
+    """The grid had no such file when it was last asked. Most likely another has just taken its name."""
     incomplete: bool = False
     """What was last written to it could not be saved."""
 

@@ -55,7 +55,7 @@ class Nodes:
         if node.lookups <= 0 and node is not self.root:
             del self._known[node_id]
             # The kernel forgets a node at once if it finds it in the place of another, and then asks again.
-            if node.entry.cap and node.stat.version:
+            if node.entry.cap and node.stat.version and not node.is_gone:
                 self.ahead.stats.note(_subject(node), node.measured_at, node.stat)
             if not node.view:
                 node.detach()
@@ -100,8 +100,8 @@ class Nodes:
             if node.kind is Kind.DIRECTORY and now() - node.named_at > FRESH_S / 2:
                 self._refreshing.start((node, "name"), _quietly(partial(self.find, parent, name)))
             await self._measure_in_walk(node)
-            if node.stat is NOTHING and node.kind is not Kind.SYMLINK and not node.view:
-                node = None  # Its file is gone, and so most likely is the name.
+            if node.is_gone and not node.view:
+                node = None
         if not node:
             on_the_way = known and known.kind is Kind.DIRECTORY
             node, measured, moved = await asyncio.gather(
@@ -112,6 +112,12 @@ class Nodes:
             if moved:
                 raise os_error(errno.ESTALE)
             checked = bool(node and (await self._measure_in_walk(node) or (measured and node is known)))
+            while node and node.is_gone and not node.view:
+                gone, node = node, await self.find(parent, name)
+                if node is gone:
+                    gone.stat = NOTHING
+                    break
+                checked = bool(node and await self._measure_in_walk(node))
         if node:
             node.checked_for, parent.last_used = caller * checked, name
             if node.kind is Kind.FILE:
@@ -265,7 +271,9 @@ class Nodes:
     async def _ask_about(self, node: Node) -> None:
         asked_at, before = now(), node.stat
         stat, names = await asyncio.gather(self._stat(node.cap), self._count_names(node.entry))
-        if node.stat is before:  # Even a lower number counts: the higher one may have been a save that failed.
+        node.is_gone = stat is NOTHING
+        # Even a lower number counts: the higher one may have been a save that failed.
+        if node.stat is before and not node.is_gone:
             node.stat = stat
         node.note(stat)
         node.measured_at, node.counted_at, node.names = asked_at, asked_at, names
