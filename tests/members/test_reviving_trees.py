@@ -5,13 +5,14 @@ import json
 
 import pytest
 
+from tenfold.cli import reviving
 from tenfold.client.directory.belongings import visit_parts
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.recounting import name_arrivals
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.removing import lease_cap
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
-from tenfold.errors import BygoneError
+from tenfold.errors import BygoneError, UnavailableError
 from tests.live_grid import wait_for
 from tests.members.household import Household
 
@@ -88,6 +89,21 @@ async def test_a_file_whose_lease_was_on_the_lost_disks_can_be_deleted():
     grid.file(lease).stat = bygone
     assert await home.run("final f", grid) is None
     assert home.world.stored == {home.top.index}
+
+
+async def test_a_directory_on_the_way_is_revived_whatever_makes_it_unavailable():
+    async def unavailable(_):
+        raise UnavailableError("only 0 of its servers could answer")
+
+    async def revive(progress):
+        del file.look
+        return True
+
+    home = await Household.make("put f text")
+    grid = home.session()
+    file = grid.file(home.top)
+    file.look, file.revive = unavailable, revive
+    assert (await reviving._reach(grid, home.path(grid, "f"))).name == "f"
 
 
 async def revive(home, cap, version, *, reach):

@@ -161,7 +161,7 @@ def test_a_long_listing_shows_each_files_own_size(here, root):
     for size in range(100):
         (root / f"{size:03}").create(bytes(size))
     names = os.listdir(here.path)
-    (root / "050").remove()
+    (root / "050").remove(final=True)
     sizes = [(here / name).stat().st_size for name in names if (here / name).exists()]
     assert sizes == [size for size in range(100) if size != 50]
 

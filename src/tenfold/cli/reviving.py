@@ -2,6 +2,7 @@
 
 import argparse
 from contextlib import suppress
+from dataclasses import replace
 
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
@@ -10,7 +11,7 @@ from tenfold.client.directory.belongings import Part, visit_parts
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.recounting import name_arrivals
-from tenfold.errors import BadInputError, BygoneError, NotFoundError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.local import open_input
@@ -51,11 +52,14 @@ async def _reach(grid: Grid, path: GridPath) -> Entry:
     """The path's entry, after reviving the directories that lead to it."""
     try:
         return await path.entry()
-    except BygoneError:
-        if not path.names:
-            raise
-    if await _one(grid, (await _reach(grid, path.parent)).write_cap):
-        print(f"{shown(str(path.parent))}: saved anew")
+    except NotFoundError:
+        raise
+    except UnavailableError:
+        pass
+    for above in [replace(path, names=path.names[:depth]) for depth in range(len(path.names))]:
+        if isinstance(cap := (await above.entry()).cap, WriteCap) and await _one(grid, cap):
+            print(f"{shown(str(above))}: saved anew")
+            await grid.trash.recount()
     return await path.entry()
 
 
