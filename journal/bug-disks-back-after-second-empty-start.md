@@ -7,9 +7,10 @@ files stayed unavailable.
 
 **Cause.** The second empty folder made the first substitute the missing one, and ended the log.
 
-**Fix.** While substitutes have served only in new eras, one log goes on, and any of the last eight folders or the real
-one may return. Keeping only the first, as the report proposed, would have made a true replacement count as old.
+**Fix.** One log goes on and marks each swap, so any of the folders may return, and each is judged by what its successors
+did. Keeping only the first, as the report proposed, would have made a true replacement count as old. My first fix kept
+the log only if every group had been joined in a new era. Another tester showed that this never holds above ten servers.
 
-**Cost.** The record beside the keys has one more field.
+**Cost.** The log has a new kind of entry, which 0.4.0 cannot read.
 
 **Test.** `tests/simulation/test_repeated_losses.py`

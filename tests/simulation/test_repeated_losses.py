@@ -103,3 +103,36 @@ async def test_a_late_bid_for_a_second_era_costs_no_file_of_the_first(world):
     await asyncio.sleep(30)
     assert {view.era for view in world.views(file)} == {2}
     assert await read_from(world, made, world.servers) == b"newer"
+
+
+@simulated(servers=14, group_bits=3, converges=False)
+async def test_real_disks_return_after_two_substitutes_that_also_served_in_sound_groups(world):
+    device, servers = world.device(), world.servers[:9]
+    files = [await device.create(b"old") for _ in range(16)]
+    await asyncio.sleep(10)
+    for server in servers:
+        server.kill()
+    real = {server: server.snapshot() for server in servers}
+    for _ in range(2):
+        await empty(world, servers)
+        await asyncio.sleep(10)
+        files += [await world.device(timeout_s=30).create(b"old") for _ in range(8)]
+        await asyncio.sleep(5)
+    assert {view.era > 0 for file in files for view in world.views(file)} == {False, True}
+    await put_back(world, real)
+    await asyncio.sleep(30)
+    assert [await unrecorded(world, file, "read") for file in files] == [b"old"] * len(files)
+
+
+@simulated(converges=False)
+async def test_disks_that_replaced_dead_ones_long_ago_may_go_missing_and_return(world):
+    file, holders = await stored_everywhere(world, b"old")
+    await missing_again(world, holders[:7])
+    for server in holders[:7]:
+        server.kill()
+    disks = {server: server.snapshot() for server in holders[:7]}
+    await empty(world, disks)
+    newer = await new_file(world)
+    await asyncio.sleep(5)
+    await put_back(world, disks)
+    assert [await read_from(world, one, world.servers) for one in (file, newer)] == [b"old", b"newer"]

@@ -20,10 +20,7 @@ MAX_LOG_BYTES = 64 << 20
 
 
 class Joined(msgspec.Struct, array_like=True, tag=0):
-    """The substitute folder has joined a group. Its states of this era and later follow, unless the era is 0.
-
-    It is repeated when another substitute takes over.
-    """
+    """The substitute folder has joined a group. Its states of this era and later follow, unless the era is 0."""
 
     group: Group
     era: int
@@ -34,7 +31,13 @@ class Changed(msgspec.Struct, array_like=True, tag=1):
     state: bytes
 
 
-Entry = Joined | Changed
+class Swapped(msgspec.Struct, array_like=True, tag=2):
+    """The substitute has gone missing in its turn. What follows is news to it too, should it return."""
+
+    missing: Missing
+
+
+Entry = Joined | Changed | Swapped
 
 
 class _Record(msgspec.Struct, array_like=True):
@@ -42,7 +45,6 @@ class _Record(msgspec.Struct, array_like=True):
     missing: Missing | None
     synced_log_bytes: int
     """A log that ends before this has been damaged, and not merely cut short by a power cut."""
-    later: tuple[Missing, ...] = ()
 
 
 def framed(value: object) -> bytes:
@@ -69,8 +71,6 @@ class KeyNotes:
         self._disk = disk
         self.progress: Progress | None = None
         self.missing: Missing | None = None
-        self.later: tuple[Missing, ...] = ()
-        """Its substitutes that have gone missing in their turn. The one log serves for them all."""
         self._log_bytes = self._written_bytes = self._synced_bytes = 0
         self._unwritten: list[bytes] = []
 
@@ -85,7 +85,7 @@ class KeyNotes:
         self.progress = record.progress
         if length < record.synced_log_bytes:
             return []
-        self.missing, self.later, self._synced_bytes = record.missing, record.later, record.synced_log_bytes
+        self.missing, self._synced_bytes = record.missing, record.synced_log_bytes
         self._log_bytes = self._written_bytes = length
         return [msgspec.msgpack.decode(body, type=Entry) for body in bodies]
 
@@ -93,7 +93,7 @@ class KeyNotes:
         return self._disk.read(name, 0, self._disk.size(name)) if name in self._disk.names() else b""
 
     def begin_log(self, missing: Missing | None) -> None:
-        self.missing, self.later, self._unwritten = missing, (), []
+        self.missing, self._unwritten = missing, []
         self._log_bytes = self._written_bytes = self._synced_bytes = 0
 
     def append(self, entry: Entry) -> None:
@@ -121,7 +121,7 @@ class KeyNotes:
         return not self._unwritten and self._disk.write_cached(_RECORD, 0, self._record())
 
     def _record(self) -> bytes:
-        record = framed(_Record(self.progress, self.missing, self._synced_bytes, self.later)) if self.progress else b""
+        record = framed(_Record(self.progress, self.missing, self._synced_bytes)) if self.progress else b""
         return record.ljust(_RECORD_BYTES, b"\0")
 
     async def trim(self) -> None:

@@ -3,6 +3,8 @@
 import asyncio
 import logging
 from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import dropwhile
 
 import msgspec
 from msgspec.structs import replace
@@ -16,7 +18,7 @@ from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Age, Missing, Point, Progress, SignedPoint, age_of
-from tenfold.server.membership.key_notes import Changed, Joined, KeyNotes
+from tenfold.server.membership.key_notes import Changed, Joined, KeyNotes, Swapped
 from tenfold.store.disk import Disk
 from tenfold.store.store import DiskFullError, Store, StoreError
 
@@ -29,7 +31,15 @@ SYNC_GAP_S = 30.0
 NEIGHBOURS_GAP_S = 60.0
 _VIEWS, _NEIGHBOURS = b"progress", b"progress/neighbours"
 _PAGE = 1024
-_LATER_FOLDERS = 8
+
+
+@dataclass(slots=True)
+class _Absent:
+    missing: Missing
+    joined: dict[Group, int] = field(default_factory=dict)
+    """The groups that any later folder has joined, each with the earliest era, as in `Joined`."""
+    logged: dict[bytes, bytes] = field(default_factory=dict)
+    """The files' last states on the next folder, as far as they were read from the log at the start."""
 
 
 class RollbackGuard:
@@ -46,11 +56,8 @@ class RollbackGuard:
         """Whether the key folder shows that this server's last run was on this data folder. Known after `judge`."""
         self._known = self._found.files
         """The latest change of an earlier run that this one has taken into account."""
-        self._joined: dict[Group, int] = {}
-        """The groups that a substitute for the missing folder has joined, as in `Joined`."""
-        self._logged: dict[bytes, bytes] = {}
-        self._logged_earlier: list[tuple[bytes, bytes]] = []
-        """By earlier substitutes, which may have known more of a file than the last."""
+        self._absent: list[_Absent] = []
+        """The missing folder, and each substitute that has gone missing since. Any of them may return."""
         self._signed: SignedPoint | None = None
         self._neighbours: dict[bytes, SignedPoint] = {}
         if raw := store.get_meta(_NEIGHBOURS):
@@ -71,26 +78,31 @@ class RollbackGuard:
             await notes.write()  # Notes that cannot be written have not been kept up either.
         except OSError as error:
             raise StoreError(f"cannot keep notes in the server's own folder: {error}") from error
+        self._absent = [_Absent(notes.missing)] if notes.missing else []
         for entry in entries:
-            if isinstance(entry, Joined):
-                self._joined[entry.group] = entry.era
-                self._logged_earlier += self._logged.items()
-                self._logged = {}
+            if isinstance(entry, Swapped):
+                self._absent.append(_Absent(entry.missing))
+            elif isinstance(entry, Joined):
+                self._note_joined(entry)
             else:
-                self._logged[entry.index] = entry.state
+                self._absent[-1].logged[entry.index] = entry.state
         if notes.progress:
             self._known = max(self._known, notes.progress.files)
             self.had_last_run = notes.progress.views.run == self._found.views.run
-        ages = [age_of(self._found, notes.progress, missing) for missing in (notes.missing, *notes.later)]
-        return Age.RETURNED if Age.RETURNED in ages else ages[0]
+        return Age.RETURNED if self._since_return() else age_of(self._found, notes.progress, None)
 
     def substituted(self) -> list[tuple[bytes, FileState]]:
-        """For a folder that has returned: the files that changed on its substitute, where those were logged."""
-        return [(index, FileState.decode(raw)) for index, raw in (*self._logged_earlier, *self._logged.items())]
+        """For a folder that has returned: the files that changed on its substitutes, where those were logged."""
+        return [(index, FileState.decode(raw)) for one in self._since_return() for index, raw in one.logged.items()]
 
     def is_superseded(self, group: Group) -> bool:
-        """For a folder that has returned: whether its substitute served in this group, and logged nothing."""
-        return any(not era and (other.covers(group) or group.covers(other)) for other, era in self._joined.items())
+        """For a folder that has returned: whether a substitute served in this group, and logged nothing."""
+        joined = (pair for one in self._since_return() for pair in one.joined.items())
+        return any(not era and (other.covers(group) or group.covers(other)) for other, era in joined)
+
+    def _since_return(self) -> list[_Absent]:
+        """This folder's absence and the later ones, if it is one of those that were missing."""
+        return list(dropwhile(lambda one: age_of(self._found, None, one.missing) is not Age.RETURNED, self._absent))
 
     async def begin_run(self, age: Age) -> None:
         """Call it once the data folder says what it has forgotten. From the next start on it passes for current."""
@@ -98,12 +110,11 @@ class RollbackGuard:
         run = await self._next_run()
         if age is Age.RETURNED:
             self._begin_log(None)
-        elif age is Age.OLD and noted and self.is_logging and all(self._joined.values()):
-            notes.later = (*notes.later, Missing(noted.files, run))[-_LATER_FOLDERS:]
-            notes.append(Joined(*next(iter(self._joined.items()))))
-            self._logged = {}
-        elif age is Age.OLD and noted and (self._joined or not notes.missing):
+        elif age is Age.OLD and noted and not notes.missing:
             self._begin_log(Missing(noted.files, run))
+        elif age is Age.OLD and noted and self._absent[-1].joined:
+            self._absent.append(_Absent(missing := Missing(noted.files, run)))
+            notes.append(Swapped(missing))
         # While no file changes, a backup from an earlier run has lost none.
         files = Point(run, self._found.files.changes)
         level = noted and age in (Age.CURRENT, Age.UNPROVEN) and noted.files.changes == files.changes
@@ -125,7 +136,7 @@ class RollbackGuard:
 
     def _begin_log(self, missing: Missing | None) -> None:
         self._notes.begin_log(missing)
-        self._joined, self._logged, self._logged_earlier = {}, {}, []
+        self._absent = [_Absent(missing)] if missing else []
         self.logged.set()
 
     # ---- While running ----
@@ -139,14 +150,18 @@ class RollbackGuard:
 
     async def join(self, group: Group, era: int) -> None:
         """Call it before this folder acknowledges anything in a group. From `era` on, if not 0, that is logged."""
-        if self._notes.missing and era < self._joined.get(group, era + 1):
-            self._joined[group] = era
-            self._notes.append(Joined(group, era))
+        if self._notes.missing and era < self._absent[-1].joined.get(group, era + 1):
+            self._note_joined(entry := Joined(group, era))
+            self._notes.append(entry)
             try:
                 await self._write()
                 await self._notes.sync()
             except OSError as error:
                 await self._give_up(error)
+
+    def _note_joined(self, entry: Joined) -> None:
+        for one in self._absent:
+            one.joined[entry.group] = min(entry.era, one.joined.get(entry.group, entry.era))
 
     async def run(self) -> None:
         """Call it after `begin_run`."""
@@ -203,25 +218,29 @@ class RollbackGuard:
 
     @property
     def is_logging(self) -> bool:
-        return self._notes.missing is not None and any(self._joined.values())
+        return self._notes.missing is not None and any(any(one.joined.values()) for one in self._absent)
+
+    def _logged_eras(self) -> list[tuple[Group, int]]:
+        return [(group, era) for one in self._absent for group, era in one.joined.items() if era]
 
     async def _log_groups(self) -> None:
         """A power cut may have taken the end of the log."""
-        for group in [group for group, era in self._joined.items() if era]:
+        for group in dict(self._logged_eras()):
             after = b""
             while self.is_logging and (page := await self._store.scan(group.lo, group.hi, after, _PAGE)):
                 for after, state in page:
                     self._log(after, state)
-        self._logged, self._logged_earlier = {}, []
+        for one in self._absent:
+            one.logged = {}
 
     def logs(self, index: bytes, state: FileState) -> bool:
         """Whether the file has changed on a substitute folder, in a new era."""
-        eras = [era for group, era in self._joined.items() if era and group.holds(index)]
+        eras = [era for group, era in self._logged_eras() if group.holds(index)]
         highest = accept.highest(state)
         return bool(self.is_logging and eras and highest and highest.sequence >= min(eras) * ERA_SEQUENCES)
 
     def _log(self, index: bytes, state: FileState) -> None:
-        if self.logs(index, state) and (raw := state.encode()) != self._logged.get(index):
+        if self.logs(index, state) and (raw := state.encode()) != self._absent[-1].logged.get(index):
             self._notes.append(Changed(index, raw))
             self.logged.set()
 
