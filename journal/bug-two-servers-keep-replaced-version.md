@@ -3,6 +3,7 @@
 **Found by** an independent tester of the protocol, on real processes.
 
 **How it showed.** Two servers had a large save 20 s before the rest, and its notice was lost. They kept the old share until the next save.
+Schedule 770000784 of release 0.4.0 has the same shape: a write reached two holders 27 s before the other eight, and those two kept the old version.
 
 **Cause.** They asked while only two had the version, took it for a failed save, and never asked again.
 
