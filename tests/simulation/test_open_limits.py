@@ -6,8 +6,11 @@ import pytest
 
 from tenfold.errors import TenfoldError
 from tenfold.protocol.file import accept
-from tenfold.protocol.wire.messages import Commit, Fetch
+from tenfold.protocol.file.reading import Verdict, choose
+from tenfold.protocol.wire.messages import Announce, Commit, Fetch, Look, Write
 from tenfold.protocol.wire.repair_messages import Supply
+from tests.protocol.test_reading import V2, answers
+from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
 from tests.simulation.test_staying import unfinished
@@ -89,3 +92,25 @@ async def test_a_call_that_goes_on_in_both_copies_of_a_process_takes_effect_once
     file, twin = await pair(world)
     await asyncio.gather(file.append(b"A"), twin.append(b"A"))
     assert await file.read() == b"__A"
+
+
+@known("four answers have only one of a save's seven among them")
+@simulated(converges=False)
+async def test_a_read_of_one_liar_and_three_that_missed_a_save_is_not_old(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    world.hold(Look, sources=holders)
+    world.hold(Write, Announce, targets=holders[:3])
+    await file.append(b"A")
+    Liar(holders[3], world.random, ("deny",))
+    for server in holders[4:]:
+        server.kill()
+    assert await read_afresh(world, file.cap) != b"_"
+
+
+@known("one liar could offer any number of shares, so a version without a notice must be on three servers")
+def test_three_shares_on_two_servers_are_enough_to_build_on():
+    told = answers("1d 1d 1d 1d 1d 12 12")
+    told[-1].copies.append((V2, 9))
+    assert choose(told, more=False, overdue=True, writing=True).verdict is Verdict.FOUND
