@@ -12,6 +12,6 @@ a newcomer must be among them, and the new council must have as many to spare as
 check the same, against leaders of 0.4.0. The rule about a newcomer was missing from the first model: admitting first
 and losing six afterwards still ended reads.
 
-**Cost.** Four more polls for each hand-over. Four councillors of 0.4.0 can still begin one too early.
+**Cost.** Four more polls for each hand-over to a council that is larger or much changed. At first endorsers always polled, which a test of a renewal's work caught. Four councillors of 0.4.0 can still begin one too early.
 
 **Test.** `tests/simulation/test_absent_newcomers.py`, and `model/changes.py`, which came first.

@@ -20,7 +20,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callabl
     council = Council.of(seat.local.book.roster, seat.group)
     if request.slot == NO_SLOT:
         subject = certificates.about_council(council)
-        agreed = request.number == council.serial and seat.may_hand_over(await seat.poll(seat.may_hand_over))
+        agreed = request.number == council.serial and await _may_name(seat, council)
     elif request.holding:
         tenure = Tenure(request.number, asker)
         subject, agreed = certificates.about_holder(request.slot, tenure), await _may_hold(seat, request, tenure)
@@ -36,6 +36,14 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callabl
     if not agreed:
         raise Refusal(Reason.STALE, "this server sees no need for that")
     return Endorsed(certificates.endorse(seat.local.signer, seat.group, subject))
+
+
+async def _may_name(seat: Seat, council: Council) -> bool:
+    """The asker has polled, unless it is of release 0.4.0. Checking again is worth a poll only for a large change."""
+    present = seat.view.councils[0].members
+    if len(council.members) <= len(present) and len(set(council.members).difference(present)) <= quorum.ROLLBACKS:
+        return True
+    return seat.may_hand_over(await seat.poll(seat.may_hand_over))
 
 
 async def _is_next(seat: Seat, slot: int, tenure: Tenure) -> bool:
