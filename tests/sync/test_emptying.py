@@ -62,6 +62,14 @@ def test_deletions_wait_long_once_much_of_the_folder_has_gone():
     assert patience.due_at(removal("one")) == 100.5 + MUCH_S
 
 
+def test_a_fetched_file_counts_as_just_arrived_from_the_first_scan_after_it():
+    (patience := Patience()).note_ended(Step(Do.FETCH, "new"))
+    patience.note_scan([], 9, 100, 101)
+    assert "new" in patience.arrivals
+    patience.note_scan([], 9, 110, 111)
+    assert "new" not in patience.arrivals
+
+
 def test_a_rolling_set_of_files_holds_up_no_deletion():
     patience = Patience()
     for now in range(105):

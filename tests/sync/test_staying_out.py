@@ -138,7 +138,7 @@ def test_what_is_written_to_and_renamed_stays_out_where_identities_do_not_last(f
 
 
 def test_what_is_new_is_sent_there_once_nothing_left_out_has_just_vanished(fickle):
-    shutil.rmtree(fickle.top / "private")
+    (fickle.top / "private").rename(fickle.top.with_name("outside"))
     fickle.offered()
     (fickle.top / "new").mkdir(), (fickle.top / "new/.env").write_bytes(b"new")
     assert fickle.offered() == {b"new"}

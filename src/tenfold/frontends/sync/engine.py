@@ -248,7 +248,7 @@ class Engine:
     def _on_ended(self, step: Step) -> None:
         self._dirty.update(paths_of(step))
         self._worked_at = system.now()
-        self._patience.note_ended(step, self._worked_at)
+        self._patience.note_ended(step)
         if self._tries is not None:
             self._tries[step.path] += 1
         if not self._workers.has_more_like(step):

@@ -50,9 +50,9 @@ class Patience:
         elif self._dwindled_at != now:
             self._fewest_unwatched = None
 
-    def note_ended(self, step: Step, now: float) -> None:
+    def note_ended(self, step: Step) -> None:
         if step.do in (Do.FETCH, Do.ADD_LOCAL) and not step.local:
-            self._fetched[step.path] = now
+            self._fetched[step.path] = math.inf  # It counts from the next scan, however late that comes.
 
     def note_scan(self, missing: Iterable[str], names: int, began_at: float, now: float) -> None:
         self._missing = {path: self._missing.get(path, now) for path in missing}
@@ -62,7 +62,7 @@ class Patience:
         if names < self._fewest:
             self._fewest, self._shrunk_at = names, now
         first = min((at for at in (began_at, *self._missing.values()) if at > began_at - LONGEST_S), default=began_at)
-        self._fetched = {path: at for path, at in self._fetched.items() if at > first - ARRIVAL_S}
+        self._fetched = {path: min(at, now) for path, at in self._fetched.items() if at > first - ARRIVAL_S}
 
     def note_plan(self, steps: Iterable[Step], now: float) -> None:
         older = (step.path for step in steps if step.do is Do.SEND and goes_back(step.local, step.synced))
