@@ -111,13 +111,27 @@ def test_a_query_does_not_go_by_the_footer_that_a_later_one_has_read(fs, top):  
 
 
 @pytest.mark.parametrize("content", [b'{"amount": 1}', b"plain text"])
-def test_only_json_is_held_to_the_size_that_an_open_file_was_measured_at(fs, top, content):  # noqa: F811
+def test_only_json_is_held_to_the_size_that_an_open_file_was_measured_at(fs, top, monkeypatch, content):  # noqa: F811
+    monkeypatch.setattr(queries, "_SCANNING_S", 600)
     fs.pipe(path := f"{top}/export", b"{}")
     with fs.open(path):
         fs.size(path)
         fs.pipe(path, content)
         with fs.open(path) as file, pytest.raises(tenfold.ConflictError) if b"{" in content else nullcontext():
             assert file.read() == content
+        with fs.open(path) as file:
+            assert file.read() == content
+
+
+@pytest.mark.parametrize(("saver", "offset"), [("program", 4), ("program", -8), ("colleague", -8)])
+def test_a_finished_query_does_not_fail_a_later_read(fs, top, saver, offset):  # noqa: F811
+    fs.pipe(path := f"{top}/ledger.parquet", table(5, "parquet"))
+    pandas.read_parquet(path, filesystem=fs)
+    newer = table(9, "parquet")
+    fs.pipe(path, newer) if saver == "program" else fs.grid.path(path).put(newer)
+    with fs.open(path) as file:
+        file.seek(offset % len(newer))
+        assert file.read(4) == newer[offset:][:4]
 
 
 @pytest.mark.parametrize("rows", [(5, 9), (20_000, 23_000), (23_000, 20_000)])
@@ -140,6 +154,7 @@ def test_a_query_reads_one_version_or_fails(fs, top, monkeypatch, reader, ending
         plain_open(*arguments)
 
     monkeypatch.setattr(queries, "_SAME_QUERY_S", 600)
+    monkeypatch.setattr(queries, "_SCANNING_S", 600)
     monkeypatch.setattr(VersionReader, "__init__", change_and_open)
     for earlier in range(3):
         fs.pipe(path, table(rows[0], ending))

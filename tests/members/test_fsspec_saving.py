@@ -5,6 +5,7 @@ import gzip
 import subprocess
 import sys
 
+import fsspec
 import pandas
 import pytest
 
@@ -66,6 +67,15 @@ def test_a_compressed_file_that_cannot_be_saved_says_so(fs, path, monkeypatch, c
     monkeypatch.setattr(GridPath, "put", refuse)
     with pytest.raises(tenfold.UnavailableError), fs.open(path, "wb", compression=compression) as file:
         file.write(b"new")
+
+
+@pytest.mark.parametrize("compression", COMPRESSIONS)
+def test_closing_a_compressor_that_fsspec_has_added_saves_the_file(fs, path, shared_grid, compression):
+    options = {"home": str(shared_grid.home), "compression": compression}
+    with fsspec.open(f"tenfold://{path}", "wt", **options).open() as file:
+        file.write("new")
+    with fs.open(path, compression=compression) as saved:
+        assert saved.read() == b"new"
 
 
 def test_a_compressed_file_whose_writer_fails_is_not_saved(fs, path):

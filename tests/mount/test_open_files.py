@@ -70,6 +70,18 @@ def test_a_name_shows_the_new_size_while_the_old_version_is_open(here, root, mod
         assert (os.fstat(viewer.fileno()).st_size, viewer.read()) == (5, b"draft")
 
 
+@pytest.mark.parametrize("step", ["open", "rename"])
+def test_an_appenders_writes_count_after_its_name_has_gone_to_a_newer_version(here, root, step):
+    stored = (root / "log").create(b"1")
+    with open(here / "log", "ab", buffering=0) as log:
+        stored.append(b"2")
+        wait_for(lambda: (here / "log").stat().st_size == 2)
+        log.write(b"3")
+        if step == "rename":
+            os.rename(here / "log", here / "rotated")
+        assert (stored.read() if step == "rename" else (here / "log").read_bytes()) == b"123"
+
+
 def test_a_file_that_was_renamed_into_place_is_never_shown_as_it_was_before(here, root):
     for number in range(6):
         (root / f"neighbour {number}").create(b"x")
@@ -134,7 +146,7 @@ def test_an_open_succeeds_while_its_file_is_being_replaced(grid, root, monkeypat
     assert grid.thread.run(open_twice) == 3
 
 
-@pytest.mark.parametrize("first", ["open", "create", "list", "remove"])
+@pytest.mark.parametrize("first", ["open", "open a new name", "create", "mkdir", "list", "remove"])
 def test_a_path_leads_into_the_directory_that_has_just_taken_its_name(here, root, first):
     for name in ("site", "new"):
         (root / name / "sub").mkdir(parents=True)
@@ -145,6 +157,10 @@ def test_a_path_leads_into_the_directory_that_has_just_taken_its_name(here, root
     (root / "new").rename(root / "site")
     if first == "open":
         assert (here / "site/sub/page").read_bytes() == b"new"
+    elif first == "open a new name":
+        assert (here / "site/sub/extra").read_bytes() == b"x"
+    elif first == "mkdir":
+        (here / "site/sub/made").mkdir()
     elif first == "list":
         assert sorted(os.listdir(here / "site/sub")) == ["extra", "page"]
     else:
@@ -203,6 +219,7 @@ def test_a_program_goes_on_working_in_a_directory_that_another_device_has_moved(
     with contextlib.ExitStack() as stack:
         stack.callback(os.close, folder := os.open(here / "work", os.O_DIRECTORY))
         (root / "work").rename(root / "moved")
-        assert sh("cat a; echo b > b; mv b c; ls", f"/proc/{os.getpid()}/fd/{folder}").split() == ["aa", "c"]
+        script = "mkdir d; ln -s a s; ln a h; cat a; echo b > b; mv b c; ls"
+        assert sh(script, f"/proc/{os.getpid()}/fd/{folder}").split() == ["aa", "c", "d", "h", "s"]
     with pytest.raises(OSError, match=os.strerror(errno.ENOENT)):
         (here / "work/a").read_bytes()

@@ -65,6 +65,15 @@ def test_a_directorys_lock_covers_new_files(server, root):
     assert theirs.read() == b"theirs"
 
 
+def test_renaming_a_folder_under_a_lock_does_not_count_as_reading_it(server, root):
+    (root / "d/s").mkdir(parents=True)
+    theirs, _ = ((root / "d/s" / name).create(b"old") for name in ("theirs", "mine"))
+    held = lock(server, "d")
+    theirs.replace(b"theirs")
+    assert server("MOVE", "d/s", Destination=f"{server.url}d/t", **held).status == 201
+    assert [server("PUT", f"d/t/{name}", b"x", **held).status for name in ("mine", "theirs")] == [204, 412]
+
+
 def test_a_locked_file_that_a_colleague_has_saved_is_not_moved_aside(server, root):
     stored = (root / "doc").create(b"old")
     held = lock(server, "doc")

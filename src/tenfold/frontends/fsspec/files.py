@@ -5,10 +5,12 @@ import gc
 import io
 import os
 import threading
+from collections.abc import Callable
 from contextlib import ExitStack
-from typing import Any, SupportsIndex
+from typing import Any, NamedTuple, SupportsIndex
 from weakref import WeakSet
 
+from fsspec.compression import compr, register_compression
 from fsspec.spec import AbstractBufferedFile
 
 from tenfold.client.api.blocking import GridPath
@@ -18,6 +20,7 @@ from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import Reader, Replacement, reader_at
 
 READ_BUFFER_BYTES = 4096
+_WRITING = ("w", "x", "a")
 
 _open_streams: WeakSet[io.BufferedIOBase] = WeakSet()
 if hasattr(os, "register_at_fork"):
@@ -167,6 +170,24 @@ def closed_at_exit(stream: io.BufferedIOBase) -> io.BufferedIOBase:
     atexit.unregister(_close_all)
     atexit.register(_close_all)
     return stream
+
+
+class _Compression(NamedTuple):
+    plain: Callable[..., Any]
+
+    def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
+        compressor = self.plain(file, *arguments, **options)
+        is_ours = isinstance(file, io.BufferedIOBase) and file in _open_streams
+        return (
+            closed_at_exit(Compressing(compressor, file)) if is_ours and options.get("mode") in _WRITING else compressor
+        )
+
+
+def close_through_compressors() -> None:
+    """fsspec adds a compressor in several places, and all take it from its table. Other files get what they did."""
+    for name, plain in list(compr.items()):
+        if name and not isinstance(plain, _Compression):
+            register_compression(name, _Compression(plain), [], force=True)
 
 
 def _close_all() -> None:

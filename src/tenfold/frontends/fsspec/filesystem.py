@@ -18,8 +18,6 @@ from weakref import WeakValueDictionary
 
 from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.callbacks import DEFAULT_CALLBACK
-from fsspec.compression import compr
-from fsspec.core import get_compression
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
@@ -38,10 +36,10 @@ from tenfold.format.caps import Cap
 from tenfold.frontends.fsspec import moving, patterns
 from tenfold.frontends.fsspec.addresses import check_apart, place_of
 from tenfold.frontends.fsspec.connections import shared_grid
-from tenfold.frontends.fsspec.files import CachedReader, VersionReader, closed_at_exit
+from tenfold.frontends.fsspec.files import CachedReader, VersionReader, close_through_compressors, closed_at_exit
 from tenfold.frontends.fsspec.patterns import Paths
 from tenfold.frontends.fsspec.queries import Queries
-from tenfold.frontends.fsspec.writing import Compressing, WholeFiles, open_stream
+from tenfold.frontends.fsspec.writing import WholeFiles, open_stream
 from tenfold.frontends.local import open_output, pour
 from tenfold.frontends.local_names import LocalNames
 from tenfold.frontends.replaced import by_name, info_of
@@ -358,21 +356,6 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     # ---- File objects ----
 
-    def open(
-        self,
-        path: str,
-        mode: str = "rb",
-        block_size: int | None = None,
-        cache_options: Any = None,
-        compression: str | None = None,
-        **options: Any,
-    ) -> Any:
-        """A file in text mode comes back here for the binary one under it."""
-        if "b" not in mode or "r" in mode or not (compression := get_compression(stringify_path(path), compression)):
-            return super().open(path, mode, block_size, cache_options, compression, **options)
-        stream = super().open(path, mode, block_size, cache_options, **options)
-        return closed_at_exit(Compressing(compr[compression](stream, mode=mode[0]), stream))
-
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         place = self._blocking_at(path)
         try:
@@ -382,6 +365,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
             if mode == "rb":
                 file = self._opened[threading.get_ident()] = VersionReader(self, path, place)
                 return closed_at_exit(file)
+            close_through_compressors()
             save = functools.partial(sync, self.loop, self._pipe_file, path)
             return closed_at_exit(open_stream(place, mode, autocommit, save))
         except NotFoundError as error:

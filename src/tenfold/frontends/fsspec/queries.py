@@ -11,12 +11,15 @@ import threading
 import time
 from collections import OrderedDict
 from typing import NamedTuple, Protocol
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 from tenfold.errors import ConflictError
 
 _REMEMBERED = 16_384
 _FOOTER_END = b"PAR1"
+_TAIL_BYTES = 8
+"""The footer's length, and that mark."""
+_SCANNING_S = 10.0
 _SAME_QUERY_S = 2.0
 _FORGOTTEN_S = 600.0
 _CHANGED = "the file has changed since this query began to read it; run the query again"
@@ -53,33 +56,39 @@ class _Footer(NamedTuple):
 class Queries:
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._footers: OrderedDict[str, str] = OrderedDict()
-        """By path, the content whose footer was read last."""
+        self._footers: OrderedDict[str, _Footer] = OrderedDict()
+        """By path, the one that was read last."""
         self._unused: dict[int, _Footer] = {}
         """By thread, a footer that it has read, until it reads rows. Another's query may read a newer one meanwhile."""
-        self._measured: WeakSet[Part] = WeakSet()
+        self._measured: WeakKeyDictionary[Part, float] = WeakKeyDictionary()
+        """Each with when it was measured, or its content last read."""
 
     def note_measured(self, part: Part) -> None:
         with self._lock:
-            self._measured.add(part)
+            self._measured[part] = time.monotonic()
 
     def note_read(self, part: Part, end: int, data: bytes | memoryview) -> None:
-        if end == part.size and data[-len(_FOOTER_END) :] == _FOOTER_END:
-            now = time.monotonic()
-            with self._lock:
+        now, ends_well = time.monotonic(), end == part.size and data[-len(_FOOTER_END) :] == _FOOTER_END
+        with self._lock:
+            for one in self._readers_of(part):
+                self._measured[one] = now if one.content == part.content else self._measured[one]
+            if ends_well or (part.path in self._footers and data and end - len(data) >= part.size - _TAIL_BYTES):
                 self._footers.pop(part.path, None)
-                self._footers[part.path] = part.content
+                self._footers[part.path] = footer = _Footer(part.path, part.content, part.size, id(part), now)
                 if len(self._footers) > _REMEMBERED:
                     self._footers.popitem(last=False)
                 self._unused = {key: one for key, one in self._unused.items() if now - one.read_at < _FORGOTTEN_S}
-                self._unused[threading.get_ident()] = _Footer(part.path, part.content, part.size, id(part), now)
-        elif self._unused:
-            with self._lock:
+                self._unused[threading.get_ident()] = footer
+            elif self._unused:
                 self._unused = {key: one for key, one in self._unused.items() if one.reader != id(part)}
 
     def note_saved(self, path: str) -> None:
+        """A program that replaces a file is done with it, unless a query has yet to read its rows."""
         with self._lock:
-            self._unused = {key: one for key, one in self._unused.items() if one.path != path}
+            others = {key: one for key, one in self._unused.items() if one.path != path}
+            if len(others) == len(self._unused):
+                self._footers.pop(path, None)
+            self._unused = others
 
     def check_end(self, part: Part) -> None:
         """pyarrow would call the file corrupt, before it reads anything, if the footer's rows lie beyond its end."""
@@ -92,13 +101,24 @@ class Queries:
             raise ConflictError(_CHANGED)
 
     def check_first_read(self, part: Part, start: int, length: int | None) -> None:
+        """What has failed one query is forgotten, since the reader may have been no part of any."""
         with self._lock:
-            measured = [one for one in self._measured if one.path == part.path and not one.closed]
-            seeks_rows = start and length is not None and start + length != part.size
-            footers = self._footers_for(part, measured) if seeks_rows else set()
-        sizes = set() if part in measured else {one.content for one in measured}
-        if footers - {part.content} or (sizes - {part.content} and part.is_json):
+            now, measured = time.monotonic(), self._readers_of(part)
+            seeks_rows = 0 < start < part.size - _TAIL_BYTES and length is not None and start + length != part.size
+            if seeks_rows and self._footers_for(part, measured) - {part.content}:
+                self._footers.pop(part.path, None)
+                raise ConflictError(_CHANGED)
+            earlier = [
+                one for one in measured if one.content != part.content and now - self._measured[one] < _SCANNING_S
+            ]
+        if earlier and part not in measured and part.is_json:
+            with self._lock:
+                for one in earlier:
+                    self._measured.pop(one, None)
             raise ConflictError(_CHANGED)
+
+    def _readers_of(self, part: Part) -> list[Part]:
+        return [one for one in self._measured if one.path == part.path and not one.closed]
 
     def _footers_for(self, part: Part, measured: list[Part]) -> set[str]:
         """The contents whose footers it may be going by. DuckDB keeps an idle reader in the thread that read one."""
@@ -106,5 +126,6 @@ class Queries:
         own = self._unused.pop(part.opener or 0, None)
         if own and time.monotonic() - own.read_at < _SAME_QUERY_S:
             footers.append(own)
-        last = {self._footers[part.path]} if part.path in self._footers else set()
-        return last | {footer.content for footer in footers if footer and footer.path == part.path}
+        if (last := self._footers.get(part.path)) and time.monotonic() - last.read_at < _FORGOTTEN_S:
+            footers.append(last)
+        return {footer.content for footer in footers if footer and footer.path == part.path}

@@ -66,6 +66,7 @@ class Files:
         began_at, repeated = now(), caller is not None and self._comes_back(caller, node)
         checked, node.checked_for = caller and node.checked_for == caller and not node.is_due, 0
         async with self.opened.using(node) as shared, shared.turn:
+            await self._save_earlier_nodes(node, shared)
             if await _is_unmade(node, shared):
                 node.view = node.view or View(self._grid, shared.file, None)
             elif not (node.view and (repeated or node.removed)):
@@ -120,9 +121,10 @@ class Files:
             return await shared.current(size)
         began_at, asking = now(), asyncio.create_task(shared.current(size))
         try:
-            named, moved = await asyncio.gather(
-                self._nodes.find(parent, node.entry.name), self._nodes.has_moved(parent, caller)
+            named, _ = await asyncio.gather(
+                self._nodes.find(parent, node.entry.name), self._nodes.ask_about_path(parent)
             )
+            moved = self._nodes.turns_back(parent, caller)
             if moved or named is not node:
                 raise self._send_back(caller, node, began_at) if named or moved else os_error(errno.ESTALE)
             return await asking
@@ -229,7 +231,21 @@ class Files:
         """With what has been written to mappings."""
         if node.view and any(handle.writes and handle.node is node for handle in self.handles.values()):
             await self.pages.drop([node])
+        if node.entry.cap and self.opened.is_open(node.entry):
+            async with self.opened.using(node) as shared:
+                if earlier := _earlier_writers(node, shared):
+                    await self.pages.drop(other.node for other in earlier)
+                    async with shared.turn:
+                        await self._save_earlier_nodes(node, shared)
         await self.save_node(node)
+
+    async def _save_earlier_nodes(self, node: Node, shared: OpenFile) -> None:
+        for other in _earlier_writers(node, shared):
+            if other.view.unreported:
+                try:
+                    await self._save(other.node, other.view, shared)
+                except FAILURES:
+                    node.incomplete = True
 
     async def save_node(self, node: Node) -> None:
         if node.view and (node.view.changed_ns or node.view.failure):
@@ -329,6 +345,12 @@ class Files:
 
     def _name(self, node: Node) -> str:
         return "/".join([above.entry.name for above in node.upwards()][-2::-1])
+
+
+def _earlier_writers(node: Node, shared: OpenFile) -> list[Handle]:
+    """Those who write to the file through a node whose name has since gone to this one."""
+    writers = (other for other in shared.handles if other.writes and not other.view.failure)
+    return [other for other in writers if other.view is not node.view and not other.node.attached]
 
 
 async def _is_unmade(node: Node, shared: OpenFile) -> bool:

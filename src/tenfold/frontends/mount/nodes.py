@@ -12,6 +12,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.register import Register
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import NotFoundError, TenfoldError
@@ -25,6 +26,7 @@ from tenfold.frontends.mount.view import NOTHING
 
 _WALK_S = 10.0
 """How long after a lookup the kernel may still be on its way through the directory that it was given."""
+_JUST_TOLD_S = 2.0
 
 
 class Nodes:
@@ -103,13 +105,12 @@ class Nodes:
             if node.is_gone and not node.view:
                 node = None
         if not node:
-            on_the_way = known and known.kind is Kind.DIRECTORY
-            node, measured, moved = await asyncio.gather(
-                self.find(parent, name),
-                self._measure_quietly(known),
-                self.has_moved(parent, 0 if on_the_way else caller),
-            )
-            if moved:
+            was_just_told = [above for above in parent.upwards() if now() - above.told_at < _JUST_TOLD_S]
+            path = self.ask_about_path(self.root if known and known.kind is Kind.DIRECTORY else parent)
+            node, measured, _ = await asyncio.gather(self.find(parent, name), self._measure_quietly(known), path)
+            # `mkdir` and its like are not repeated if their lookup fails. They are turned back themselves.
+            misled = not node and any(above in was_just_told for above in _left_behind(parent))
+            if misled and await self._is_at_path(parent, name) and self.turns_back(parent, caller):
                 raise os_error(errno.ESTALE)
             checked = bool(node and (await self._measure_in_walk(node) or (measured and node is known)))
             while node and node.is_gone and not node.view:
@@ -119,7 +120,7 @@ class Nodes:
                     break
                 checked = bool(node and await self._measure_in_walk(node))
         if node:
-            node.checked_for, parent.last_used = caller * checked, name
+            node.checked_for, parent.last_used = caller * (checked and not _left_behind(parent)), name
             if node.kind is Kind.FILE:
                 self.ahead.note_look(parent.cap, node.cap)
         return node
@@ -153,32 +154,39 @@ class Nodes:
                 self.outdate(parent, name)
             return parent.children.get(key)
 
-    async def has_moved(self, folder: Node, caller: int) -> bool:
-        """Asks the grid whether the directories down to this one still have their names.
+    async def ask_about_path(self, folder: Node) -> None:
+        """Detaches those of the directories down to this one that no longer have their names."""
 
-        If not, the request should fail with ESTALE, so that the kernel looks the whole path up again. A program that
-        works inside a directory that has moved then comes back to it, so no thread is told twice.
+        async def ask(above: Node, parent: Node) -> None:
+            with contextlib.suppress(NotFoundError):
+                if (entry := await self.directory(parent).get(above.entry.name)) and entry.names_same(above.entry):
+                    return
+            with contextlib.suppress(OSError):
+                await self.find(parent, above.key)
+
+        await asyncio.gather(
+            *(ask(above, above.parent) for above in folder.upwards() if above.parent and above.attached)
+        )
+
+    def turns_back(self, folder: Node, caller: int) -> bool:
+        """Whether the thread may have come here by a name that is known to lead elsewhere now.
+
+        Its request should then fail with ESTALE, so that the kernel looks the whole path up again. A program that works
+        inside a directory that has moved then comes back to it, so no thread is told twice.
         """
-
-        async def has_moved(above: Node, parent: Node) -> bool:
-            if above.attached:
-                with contextlib.suppress(NotFoundError):
-                    if (entry := await self.directory(parent).get(above.entry.name)) and entry.names_same(above.entry):
-                        return False
-                with contextlib.suppress(OSError):
-                    await self.find(parent, above.key)
-            elif now() - above.told_at > _WALK_S or caller in above.turned_back:
-                return False
-            if not above.attached:
-                above.turned_back.add(caller)
-            return not above.attached
-
-        steps = [has_moved(above, above.parent) for above in folder.upwards() if above.parent and caller]
-        return any(await asyncio.gather(*steps))
+        left = [above for above in _left_behind(folder) if caller and caller not in above.turned_back]
+        for above in left:
+            above.turned_back.add(caller)
+        return bool(left)
 
     async def check_path(self, folder: Node, caller: int) -> None:
-        if await self.has_moved(folder, caller):
+        await self.ask_about_path(folder)
+        if self.turns_back(folder, caller):
             raise os_error(errno.ESTALE)
+
+    async def _is_at_path(self, folder: Node, name: str) -> bool:
+        names = [above.entry.name for above in folder.upwards()][-2::-1]
+        return bool(await GridPath(self.grid, self.root.cap, (*names, name)).find())
 
     async def listing(self, folder: Node) -> list[tuple[str, Kind, int]]:
         """Asks the grid. Each name comes with the kind and the inode number that programs are shown."""
@@ -302,6 +310,12 @@ class Nodes:
         removed = {row.token for row in held if row.state is State.HELD}
         tokens = {*await Register(self.grid, entry).tokens()} - removed
         return len(tokens) if entry.token in removed else max(1, len(tokens))
+
+
+def _left_behind(folder: Node) -> list[Node]:
+    return [
+        above for above in folder.upwards() if above.parent and not above.attached and now() - above.told_at < _WALK_S
+    ]
 
 
 def _subject(node: Node) -> Subject:

@@ -124,6 +124,7 @@ class Operations:
 
     async def link(self, request: Request) -> Reply:
         source, name = self._nodes[kernel.NUMBER.unpack_from(request.body)[0]], _name(request.body, kernel.NUMBER.size)
+        await self._nodes.check_path(source.parent or source, request.caller)
         return self._entry(await self._names.link(source, *self._place(request, name)))
 
     async def unlink(self, request: Request) -> None:
@@ -284,7 +285,9 @@ class Operations:
 
     def _place(self, request: Request, name: str) -> tuple[Node, str]:
         """A name that the request is about to add or remove."""
-        self._spellings.check_change(request.caller, folder := self._nodes[request.node], name)
+        if self._nodes.turns_back(folder := self._nodes[request.node], request.caller):
+            raise os_error(errno.ESTALE)
+        self._spellings.check_change(request.caller, folder, name)
         return folder, name
 
     def _entry(self, node: Node) -> bytes:

@@ -13,10 +13,13 @@ from tenfold.frontends.webdav.copying import Terms, copy
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import reveal
 from tenfold.frontends.webdav.resource import Resource
+from tenfold.frontends.webdav.uploads import key_of
 
 CREATED = "tenfold.created"
 """The key that says whether a MOVE or COPY has made its destination."""
 DESTINATION = "tenfold.destination"
+MOVED = "tenfold.moved"
+"""The key of the versions that a MOVE takes under a lock, without those that the holder has yet to read."""
 
 
 class Arrangeable(Resource):
@@ -33,6 +36,8 @@ class Arrangeable(Resource):
         self.check_writable()
         old, target = self._destination(destination, moving=True)
         seen = old._expected_versions() if old else None
+        if self.provider.locked.concerns(key_of(reveal(destination)), self.environ):
+            self.environ[MOVED] = self.provider.locked.seen_of(self.versions(), self.environ)
         if old and Kind.DIRECTORY in (old.entry.kind, self.entry.kind):
             old._delete()
             seen = None

@@ -51,6 +51,9 @@ class LockedVersions:
         locks = self._shown_by(environ)
         return all(lock.seen.get(key) == now for key, now in versions.items() for lock in locks if lock.covers(key))
 
+    def seen_of(self, versions: Versions, environ: WSGIEnvironment) -> set[str]:
+        return {version for key, version in versions.items() if self.has_seen({key: version}, environ)}
+
     def _shown_by(self, environ: WSGIEnvironment) -> list[_Lock]:
         return list(filter(None, map(self._locks.get, environ.get("wsgidav.ifLockTokenList", ()))))
 

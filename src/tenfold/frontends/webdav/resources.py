@@ -24,7 +24,7 @@ from tenfold.errors import ConflictError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.replaced import by_name
 from tenfold.frontends.streams import Reader, reader_at
-from tenfold.frontends.webdav.arranging import CREATED, DESTINATION, Arrangeable
+from tenfold.frontends.webdav.arranging import CREATED, DESTINATION, MOVED, Arrangeable
 from tenfold.frontends.webdav.conditions import check_if_header
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import CLEANUP, MTIME_NS, reveal
@@ -98,7 +98,10 @@ class Provider(Served):
         elif method in ("MOVE", "COPY") and self.locked.concerns(key_of(reveal(environ[DESTINATION])), environ):
             environ[_FOUND] = {}
             if made := self.get_resource_inst(environ[DESTINATION], environ):
-                self.locked.see(made.versions(), environ)
+                versions = made.versions().items()
+                self.locked.see(
+                    {key: now for key, now in versions if method == "COPY" or now in environ[MOVED]}, environ
+                )
         elif isinstance(found, Document) and (method == "PUT" or (method == "GET" and status.startswith("200"))):
             self.locked.see(found.versions(), environ)
 
