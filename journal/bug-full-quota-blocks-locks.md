@@ -7,4 +7,7 @@ An independent tester of the connectors found it. `SELECT` gave "disk I/O error"
 **Fix.** Leases use the overdraft. Their content is unchanged, so 0.4.0 understands them. A member who is more than 1
 MiB over a lowered quota still blocks the leases that they made.
 
+That case has a test which is expected to fail. A free lease that is not empty would cure it, but 0.4.0 would wait 15 s
+for each.
+
 **Test.** `tests/mount/test_locked_content.py`.

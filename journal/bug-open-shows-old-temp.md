@@ -11,4 +11,6 @@ before it began.
 
 **Cost.** A round trip more when a name has just changed.
 
+An open can still fail with `ESTALE` if its file is replaced twice meanwhile, since the kernel repeats it only once.
+
 **Test.** `tests/mount/test_open_files.py`.

@@ -12,4 +12,7 @@ a thread has read and not yet used counts too, since queries may overlap.
 **Cost.** Queries fail that race with a save: 58 of 381 in the tester's script, with a save every few tenths of a
 second.
 
+A second tester found that a finished query then failed later reads for good. A footer is now forgotten once it has
+failed a read, when the program replaces the file, and after ten minutes.
+
 **Test.** `tests/members/test_fsspec_changing_files.py`.

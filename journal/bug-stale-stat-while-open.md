@@ -8,4 +8,7 @@ An independent tester of the connectors found it. `rsync -a` left a backup old.
 
 **Cost.** A round trip, at most once a second, for a lookup of an open file.
 
+A second tester found that an appender on the old node was then overlooked. Its writes are now saved before an open,
+a rename, a link or a new time under that name.
+
 **Test.** `tests/mount/test_open_files.py`.

@@ -11,4 +11,7 @@ moved, the kernel is made to look the path up again, once for each thread.
 **Cost.** One more read for each level of the path. Opens and lookups do those side by side; a listing, removal or
 rename below the top waits a round trip more.
 
+A second tester found that `mkdir` then failed in a renamed directory: the kernel does not repeat its lookup. The
+request that adds the name is now the one that is turned back.
+
 **Test.** `tests/mount/test_open_files.py`.

@@ -1,8 +1,8 @@
 # Four large reads on a 2 Mbit/s downlink ended as "unavailable"
 
 A change to the uplink made the test of thin downlinks fail, at 1.64 times the files' bytes against a limit of 1.45. The
-code before that change passed it with only 4 of 8 seeds, and at 2 Mbit/s the reads failed with 7 of 8. This was seen in
-the simulator only.
+code before that change passed it with only 4 of 8 seeds, and at 2 Mbit/s the reads failed with 7 of 8. On real processes
+behind a modelled line of 1 Mbit/s, all four reads failed with 0.4.0.
 
 **Cause.** A reply that waited behind others lost its room in the window and was taken for late. More servers were
 asked, which lengthened the queue, until the reads timed out. Streams were also replaced while replies were arriving on
@@ -12,6 +12,7 @@ them, because their echoes waited too.
 that were ahead of it have come. Any packet shows that a stream lives. At 2 Mbit/s all 8 seeds then pass, with 1.13 to
 1.29 times the files' bytes. Excusing a reply whenever any other was arriving did not help.
 
-**Left.** At 1 Mbit/s with the simulator's unlimited queue, 1 seed of 8 still fails and most fetch five times too much.
+**Left.** At 1 Mbit/s one of the four still failed in both real runs. TCP stalls there for over 2 s, so streams are
+replaced and their replies sent again. A test at 0.5 Mbit/s is marked as expected to fail.
 
 **Test.** `tests/simulation/test_thin_downlinks.py`.

@@ -11,4 +11,6 @@ A save that comes while a `MOVE` is under way refuses it, or becomes a conflict 
 
 **Cost.** Locking a directory reads its whole tree.
 
+A second tester found that renaming a folder counted as reading it. Only versions that the holder has seen move along.
+
 **Test.** `tests/mount/test_webdav_conditions.py`.

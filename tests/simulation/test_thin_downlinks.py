@@ -6,6 +6,7 @@ import random
 import pytest
 
 from tenfold.base.waiting import together
+from tenfold.errors import UnavailableError
 from tests.simulation.world import simulated
 
 
@@ -51,6 +52,14 @@ async def test_large_reads_that_share_a_line_of_two_megabits_all_end_well(world)
     device.set_line(2, 20)
     async with asyncio.timeout(30):  # Their bytes take the line 18 s.
         assert await read_all(device, files) == contents
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the first window is far more than such a line brings")
+@simulated(packets=True, seeds=range(3))
+async def test_large_reads_that_share_a_line_of_half_a_megabit_all_end_well(world):
+    (files, contents), device = await saved(world, 4, 1_000_000), world.device()
+    device.set_line(0.5, 20)
+    assert await read_all(device, files) == contents
 
 
 @simulated(packets=True)
