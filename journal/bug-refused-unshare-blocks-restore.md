@@ -6,9 +6,11 @@
 
 **Cause:** Nothing took `next_cap` off again.
 
-**Fix:** An unsharing can be called off until the old file is closed. A refusal does that, and so does a restore.
+**Fix:** An unsharing can be called off until the old file is closed. A refusal does that, and so does a restore. The first fix
+left a mark for the closer to look for, which a tester pointed out that 0.4.0 does not. Now the old file is saved, and the copy
+deleted only if it is unchanged, which stops any release.
 
-**Cost:** Closing a file looks for the mark. An `unshare` of 0.4.0 that is running at that moment does not.
+**Cost:** None.
 
 **Test:** `tests/members/test_unfinished_unsharing.py`, `test_what_was_being_unshared_can_be_restored_and_unshared_again`. The
 case that first showed it passes on real processes.

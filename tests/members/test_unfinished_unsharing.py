@@ -1,5 +1,7 @@
 """An unsharing that was refused or cut off blocks nothing, and a repeat finishes it."""
 
+import itertools
+
 import pytest
 
 from tenfold.errors import OutcomeUnknownError, RefusedError
@@ -30,6 +32,23 @@ async def test_an_unsharing_that_wakes_after_a_restore_loses_nothing():
 
     async for home, _, _ in at_each_step(["put f text"], "unshare f", remove_and_restore):
         assert await home.files() == {"f": "later"}
+
+
+async def test_nor_does_a_restore_that_wakes_in_the_middle_of_an_unsharing():
+    for begun, steps, more in itertools.product(range(8, 24, 3), range(0, 30, 2), (4, 12)):
+        home = await Household.make("put f text")
+        async with home.asleep("unshare f", begun) as unsharing:
+            await home.do("rm f")
+            async with home.asleep("restore f", steps):
+                await unsharing.advance(more)
+        await home.run("restore f")
+        assert await home.files() == {"f": "text"}
+
+
+async def test_an_earlier_trash_is_found_by_a_member_who_has_no_room_to_file_it():
+    async for home in cut_off(["mkdir d", "put d/f text", "rm d/f"], "unshare d"):
+        home.world.quotas["ann"] = -2_000_000
+        assert await home.trash() == ["d/f"]
 
 
 async def test_a_file_in_the_trash_does_not_give_way_to_its_own_copy():

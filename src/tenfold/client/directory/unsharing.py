@@ -6,8 +6,8 @@
    whoever reads one of the names goes on to the copy. So no write is lost, wherever this is cut off.
 4. The names are rewritten, and the old file and its pointers are deleted.
 
-Until step 3 it can be called off, as it is when the copy has no room. That deletes a file whose key follows from the
-fresh one, and then saves the old file, so whoever is about to close it looks again and sees that.
+Until step 3 it can be called off, as it is when the copy has no room. That saves the old file, so whoever would close
+it must first save the copy again, and then deletes the copy unless someone has.
 
 A tree goes from the top down, so that no fresh key is ever put where an old cap could read it. A `next_cap` that is
 found inside it is not fresh for that reason, so that copy is finished and then moved again.
@@ -45,7 +45,6 @@ from tenfold.client.write.once import rekeyed
 from tenfold.errors import ConflictError, DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
-from tenfold.format.crypto import tagged_hash
 from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
 
@@ -84,31 +83,27 @@ async def call_off(name: Name) -> None:
     async def touch(draft: Draft) -> None:
         draft.stand_for_base()
 
+    async def unless_saved(draft: Draft) -> None:
+        if draft.snapshot and draft.snapshot.stat.version != seen:
+            raise ConflictError(f"{entry.name!r} is being unshared")
+
     async def forget(rows: Rows) -> None:
         now = await rows.get(entry.name)
         if is_open and now and now.next_cap == new:
             await rows.set(now.name, now.but(next_cap=None))
-            register = [Register(session, now.superseded()).file.cap] if now.register else []
-            for cap in (WriteCap(new.body), *register):  # A directory's copy lists the files of the original.
-                await rows.discard(Entry.for_cap(now.name, cap, owned=True))
+            if now.register:
+                await rows.discard(Entry.for_cap(now.name, Register(session, now.superseded()).file.cap, owned=True))
 
-    is_open, freeing = False, list[Chore]()
+    copy, seen, is_open = session.file(WriteCap(new.body)), "", False
     with preparing():
-        await session.file(_called_off_cap(new)).delete(missing_ok=True)
+        with suppress(NotFoundError):
+            seen = (await copy.stat()).version
         with suppress(NotFoundError):
             await session.file(entry.write_cap).edit(touch)
             is_open = True
-        await holder.edit(forget, freeing=freeing)
-    for chore in freeing:
-        await asyncio.shield(chore)
-
-
-def _called_off_cap(new: WriteCap) -> WriteCap:
-    return WriteCap(tagged_hash("called-off", new.body))
-
-
-async def _is_called_off(session: Session, new: WriteCap) -> bool:
-    return await presence(session.file(_called_off_cap(new))) is Presence.DELETED
+        if is_open:
+            await copy.delete(missing_ok=True, itself=True, before=unless_saved)
+        await holder.edit(forget)
 
 
 class Unsharing:
@@ -179,7 +174,7 @@ class Unsharing:
                 times = await _Copy(self._session, names, new).take_over()
         except (NoSuchEntryError, DeletedError):
             if not await is_superseded(self._session, entry.but(next_cap=new)):
-                if await _is_called_off(self._session, new):
+                if await presence(self._session.file(new)) is Presence.DELETED:
                     await _call_off_each(names)
                     raise ConflictError(f"the unsharing of {entry.name!r} was called off, so repeat it") from None
                 raise ConflictError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
@@ -268,8 +263,6 @@ class _Copy:
         assert draft.snapshot
         await self._copy(draft.snapshot, draft.displaced)
         await self._check_names()
-        if await _is_called_off(self._session, self._cap):
-            raise NoSuchEntryError
         if self._entry.register:
             confirmed = await Register(self._session, self._entry).confirmed()
             await Register(self._session, self._entry.superseded()).start(_tokens(self._names), confirmed)

@@ -148,14 +148,14 @@ class Walk:
                 await file_and_drop(self._session, directory, rows)
             except (RefusedError, UnavailableError):
                 unfiled = [one for row in rows if (one := unfiled_item(place, row))]
-        filed = await self.in_trash(place)
+        filed = await self.in_trash(place, [item.entry.write_cap for item in unfiled if item.name == EARLIER])
         names = {item.entry.name for item in filed}
         unfiled = [item for item in unfiled if item.entry.name not in names]
         return items + [item for item in filed + unfiled if item.name != EARLIER]
 
-    async def in_trash(self, place: Place) -> list[Item]:
+    async def in_trash(self, place: Place, earlier: Iterable[WriteCap] = ()) -> list[Item]:
         """Also the entries that lead to earlier trashes, and what is in those."""
-        items, trashes = [], [place.trash]
+        items, trashes = [], list(dict.fromkeys([place.trash, *earlier]))
         for trash in trashes:
             _, entries, hidden = await listing(self._session, trash)
             self.hidden += [Edge(trash, row) for row in hidden]
