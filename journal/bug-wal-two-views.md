@@ -10,4 +10,7 @@ wait would have been simpler, but in WAL mode it would wait for as long as the f
 
 **Cost.** A second program's lock fails with `ESTALE` if the file was saved without a lock while the first holds one.
 
+A second tester found that dropping a page which a mapping had changed brought it back whole, over the other node's
+write. Only the bytes that the mapping has changed are now taken, which costs a read before each write to such a view.
+
 **Test.** `tests/mount/test_locked_content.py`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import mmap
 import os
 
 import pytest
@@ -179,6 +180,23 @@ def test_programs_share_a_file_that_another_device_has_renamed_between_their_ope
             os.pwrite(second.fileno(), b"2", 1)
         os.pwrite(first.fileno(), b"3", 2)
     assert stored.read() == b"123."
+
+
+@pytest.mark.parametrize("second_maps", [False, True])
+def test_a_mapped_page_does_not_undo_a_write_under_the_files_new_name(here, root, second_maps):
+    stored = (root / "file").create(b"." * 5000)
+    with open(here / "file", "r+b") as first, mmap.mmap(first.fileno(), 0) as memory:
+        memory[0] = ord("A")
+        (root / "file").rename(root / "renamed")
+        with open(here / "renamed", "r+b", buffering=0) as second:
+            if second_maps:
+                with mmap.mmap(second.fileno(), 0) as other:
+                    other[2] = ord("B")
+                    other.flush()
+            else:
+                os.pwrite(second.fileno(), b"B", 2)
+        memory.flush()
+    assert stored.read() == b"A.B" + b"." * 4997
 
 
 def test_a_file_can_be_written_while_a_link_that_may_only_read_it_is_open(here, grid, root):

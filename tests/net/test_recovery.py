@@ -6,7 +6,6 @@ import pytest
 
 from tenfold.net.answer import Answer
 from tenfold.net.pieces import units_in
-from tenfold.peers.timing import LATE_S
 from tests.net.test_sessions import ask
 from tests.net.test_uplink import percentile, save
 from tests.net.wire import request, wired
@@ -69,7 +68,7 @@ async def test_a_device_whose_streams_are_refused_recovers_with_its_datagrams(wi
     assert [await answers() for _ in range(20)] == [10] * 20
 
 
-@pytest.mark.parametrize(("trip_s", "grown_s"), [(0.005, 0.04), (0.02, 0.04)])
+@pytest.mark.parametrize(("trip_s", "grown_s"), [(0.005, 0.04), (0.02, 0.04), (0.02, 0.015)])
 @wired(servers=10)
 async def test_an_upload_fills_the_line_if_its_route_has_grown_during_a_rest(wire, trip_s, grown_s):
     links = wire.device()
@@ -101,4 +100,4 @@ async def test_what_is_sent_again_after_a_broken_stream_does_not_count_against_t
     while not asking.done():
         silences_s.append(link.silent_s())
         await asyncio.sleep(0.1)
-    assert len(silences_s) > 50 and max(silences_s) < LATE_S
+    assert len(silences_s) > 50 and max(silences_s) < 1

@@ -203,13 +203,12 @@ class Files:
     ) -> None:
         """Writes at an offset, appends without one, and truncates without data."""
         async with (shared := handle.shared).turn:
-            view = handle.view
-            first, start = not view.changed_ns, view.size if offset is None else min(offset, view.size)
-            view.truncate(offset or 0) if data is None else view.write(offset, data)
+            first = not handle.view.changed_ns
+            waits = await self.pages.change(handle, offset, data, mapped=mapped)
             if first or not shared.timer:
                 self._save_later(shared, APPEND_SAVE_S)
-        length = len(data) if data and start == offset else 0
-        await self.pages.note_change(handle, start, length, wait=not mapped)
+        if waits:
+            await self.pages.settle()
 
     async def save(self, handle: Handle, *, closing: bool = False) -> None:
         async with handle.shared.turn:
