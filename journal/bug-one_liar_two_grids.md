@@ -15,4 +15,7 @@ servers, and 14 of them would have to be up. That was not done: `tests/simulatio
 
 **Cost.** From 13 servers on, each round waits for its eighth answer. With three holders silent, it polls, and a file is unavailable if most of the council is away too.
 
+**A bug in the first fix.** Reads needed the spare answer too. A second tester stopped six of 13 servers: the seven others took every slot, and from then on nothing could be read,
+although six witnesses would have done. Reads now take a plain poll. Saves there still need eight servers, because seven are exactly what a liar and six replaced holders look like.
+
 **Test.** `tests/simulation/test_two_grids.py`.

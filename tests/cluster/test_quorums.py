@@ -1,6 +1,5 @@
 """Seven servers save, four read, and fewer give an error, never a wrong answer."""
 
-import contextlib
 import itertools
 import random
 
@@ -45,17 +44,14 @@ async def test_saves_succeed_without_three_servers_and_not_without_four(make_gri
         with pytest.raises(tenfold.UnavailableError):
             await (await client.open(file.cap)).write(0, b"never")
     assert await read_as_a_new_device(grid, file.cap) == expected
-    with contextlib.suppress(tenfold.UnavailableError):  # Six cannot show that the unfinished append will stay.
-        assert await read_as_a_new_device(grid, warm.cap, timeout_s=SHORT_S) in (b"warm", b"warm!")
-    getattr(grid, "start" if fault == "kill" else "resume")(6)
-    assert await read_as_a_new_device(grid, warm.cap, timeout_s=60) in (b"warm", b"warm!")
+    assert await read_as_a_new_device(grid, warm.cap) in (b"warm", b"warm!")
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 async def test_four_servers_serve_reads_and_three_do_not(make_grid, fault):
     grid = make_grid()
     with raw_member(grid) as raw:
-        saved = await raw.announce(await raw.store(raw.build(range(20))))
+        saved = await raw.store(raw.build(range(20)))
     getattr(grid, fault)(0, 1, 2, 5, 7, 9)
     assert await read_as_a_new_device(grid, saved.cap) == saved.plaintext
     getattr(grid, fault)(3)

@@ -66,7 +66,7 @@ class StayWatch:
         forgot = changed_hands or any(server.disks for server in self._world.servers)
         claimed = any(answer.claimed > version.sequence for answer in survey.answers.values())
         unsure = version != survey.choice.floor and (history.liars or (forgot and claimed))
-        if unsure or (history.liars and history.siblings):
+        if unsure or (history.siblings and (history.liars or shown.heard < QUORUM)):
             self._excused.add(shown.header.id)
 
     def _note_given_up(self, survey, base, own):

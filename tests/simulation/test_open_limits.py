@@ -38,15 +38,16 @@ async def test_a_write_that_reached_two_does_not_hide_its_file_while_three_other
     assert await read_afresh(world, file.cap) is not None
 
 
-@known("a version without a notice needs seven holders to know it, or four to have settled it")
+@known("six answers cannot show a twin that is on the other four")
 @simulated(converges=False)
-async def test_a_file_is_read_although_four_holders_fail_straight_after_its_writer(world):
-    file, hand, _, starved = await unfinished(world, 10)
-    for server in hand.holders[6:]:
-        server.kill()
-    starved.release()
+async def test_what_six_holders_show_does_not_lose_to_a_twin_on_the_other_four(world):
+    cap, holders, _ = await split(world, 6, higher=False)
+    for server in holders[6:]:
+        server.pause()
+    shown = await read_afresh(world, cap)
+    world.calm()
     await asyncio.sleep(30)
-    assert await read_afresh(world, file.cap) is not None
+    assert shown in (None, await read_afresh(world, cap))
 
 
 @known("the others must fetch all that the unfinished version changed before they can take the next")

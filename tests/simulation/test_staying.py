@@ -5,10 +5,12 @@ import asyncio
 import pytest
 
 from tenfold.client.api.health import check
+from tenfold.errors import UnavailableError
 from tenfold.protocol.file.summary import is_current, summarize
 from tenfold.protocol.wire.messages import Announce, Fetch, Look, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.by_hand import Hand
+from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
 from tests.simulation.world import simulated
 
@@ -117,3 +119,21 @@ async def test_two_that_have_only_a_lost_later_version_do_not_count_as_having_th
     assert {copy.share for state in states for copy in state.copies if copy.header == saved} == set(range(10))
     health = await hand.device.run(check(hand.device.grid.peers, file.cap.index))
     assert health.shares == sum(is_current(summarize(state)) for state in states) == 8
+
+
+@pytest.mark.parametrize("left", [4, 6])
+@simulated()
+async def test_a_grid_of_ten_goes_on_reading_what_was_being_saved_when_servers_failed(world, left):
+    file, hand, _, starved = await unfinished(world, left)
+    for server in hand.holders[left:]:
+        server.kill()
+    starved.release()
+    assert await read_afresh(world, file.cap) == b"shown"
+
+
+@simulated(servers=14, group_bits=0)
+async def test_six_that_could_all_be_replaced_do_not_show_it(world):
+    file, hand, _, _ = await unfinished(world, 6)
+    device = world.device(timeout_s=4)
+    world.network.partition([device], hand.holders[6:])
+    assert isinstance(await outcome((await device.open(file.cap)).read()), UnavailableError)

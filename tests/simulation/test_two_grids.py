@@ -69,3 +69,21 @@ async def test_one_liar_gets_no_old_read_and_no_save_out_of_them(world):
 async def test_two_liars_get_no_old_read_out_of_them(world):
     branch, _ = await split_with_liars(world, 2)
     assert await outcome(branch.read()) != b"_"
+
+
+@simulated(servers=13, group_bits=0)
+async def test_seven_of_thirteen_go_on_reading_and_eight_save(world):
+    """A save through just seven could be one through a liar and six that have been replaced."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    down = world.holders(file)[:6]
+    for server in down:
+        server.kill()
+    await asyncio.sleep(90)
+    other = await world.device().open(file.cap)
+    assert await other.read() == b"_"
+    assert isinstance(await outcome(other.append(b"A")), UnavailableError)
+    down[0].start()
+    await asyncio.sleep(30)
+    await other.append(b"B")
+    assert await other.read() == b"_B"

@@ -150,8 +150,11 @@ class Round(Witnesses):
 
         await self.signal.until(lambda: left_s() <= 0, left_s())
 
-    async def are_current(self) -> bool:
-        """Whether the witnesses still held their slots, once there are at least four: see `membership/quorum.py`."""
+    async def are_current(self, *, spare: bool = True) -> bool:
+        """Whether the witnesses still held their slots, once there are at least four: see `membership/quorum.py`.
+
+        A read does without the answer to `spare`, or it would fail with seven witnesses where it works with six.
+        """
         groups = self.peers.groups
         if len(self.counted) < WRITE_QUORUM:
             return await groups.confirm(self.index, dict(self.counted))
@@ -159,11 +162,11 @@ class Round(Witnesses):
         def has_eighth() -> bool:
             return len(self.counted) > WRITE_QUORUM
 
-        if has_eighth() or groups.are_poll(self.index, list(self.counted)[1:]):
+        if has_eighth() or groups.are_poll(self.index, list(self.counted)[spare:]):
             return True
         left_s = max((_EIGHTH_S - self.peers.link(key).silent_s() for key in self.pending), default=0.0)
         await self.signal.until(lambda: has_eighth() or not self.pending, left_s)
-        return has_eighth() or await groups.confirm(self.index, dict(self.counted), spare=1) or has_eighth()
+        return has_eighth() or await groups.confirm(self.index, dict(self.counted), spare=spare) or has_eighth()
 
     def lasting_refusal(self) -> RefusedError | None:
         """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""

@@ -144,6 +144,7 @@ class Survey(Round):
             refused=refused,
             returned=returned,
         )
+        choose = partial(choose, are_poll=partial(self.peers.groups.are_poll, self.index))
         overdue = searched = retried = of_seven = False
         pause_s = 0.0
 
@@ -186,7 +187,11 @@ class Survey(Round):
                     await self._search(self.choice.header)
                 case _:
                     break
-        if reading.needs_poll(len(self.counted)) and self.shed < TOO_MANY_SHED and not await self.are_current():
+        if (
+            reading.needs_poll(len(self.counted))
+            and self.shed < TOO_MANY_SHED
+            and not await self.are_current(spare=self.writing)
+        ):
             self.choice, self.unconfirmed = Choice(Verdict.UNAVAILABLE), True
         return self.choice.header if self.choice.verdict is Verdict.FOUND else None
 

@@ -55,6 +55,7 @@ from tenfold.protocol.wire.messages import Report
 
 Source = tuple[bytes, int]
 """A server's key and a share number that it offers."""
+ArePoll = Callable[[Collection[bytes]], bool]
 
 
 class Answer(msgspec.Struct, gc=False):
@@ -178,16 +179,18 @@ def choose(
     refused: Container[bytes] = (),
     returned: Version = NO_VERSION,
     least_sequence: int = 0,
+    are_poll: ArePoll = lambda _: False,
 ) -> Choice:
     """Pick the version to read or build on. `more` says that answers may still come, and `floor` is known to be saved.
 
     `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved", and `refused`
     those of them that four holders had no room for. `returned` is what this reader's last read gave: it does not wait
-    again for better evidence of that. The witnesses' era begins at `least_sequence`.
+    again for better evidence of that. The witnesses' era begins at `least_sequence`. Witnesses that `are_poll` cannot
+    be replaced without one of them.
     """
     if end := final_deletion(answers):
         return Choice(Verdict.FOUND, end, end.version)
-    choice = _choose(answers, more, overdue, floor, writing, unconfirmed, refused, returned)
+    choice = _choose(answers, more, overdue, floor, writing, unconfirmed, refused, returned, are_poll)
     if choice.header and choice.header.sequence < least_sequence:
         # Late answers may yet make seven that vouch for its era.
         return Choice(Verdict.WAIT) if more else Choice(Verdict.BYGONE, choice.header)
@@ -216,6 +219,7 @@ def _choose(
     unconfirmed: Container[bytes],
     refused: Container[bytes],
     returned: Version,
+    are_poll: ArePoll,
 ) -> Choice:
     first = [answer for answer in answers if not answer.again]
     witnesses = [answer for answer in first if answer.counts]
@@ -253,7 +257,7 @@ def _choose(
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
         waited = overdue or least == returned or twins.has_won(header, witnesses)
-        if writing or _stays(answers, header, late(least), len(witnesses), more, waited):
+        if writing or _stays(answers, header, late(least), len(witnesses), more, waited, are_poll):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
     if more or not (overdue or len(first) < len(answers)):
@@ -285,7 +289,9 @@ def _least_acceptable(
     return floor
 
 
-def _stays(answers: Sequence[Answer], header: Header, late: set[bytes], heard: int, more: bool, waited: bool) -> bool:
+def _stays(
+    answers: Sequence[Answer], header: Header, late: set[bytes], heard: int, more: bool, waited: bool, are_poll: ArePoll
+) -> bool:
     """For a version that seven do not acknowledge. `heard` witnesses have answered.
 
     Acknowledgements are better evidence, since they outvote liars. So this waits for them while seven can be had.
@@ -295,7 +301,9 @@ def _stays(answers: Sequence[Answer], header: Header, late: set[bytes], heard: i
     latest = {answer.server: answer for answer in counted}
     if sum(version.id in answer.staying for answer in latest.values()) >= READ_QUORUM:
         return True
-    if sum(version.id not in one.unheld and twins.backs(one, header) for one in latest.values()) < WRITE_QUORUM:
+    backers = [key for key, one in latest.items() if version.id not in one.unheld and twins.backs(one, header)]
+    # A small grid has no stand-ins to make seven, so there only a twin on the holders that are away could undo it.
+    if len(backers) < WRITE_QUORUM and not (heard < WRITE_QUORUM and are_poll(backers)):
         return False
     knowing = [answer for answer in counted if version in latest[answer.server].known and answer.server not in late]
     if waited:

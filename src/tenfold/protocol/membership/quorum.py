@@ -9,7 +9,7 @@ A server that has not caught up since it started may be running on an old disk. 
 4. A save needs seven witnesses, none of which knows of a higher bid for another's slot; one stamp shows that. One of
    them is among those four, so the joiner adopted the save, or its predecessor's word was not among the seven.
 5. A read needs seven such witnesses, or four and a poll that shows none of them replaced.
-6. The one in step 4 may be a liar. So seven need an eighth, or a poll with one answer to spare.
+6. The one in step 4 may be a liar. So seven need an eighth, or a poll, which for a save has one answer to spare.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping
