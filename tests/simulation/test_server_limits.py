@@ -5,16 +5,25 @@ import asyncio
 import pytest
 
 from tenfold.errors import UnavailableError
+from tests.repair.scripts import head
 from tests.repair.test_leaving import replaced_while_away, stored
+from tests.simulation.machines import outcome
 from tests.simulation.planted import swap
 from tests.simulation.test_carried_shares import saved_meanwhile
 from tests.simulation.test_eras import unrecorded
+from tests.simulation.test_membership_schedules import replaced, stored_everywhere
 from tests.simulation.test_returning_disks import put_back
 from tests.simulation.world import simulated
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+async def read_unrecorded(world, file, near):
+    device = world.device()
+    world.network.partition([device], [server for server in world.servers if server not in near])
+    return await outcome(device.run(device.grid.file(file.cap).read()))
 
 
 @known("only so much fits beside the keys; the rest stays in the substitute folders")
@@ -59,3 +68,53 @@ async def test_the_last_save_outlasts_a_crash_after_which_eight_disks_are_back(w
     await new.append(b"?")
     await put_back(world, disks)
     assert await unrecorded(world, new, "read") == content + b"?"
+
+
+@known("the only servers that know of the replacement are down, and every holder of the old view answers")
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    for server in holders[:4]:
+        server.kill()
+    await replaced(world, file, holders[:4])
+    await file.replace(b"v2")
+    for server in holders[4:]:
+        server.wipe()
+    stand_ins = [server for server in world.servers if server not in holders]
+    for server in stand_ins:
+        server.kill()
+    world.calm(dead=stand_ins)
+    await asyncio.sleep(60)
+    assert await read_unrecorded(world, file, holders) != b"v1"
+
+
+@known("no copy of their progress is left that shows them to have gone back")
+@simulated(converges=False)
+async def test_four_machines_that_are_restored_with_their_keys_give_no_old_version(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    backups = {server: server.clone() for server in holders[:4]}
+    for server in holders[7:]:
+        server.kill()
+    await file.replace(b"v2")
+    for server in holders[:7]:
+        server.kill()
+    for server, backup in backups.items():
+        server.revert(backup)
+    world.calm(dead=holders[4:7])
+    await asyncio.sleep(60)
+    assert await read_unrecorded(world, file, holders) != b"v1"
+
+
+@known("only the catalog says where the log begins")
+@simulated(converges=False)
+async def test_a_store_that_has_lost_both_catalogs_keeps_what_is_in_its_log(world):
+    await asyncio.sleep(5)
+    file = await world.device().create(b"just saved")
+    await asyncio.sleep(0.1)
+    for server in world.servers:
+        server.kill()
+    server = world.servers[0]
+    server.restore({name: data for name, data in server.snapshot().items() if not name.startswith("catalog-")})
+    server.start()
+    await world.until(lambda: server.server)
+    assert await head(server, file)
