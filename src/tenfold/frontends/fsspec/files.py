@@ -79,6 +79,7 @@ class VersionReader(io.BufferedReader):
         self._queries: Queries = system.queries
         self.opener: int | None = threading.get_ident()
         """Until the first read."""
+        self._conflict: ConflictError | None = None
         self._turn = threading.RLock()
         self._sought: dict[int, int] | None = None
         """Once DuckDB has it: by thread, where its next read begins. They all seek and then read, with no lock."""
@@ -136,8 +137,14 @@ class VersionReader(io.BufferedReader):
                 self._sought.clear()
             else:
                 super().seek(position)
+        if self._conflict:
+            raise self._conflict
         if self.opener is not None:
-            self._queries.check_first_read(self, self.tell(), length)
+            try:
+                self._queries.check_first_read(self, self.tell(), length)
+            except ConflictError as conflict:
+                self._conflict = conflict  # Other threads of the query must not read on.
+                raise
             self.opener = None
 
     def renew(self) -> bool:
