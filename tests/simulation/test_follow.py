@@ -43,6 +43,17 @@ async def test_an_amended_row_ends_it_with_an_error(world, ledger, amended, from
         assert isinstance(await part(), TenfoldError)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an edit in place and an append give the same version")
+@simulated(converges=False)
+async def test_a_replacement_that_leaves_the_end_in_place_ends_it_with_an_error(world):
+    content = LEDGERS["long"]
+    file = await created(world, content)
+    async with following(world, file, len(content) - 1) as part:
+        await part()
+        await file.replace(b"9" + content[1:] + ROW)
+        assert isinstance(await part(), TenfoldError)
+
+
 @simulated(converges=False)
 async def test_it_goes_on_after_edits_that_leave_the_end_in_place(world):
     content = LEDGERS["long"]
