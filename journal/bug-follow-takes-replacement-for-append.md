@@ -12,4 +12,5 @@ the last version of either.
 **Fix.** None. Marking replacements in the header would end the followers of a synced folder's growing log, which it sends by
 `replace`.
 
-**Test.** `tests/simulation/test_follow.py`: `test_it_goes_on_after_edits_that_leave_the_end_in_place` holds the other side.
+**Test.** `tests/simulation/test_follow.py`: `test_it_goes_on_after_edits_that_leave_the_end_in_place` holds the other side, and
+`test_a_replacement_that_leaves_the_end_in_place_ends_it_with_an_error` is expected to fail.
