@@ -22,6 +22,7 @@ from tests.simulation.machines import SimDevice
 from tests.simulation.taps import kind_of
 
 QUORUM = 7
+OVERDUE_S = 3.0
 
 
 class Shown(NamedTuple):
@@ -63,7 +64,9 @@ class StayWatch:
         self._shown.append(shown)
         history, version = self._world.history, shown.header.version
         changed_hands = any(holder.number for holder in survey.peers.groups.view(survey.index).holders)
-        forgot = changed_hands or any(server.disks for server in self._world.servers)
+        has_waited = shown.end_s - shown.start_s > OVERDUE_S - 0.5
+        is_found = any(version.id in answer.staying for answer in survey.answers.values())
+        forgot = (changed_hands and (has_waited or is_found)) or any(server.disks for server in self._world.servers)
         claimed = any(answer.claimed > version.sequence for answer in survey.answers.values())
         unsure = version != survey.choice.floor and (history.liars or (forgot and claimed))
         if unsure or (history.siblings and (history.liars or shown.heard < QUORUM)):

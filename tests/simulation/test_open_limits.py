@@ -7,7 +7,9 @@ import pytest
 from tenfold.errors import TenfoldError
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.reading import Verdict, choose
-from tenfold.protocol.wire.messages import Announce, Commit, Fetch, Look, Write
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership.adoption import adopt
+from tenfold.protocol.wire.messages import Announce, Commit, Fetch, Look, Propose, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.protocol.test_reading import V2, answers
 from tests.simulation.liars import Liar
@@ -115,3 +117,29 @@ def test_three_shares_on_two_servers_are_enough_to_build_on():
     told = answers("1d 1d 1d 1d 1d 12 12")
     told[-1].copies.append((V2, 9))
     assert choose(told, more=False, overdue=True, writing=True).verdict is Verdict.FOUND
+
+
+@known("six denials cannot pass over an edit that one holder shows")
+@simulated(converges=False)
+async def test_one_holder_with_an_edit_of_unknown_outcome_does_not_block_saves_while_three_are_away(world):
+    file, hand, _, starved = await unfinished(world, 1)
+    for server in hand.holders[7:]:
+        server.kill()
+    starved.release()
+    await assert_saves(world, file.cap)
+
+
+@known("only silence toward their fellows gets holders replaced")
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_four_holders_that_answer_heartbeats_and_ignore_writers_are_replaced(world):
+    file = await world.device().create(b"_")
+    world.hold(Propose, Write, targets=world.holders(file)[:4])
+    await outcome(file.append(b"A"))
+    await asyncio.sleep(300)
+    await assert_saves(world, file.cap)
+
+
+@known("under seven denials cannot show that a file never existed")
+def test_a_joiner_with_six_honest_sources_keeps_no_file_that_a_seventh_has_invented():
+    sources = [FileState()] * 6 + [FileState(doubts=(V2,))]
+    assert adopt(FileState(), V2.index, sources) == FileState()

@@ -116,3 +116,6 @@ async def test_the_rules_give_one_answer_for_every_placement(world):
         answers = [answer(*place) for place in enumerate(pattern)]
         choice = reading.choose(answers, more=False, overdue=True, writing=True)
         assert (choice.verdict, choice.header) == (reading.Verdict.FOUND, headers.get(newest_with(pattern, 4), base))
+        read = reading.choose(answers, more=False, overdue=True)
+        verdict = reading.Verdict.FOUND if readable(pattern) else reading.Verdict.UNDECIDED
+        assert (read.verdict, read.header) == (verdict, choice.header)

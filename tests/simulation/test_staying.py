@@ -56,7 +56,8 @@ async def test_holders_that_cannot_fetch_it_do_not_keep_it_from_being_read(world
 
 
 @pytest.mark.parametrize(
-    ("in_time", "stopped", "content"), [(4, [0], b"shown"), (4, range(6), b"shown"), (3, [9], b"_")]
+    ("in_time", "stopped", "content"),
+    [(4, [0], b"shown"), (4, range(6), b"shown"), (3, [9], b"_"), (3, range(4, 10), b"_")],
 )
 @simulated()
 async def test_what_ten_holders_have_decided_needs_fewer_from_then_on(world, in_time, stopped, content):

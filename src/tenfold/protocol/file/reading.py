@@ -80,6 +80,8 @@ class Answer(msgspec.Struct, gc=False):
     """The ids of those that it has only heard of from its fellows."""
     staying: Collection[bytes] = ()
     """The ids of those that it has found to stay."""
+    unsaved: Collection[bytes] = ()
+    """The ids of those that it has found seven to have got late."""
     stands_in: bool = False
     """It is not one of the file's own ten servers. This is set only where the answer could have twins."""
 
@@ -100,7 +102,16 @@ class Answer(msgspec.Struct, gc=False):
         votes = report.votes or twins.votes_by_order([header for header, _ in copies])
         told = copies, known, floor, claimed, report.receipt
         return cls(
-            server, counts, *told, stamp, slot, late=late, votes=votes, unheld=report.unheld, staying=report.staying
+            server,
+            counts,
+            *told,
+            stamp,
+            slot,
+            late=late,
+            votes=votes,
+            unheld=report.unheld,
+            staying=report.staying,
+            unsaved=report.unsaved,
         )
 
     def echoed(self, own: Report, server: bytes, report: Report) -> "Answer | None":
@@ -115,7 +126,17 @@ class Answer(msgspec.Struct, gc=False):
                 told = [(self.copies[0][0], share)], self.known, self.floor, self.claimed, report.receipt
                 stamp, slot = standing.stamp, standing.slot
                 return Answer(
-                    server, self.counts, *told, stamp, slot, False, report.late, votes, report.unheld, report.staying
+                    server,
+                    self.counts,
+                    *told,
+                    stamp,
+                    slot,
+                    False,
+                    report.late,
+                    votes,
+                    report.unheld,
+                    report.staying,
+                    report.unsaved,
                 )
         return None
 
@@ -244,8 +265,12 @@ def _choose(
             return late(version)
         return late(version) | twins.deniers(version, witnesses)
 
+    def is_open(version: Version) -> bool | None:
+        is_ruled_out = sum(version.id in witness.unsaved for witness in witnesses) >= READ_QUORUM
+        return False if is_ruled_out and late(version) else stands(version)
+
     # A writer gives up its own attempt only as a last resort, since those that have yet to answer may have shown it.
-    least = _least_acceptable(first, witnesses, floor, () if more else refused, denying, stands)
+    least = _least_acceptable(first, witnesses, floor, () if more else refused, denying, is_open)
     if least == NO_VERSION:
         return Choice(Verdict.ABSENT)
     for version in sorted(known, reverse=True):

@@ -225,6 +225,8 @@ class Report(Message):
     """The ids of its doubts that its slot never had a share of. Unlike late ones, it may yet acknowledge them."""
     staying: list[Hash] = msgspec.field(default_factory=list)
     """The ids of those that it has found to stay, although no notice has come: see `reading.findings`."""
+    unsaved: list[Hash] = msgspec.field(default_factory=list)
+    """The ids of those that it has found seven to have got late. They are among its `late` ones too."""
 
 
 class Refused(Message):

@@ -73,7 +73,8 @@ class Reads:
             if state.receipt and grants.is_current(state.grant, standing):
                 report.receipt = state.receipt[0], standing.stamp
         for version, stays in state.findings:
-            (report.staying if stays else report.late).append(version)
+            (report.staying if stays else report.unsaved).append(version)
+        report.late += report.unsaved
         if state.doubts:
             report.unheld = doubts.never_held(self._store, state)
         wanted = request.count and (granted or isinstance(request, Look))
