@@ -13,4 +13,7 @@ wait would have been simpler, but in WAL mode it would wait for as long as the f
 A second tester found that dropping a page which a mapping had changed brought it back whole, over the other node's
 write. Only the bytes that the mapping has changed are now taken, which costs a read before each write to such a view.
 
+A third found two more ways. A plain write now wins over an older mapped one. And since the kernel zeroes a mapped page
+from the end that it knows, zeros over another node's append fail with `ESTALE`.
+
 **Test.** `tests/mount/test_locked_content.py`.

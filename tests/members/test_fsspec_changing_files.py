@@ -110,7 +110,7 @@ def test_a_query_does_not_go_by_the_footer_that_a_later_one_has_read(fs, top):  
         assert len(worker.submit(read_rows).result()) == 10
 
 
-@pytest.mark.parametrize("content", [b'{"amount": 1}', b"plain text"])
+@pytest.mark.parametrize("content", [b'{"amount": 1}', b"plain text", b"[12:00] started"])
 def test_only_json_is_held_to_the_size_that_an_open_file_was_measured_at(fs, top, monkeypatch, content):  # noqa: F811
     monkeypatch.setattr(queries, "_SCANNING_S", 600)
     fs.pipe(path := f"{top}/export", b"{}")

@@ -10,6 +10,7 @@ import sqlite3
 import pytest
 
 import tenfold
+from tenfold.client.directory.removing import lease_cap
 from tenfold.frontends.mount.view import Saved, View
 from tests.live_grid import wait_for
 from tests.mount.mounting import at_once, needs_fuse, sh
@@ -72,6 +73,48 @@ def test_programs_that_opened_different_versions_write_to_one_page_at_once(here,
     at_once(write, 0, 1)
     os.fsync(files[0].fileno())
     assert stored.read() == b"01" * 50
+
+
+@pytest.fixture
+def sharing(here, root, opened):
+    """A file, and two descriptors that opened different versions of it and now both hold a lock."""
+    stored, files = (root / "file").create(), []
+    for filler in b"-.":
+        stored.replace(bytes([filler]) * 5)
+        files.append(opened(here / "file"))
+    for file in files:
+        fcntl.flock(file, fcntl.LOCK_SH)
+    return stored, *files
+
+
+@pytest.mark.parametrize(
+    ("second_maps", "offset", "result"), [(False, 2, b"AAB.."), (True, 2, b"AAB.."), (False, 1, b"AB...")]
+)
+def test_one_holders_mapped_page_does_not_undo_anothers_later_write(sharing, second_maps, offset, result):
+    stored, first, second = sharing
+    with mmap.mmap(first.fileno(), 0) as memory:
+        memory[:2] = b"AA"
+        if second_maps:
+            with mmap.mmap(second.fileno(), 0) as other:
+                other[offset] = ord("B")
+                other.flush()
+        else:
+            os.pwrite(second.fileno(), b"B", offset)
+        memory.flush()
+    assert stored.read() == result
+
+
+def test_one_holders_mapped_page_does_not_zero_what_another_has_appended(here, sharing):
+    stored, first, second = sharing
+    with mmap.mmap(first.fileno(), 0) as memory:
+        os.pwrite(second.fileno(), b"end", 5)
+        os.fsync(second.fileno())
+        with contextlib.suppress(OSError):
+            memory[0] = ord("A")
+            os.pwrite(first.fileno(), b"!", 8)
+            memory.flush()
+    assert stored.read()[5:8] == b"end"
+    here.stop()
 
 
 def test_an_fcntl_lock_covers_every_descriptor_of_its_process(here, root, opened):
@@ -159,14 +202,12 @@ def test_a_member_whose_quota_is_full_can_lock_and_read_a_database(shared_grid, 
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="taking a lease grows it, and it counts against its maker")
-def test_a_colleague_whose_quota_was_lowered_far_does_not_block_a_lock(shared_grid, start_mount, here, root, opened):
-    (root / "file").create(b"x")
+def test_a_colleague_whose_quota_was_lowered_far_does_not_block_a_lock(shared_grid, here, root, opened):
+    stored = (root / "file").create(b"x")
     member = Member(shared_grid, "once a reader")
     member("put", "-", stdin=bytes(3_000_000))
-    theirs = start_mount(member.home, root.cap())
-    with open(theirs / "file") as file:
-        fcntl.flock(file, fcntl.LOCK_SH)
-    theirs.stop()
+    with tenfold.connect_blocking(member.home) as own:  # This is what their lock leaves, once its versions are freed.
+        own.thread.run(lambda: own.twin.create(cap=lease_cap(stored.cap)))
     coop(shared_grid, "quota", "once a reader", "1 MB")
     publish(shared_grid)
     wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)

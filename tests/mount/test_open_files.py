@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import mmap
 import os
 
 import pytest
@@ -169,6 +168,7 @@ def test_a_path_leads_into_the_directory_that_has_just_taken_its_name(here, root
     assert [entry.name for entry in (root / "old/sub").entries()] == ["page"]
 
 
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel keeps a cache for each name, so each has its view")
 @pytest.mark.parametrize("target", ["renamed", "sub/moved"])
 def test_programs_share_a_file_that_another_device_has_renamed_between_their_opens(here, root, target):
     (root / "sub").mkdir()
@@ -182,29 +182,25 @@ def test_programs_share_a_file_that_another_device_has_renamed_between_their_ope
     assert stored.read() == b"123."
 
 
-@pytest.mark.parametrize("second_maps", [False, True])
-def test_a_mapped_page_does_not_undo_a_write_under_the_files_new_name(here, root, second_maps):
-    stored = (root / "file").create(b"." * 5000)
-    with open(here / "file", "r+b") as first, mmap.mmap(first.fileno(), 0) as memory:
-        memory[0] = ord("A")
-        (root / "file").rename(root / "renamed")
-        with open(here / "renamed", "r+b", buffering=0) as second:
-            if second_maps:
-                with mmap.mmap(second.fileno(), 0) as other:
-                    other[2] = ord("B")
-                    other.flush()
-            else:
-                os.pwrite(second.fileno(), b"B", 2)
-        memory.flush()
-    assert stored.read() == b"A.B" + b"." * 4997
-
-
 def test_a_file_can_be_written_while_a_link_that_may_only_read_it_is_open(here, grid, root):
     stored = (root / "file").create(b"old")
     (root / "link").link(grid.path(stored.cap.read_cap()))
     with open(here / "link", "rb"):
         (here / "file").write_bytes(b"new")
     assert stored.read() == b"new"
+
+
+def test_a_link_is_made_between_two_directories_that_another_device_has_renamed(here, root):
+    with contextlib.ExitStack() as stack:
+        for name in "xy":
+            (root / name).mkdir()
+        (root / "x/file").create(b"x")
+        source, target = (os.open(here / name, os.O_DIRECTORY) for name in "xy")
+        for name, folder in zip("xy", (source, target), strict=True):
+            stack.callback(os.close, folder)
+            (root / name).rename(root / f"{name}2")
+        os.link("file", "link", src_dir_fd=source, dst_dir_fd=target)
+    assert (root / "y2/link").open().read() == b"x"
 
 
 MOVED = pytest.mark.xfail(strict=True, raises=OSError, reason="nothing says to which directory a file has been moved")

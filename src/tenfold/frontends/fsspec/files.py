@@ -4,6 +4,7 @@ import atexit
 import gc
 import io
 import os
+import re
 import threading
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -20,6 +21,7 @@ from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import Reader, Replacement, reader_at
 
 READ_BUFFER_BYTES = 4096
+_JSON_START = re.compile(rb'\s*(\[\s*)?\{\s*["}]')
 _WRITING = ("w", "x", "a")
 
 _open_streams: WeakSet[io.BufferedIOBase] = WeakSet()
@@ -101,7 +103,7 @@ class VersionReader(io.BufferedReader):
 
     @property
     def is_json(self) -> bool:
-        return "json" in self.path.rpartition("/")[2].lower() or self.raw.head().lstrip()[:1] in (b"{", b"[")
+        return "json" in self.path.rpartition("/")[2].lower() or bool(_JSON_START.match(self.raw.head()))
 
     def read(self, size: int | None = -1, /) -> bytes:
         with self._turn:

@@ -75,12 +75,12 @@ class Files:
                 if not snapshot or snapshot.header.deleted:
                     snapshot = await self._newest(node, shared, flags, None if repeated or node.removed else caller)
                 if node.view.shows(snapshot) if node.view else repeated or node.stat == snapshot.stat:
-                    node.view = node.view or self._view_of(node, shared, snapshot)
+                    node.view = node.view or self._view_of(shared, snapshot)
                 else:
                     node = await self._succeed(node, shared, snapshot)
                     if caller is not None:
                         raise self._send_back(caller, node, began_at)
-                    node.view = self._view_of(node, shared, await shared.current())
+                    node.view = self._view_of(shared, await shared.current())
             return self._add_handle(node, shared, flags)
 
     async def open_new(self, node: Node, flags: int) -> Handle:
@@ -89,15 +89,10 @@ class Files:
             node.view = View(self._grid, shared.file, base, shared.make)
             return self._add_handle(node, shared, flags)
 
-    def _view_of(self, node: Node, shared: OpenFile, snapshot: Snapshot) -> View:
-        """It joins those who hold locks, and those who opened the file before another device renamed it.
-
-        A process that holds an `fcntl` lock need not take it again for each descriptor that it opens.
-        """
-        homes = [other for other in shared.handles if other.node.entry.counted and node.entry.counted]
-        renamed = [other.view for other in homes if other.node.names == node.names == 1]
-        same = (view for view in (shared.locked_view, *renamed) if view and view.shows(snapshot))
-        return next(same, None) or View(self._grid, shared.file, snapshot)
+    def _view_of(self, shared: OpenFile, snapshot: Snapshot) -> View:
+        """A process that holds an `fcntl` lock need not take it again for each descriptor that it opens."""
+        locked = shared.locked_view
+        return locked if locked and locked.shows(snapshot) else View(self._grid, shared.file, snapshot)
 
     def _add_handle(self, node: Node, shared: OpenFile, flags: int) -> Handle:
         view = node.view
@@ -316,6 +311,7 @@ class Files:
             if not others:
                 view.close()
             if not any(other.node is node for other in others):
+                node.unsure_from = None
                 node.view, node.cached_version = None, view.saved.version if view.is_plain else ""
                 node.note(view.saved)
         self.opened.leave(shared)

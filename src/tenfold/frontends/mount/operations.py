@@ -124,7 +124,7 @@ class Operations:
 
     async def link(self, request: Request) -> Reply:
         source, name = self._nodes[kernel.NUMBER.unpack_from(request.body)[0]], _name(request.body, kernel.NUMBER.size)
-        await self._nodes.check_path(source.parent or source, request.caller)
+        await self._check_paths(request, source.parent or source, self._nodes[request.node])
         return self._entry(await self._names.link(source, *self._place(request, name)))
 
     async def unlink(self, request: Request) -> None:
@@ -279,9 +279,13 @@ class Operations:
         name, new_name = map(clean_name, _texts(request.body, start))
         source, target = (self._nodes[request.node], name), (self._nodes[parent], new_name)
         self._spellings.check_change(request.caller, *target)
-        await each({source[0], target[0]}, partial(self._nodes.check_path, caller=request.caller))
+        await self._check_paths(request, source[0], target[0])
         await self._names.rename(*source, *target, request.caller, replace=replace)
         self._spellings.forget(*source)
+
+    async def _check_paths(self, request: Request, *folders: Node) -> None:
+        """Each is checked even if another fails, since the kernel repeats a request only once."""
+        await each(set(folders), partial(self._nodes.check_path, caller=request.caller))
 
     def _place(self, request: Request, name: str) -> tuple[Node, str]:
         """A name that the request is about to add or remove."""
