@@ -79,7 +79,9 @@ async def test_a_save_goes_on_when_it_hears_that_a_silent_holder_has_been_replac
     holders[8].resume()
     holders[9].resume()
     holders[1].latency_s = holders[2].latency_s = 0.001
+    paused_s = world.clock()
     await world.until(lambda: holders[0] not in world.holders(file), 3600)
+    file.device.skew_s -= world.clock() - paused_s  # After so long a pause, it would not use its standing claim.
     claims, headers = sent_by(world, file, Propose), sent_by(world, file, Write)
     await file.append(b"A")
     assert (len(claims), len(headers)) == (0, 1)
