@@ -232,6 +232,7 @@ def test_stopping_straight_after_a_program_gives_its_lock_back(here, there):
 
 def test_fusermount_ends_the_command_and_a_kill_leaves_no_mount(here, there):
     subprocess.run(["fusermount3", "-u", here.path], check=True)
+    here.path.rmdir()  # A mount namespace that another test has just made keeps a copy of the mount until then.
     assert here.process.wait(60) == 0
     there.stop(signal.SIGKILL)
     wait_for(lambda: not is_mounted(there.path))
