@@ -6,10 +6,8 @@
 
 **Cause:** The fix of a colleague's save deleting a whole tree passed over every tree with another member's file.
 
-**Fix:** The member's own parts of such a tree give way. Each is first removed like any name, and deleted only if the tree is then
-still in the trash. Otherwise it is restored.
+**Fix:** None: it is open. Deleting only the member's own parts of such a tree was tried and undone, because a restore could then
+lose files: see `bug-restore-races-giving-way-both-lose.md`. Nothing is lost by this bug, and `trash empty` frees the space.
 
-**Cost:** If the tree is restored just then and the saving device dies, those files are in the trash and not under their names.
-
-**Test:** `tests/members/test_giving_way.py`, `test_of_a_tree_with_a_colleagues_files_only_the_members_own_give_way` and the next.
-The case that first showed it passes on real processes.
+**Test:** `tests/members/test_known_limits.py`, `test_a_members_files_give_way_in_a_removed_tree_that_has_a_colleagues_too`, which
+is expected to fail.

@@ -6,10 +6,10 @@
 
 **Cause:** Any tree with one byte of the saver's could give way, whole.
 
-**Fix:** Only the saver's own parts of such a tree go. The first fix passed the tree over: see
-`bug-colleagues-directory-pins-my-trash.md`.
+**Fix:** A tree with another member's file is passed over. Deleting only the saver's files in it was rejected: a tree that is
+restored meanwhile would lose live files.
 
-**Cost:** None.
+**Cost:** Such a tree keeps its space until it expires or is emptied.
 
-**Test:** `tests/members/test_giving_way.py`, `test_of_a_tree_with_a_colleagues_files_only_the_members_own_give_way`. The case
-that first showed it passes on real processes.
+**Test:** `tests/members/test_giving_way.py`, `test_a_tree_with_a_colleagues_file_is_passed_over`. The case that first showed it
+passes on real processes.

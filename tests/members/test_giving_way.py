@@ -22,34 +22,30 @@ async def test_a_colleagues_quota_costs_a_member_none_of_their_trash():
     await home.do(f"restore {names[-1]}")
 
 
-async def mixed_tree(seed=0):
-    home = await Household.make("mkdir project/sub", "put project/film text", seed=seed)
-    await home.do("fill project/sub/video 500000", "put project/sub/comment nice", member="sam")
-    await home.do("rm-r project")
+async def test_a_tree_with_a_colleagues_file_is_passed_over():
+    home = await Household.make("mkdir project", "put project/film text")
+    await home.do("put project/comment nice", "fill junk 500000", member="sam")
+    await home.do("rm-r project", "rm junk")
     leave_room(home, "sam", 0)
-    return home
-
-
-async def test_of_a_tree_with_a_colleagues_files_only_the_members_own_give_way():
-    home = await mixed_tree()
     await home.do("fill new 300000", member="sam")
-    await home.do("restore project")
-    files = await home.files()
-    assert files["project/film"] == "text" and "project/sub/video" not in files
+    assert await home.trash() == ["project"]
 
 
-async def test_none_of_them_does_once_the_tree_is_restored():
-    kept = 0
+async def test_a_restore_that_meets_a_refused_save_brings_back_the_whole_tree():
     for steps in itertools.count():
-        home = await mixed_tree(steps)
-        async with home.asleep("fill new 300000", steps, member="sam") as sleeper:
-            await home.do("restore project")
+        home = await Household.make("mkdir p/a", "mkdir p/b", "put p/a/note nice", "put p/b/note nice", seed=steps)
+        await home.do("fill p/a/film 500000", "fill p/b/film 500000", member="sam")
+        before = await home.files()
+        await home.do("rm-r p")
+        leave_room(home, "sam", 0)
+        async with home.asleep("fill new 800000", steps, member="sam") as sleeper:
+            await home.do("restore p")
             restored = await home.files()
-        assert restored.items() <= (await home.files()).items()
-        kept += "project/sub/video" in restored
+        if sleeper.error:
+            assert before == restored == await home.files()
         if not sleeper.slept:
             break
-    assert kept
+    assert steps
 
 
 @pytest.mark.parametrize("removal", [["rm-r trip"], ["rm trip/photo", "rm trip"]], ids=len)

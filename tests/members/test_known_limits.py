@@ -83,3 +83,28 @@ async def test_a_rename_that_fails_leaves_no_counts_on_its_source(shared_grid):
         with suppress(UnavailableError):
             await grid.directory(root.root).edit(fail)
         assert not (await other.append(b"b", once="till:1")).repeated
+
+
+@pytest.mark.xfail(strict=True, reason="a removed tree gives way only whole, so not if it has a colleague's file")
+async def test_a_members_files_give_way_in_a_removed_tree_that_has_a_colleagues_too():
+    home = await Household.make("mkdir project", "put project/comment nice")
+    await home.do("fill project/video 500000", member="sam")
+    await home.do("rm-r project")
+    home.world.quotas["sam"] = home.world.used_bytes("sam")
+    await home.do("fill new 300000", member="sam")
+    await home.do("restore project")
+    assert (await home.files())["project/comment"] == "nice"
+
+
+@pytest.mark.xfail(strict=True, reason="only a walk of all the member's trees tells whether an alias is in the trash")
+async def test_a_link_between_two_aliases_reads_no_unrelated_directory():
+    async def steps_taken(unrelated):
+        home = await Household.make("mkdir a", "mkdir b", "put a/f text", "alias a a", "alias b b")
+        await home.do(*(f"mkdir a/{number}" for number in range(unrelated)))
+        grid = home.session(steps=10**6)
+        source, target = [grid.path(await home.cap(name)) / "f" for name in "ab"]
+        await target.link(source)
+        await grid.chores.close()
+        return 10**6 - grid.steps
+
+    assert await steps_taken(30) < await steps_taken(0) + 30

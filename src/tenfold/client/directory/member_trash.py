@@ -16,7 +16,7 @@ from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, State
-from tenfold.client.directory.giving_way import GivingWay, Piece, delete_pieces
+from tenfold.client.directory.giving_way import GivingWay
 from tenfold.client.directory.recounting import recount
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import notes_cap
@@ -26,7 +26,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash import discard, finish_freeing, half_freed, seems_due, split_by_age, unexpired
 from tenfold.client.directory.trashed import trash_cap
-from tenfold.client.directory.walking import Place, Walk, listing
+from tenfold.client.directory.walking import Item, Place, Walk, listing
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
@@ -160,14 +160,14 @@ class MemberTrash:
                 return True
         if reach.aliases is None:
             return False
-        chosen: list[Piece] = []
+        chosen: list[Item] = []
         found_bytes = 0
         in_use = {refusal.index, *reach.aliases, *self._spared}
         async with aclosing(GivingWay(session, reach, refusal.owner, in_use).oldest_first()) as entries:
-            async for piece, size in entries:
-                chosen.append(piece)
+            async for item, size in entries:
+                chosen.append(item)
                 if (found_bytes := found_bytes + size) >= refusal.short_bytes:
-                    await delete_pieces(session, chosen)
+                    await discard(session, chosen)
                     return True
         self._too_little[refusal.owner] = self._searches, found_bytes
         return False
