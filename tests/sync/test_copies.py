@@ -11,7 +11,7 @@ import pytest
 from tenfold import Kind
 from tenfold.client.directory import ancestry
 from tenfold.format.caps import WriteCap
-from tenfold.frontends.sync.copies import RestoredError
+from tenfold.frontends.sync.copies import MissingError, RestoredError
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, is_revived
 from tenfold.frontends.sync.record import Record
@@ -195,3 +195,16 @@ def test_a_record_that_was_restored_in_place_is_not_written_to_on_closing(a, bac
         with pytest.raises(RestoredError):
             folder.check_present()
     assert (a / ".tenfold-sync/synced.db").read_bytes() == (backup / ".tenfold-sync/synced.db").read_bytes()
+
+
+def test_the_log_is_not_played_into_a_record_that_was_restored_with_its_lock(a):
+    a.write({"f": b"f"})
+    a.once()
+    a.shell("tar cf ../backup.tar .")
+    with closing(Folder(a.top, a.home)) as folder:
+        folder.record.note("later", b"than the backup")
+        a.shell("tar xf ../backup.tar")
+        with pytest.raises(MissingError):
+            folder.check_present()
+    with closing(Folder(a.top, a.home)) as folder:
+        assert "later" not in folder.record.notes

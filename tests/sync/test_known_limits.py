@@ -15,6 +15,7 @@ from tenfold.frontends.sync.planner import Do, Step
 from tests.sync.test_databases import make
 from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import Killed, planned
+from tests.sync.test_staying_out import rotated_while_stopped
 
 
 def known(reason):
@@ -131,3 +132,8 @@ def test_a_folder_that_is_emptied_with_long_pauses_deletes_nothing():
     patience.note_scan([], 100, 0, 0)
     patience.note_scan(["first"], 99, 1, 1)  # `mv * /mnt/stick` then takes ten minutes over the second file.
     assert patience.due_at(Step(Do.REMOVE_REMOTE, "first")) > 600
+
+
+@known("it cannot be told from a new file that has got its inode number at the next mount")
+def test_a_left_out_file_on_fat_that_is_written_to_and_rotated_to_any_name_stays_out(tmp_path, monkeypatch):
+    assert not rotated_while_stopped(tmp_path, monkeypatch, "yesterday", "written to")

@@ -1,6 +1,7 @@
 """A move that has had to wait takes only what was moved, and does not wait for ever."""
 
 import random
+import shutil
 
 import pytest
 
@@ -68,3 +69,14 @@ def test_a_file_that_has_taken_the_old_name_is_not_moved_once_the_new_directory_
     (root / "own/draft").remove(), (root / "own/draft").create(b"private")
     a.once()
     assert on_grid() == {"team/draft": b"for the team", "own/draft": b"private", "other": b"other"}
+
+
+@pytest.mark.parametrize("common", [{}, {"own/proj/__init__.py": b""}])
+def test_a_new_directory_with_the_old_name_does_not_follow_a_colleagues_move(a, root, on_grid, common):
+    a.write({"own/proj/main.py": b"main", "team/doc": b"doc"} | common)
+    a.once()
+    (root / "own/proj").rename(root / "team/proj")
+    shutil.rmtree(a / "own/proj")
+    a.write({"own/proj/private.py": b"private"} | common)
+    a.once()
+    assert [path for path in on_grid() if "private" in path] == ["own/proj/private.py"]

@@ -176,3 +176,86 @@ def test_what_is_kept_out_stays_out_when_an_older_backup_is_restored(a, root, on
     restore(tmp_path / "backup", a.top, "by renaming")
     a.once()
     assert SECRET not in on_grid().values() and ".env" in a.status()["kept_out"]
+
+
+def test_a_new_file_that_gets_a_left_out_ones_inode_number_at_the_next_mount_is_sent(tmp_path, monkeypatch):
+    monkeypatch.setattr(system, "_LIBC", None)
+    (tmp_path / LIST).write_text("*.log"), (tmp_path / "app.log").write_bytes(b"log")
+    os.utime(tmp_path / "app.log", (1, 1))
+    (folder := Scanned(tmp_path)).offered()
+    (tmp_path / "app.log").rename(tmp_path / "photo")  # This only hands the number on, as a mount does.
+    (tmp_path / "photo").write_bytes(b"photo"), (tmp_path / "app.log").write_bytes(b"log, and more")
+    folder.restart()
+    assert folder.offered() == {b"photo"}
+
+
+def test_a_new_file_beside_a_left_out_one_is_sent_after_their_directory_is_renamed(a, root, on_grid):
+    a.write({LIST: b"app", "proj/main.go": b"main", "proj/app": b"program"})
+    a.once()
+    a.write({"proj/app_test.go": b"work"})
+    (root / "proj").rename(root / "renamed")
+    a.once()
+    assert on_grid() == {LIST: b"app", "renamed/main.go": b"main", "renamed/app_test.go": b"work"}
+
+
+@pytest.mark.parametrize(("command", "name"), [("mv draft log.txt", "log.txt"), ("echo new > blog.md", "blog.md")])
+def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_deleted(a, on_grid, command, name):
+    a.write({LIST: b"log", "log": b"log", "draft": b"draft", "other": b"other"})
+    a.once()
+    a.shell(f"rm log && {command}")
+    a.once()
+    assert name in on_grid()
+
+
+def test_a_new_folder_in_the_place_of_a_removed_one_keeps_nothing_out(a, root):
+    (root / "old").mkdir(), (root / "new").mkdir(), (root / "new/data").create(b"theirs")
+    cap, a.cap = a.cap, f"{a.cap}/old"
+    a.write({LIST: b"data\n*.pdf", "data": b"old", "report.pdf": b"old"})
+    a.once()
+    shutil.rmtree(a.top)
+    (a / ".tenfold-sync").mkdir(parents=True)
+    a.cap = f"{cap}/new"
+    a.write({"report.pdf": b"mine"})
+    a.once()
+    assert a.files() == {"data": b"theirs", "report.pdf": b"mine"} and not a.status()["kept_out"]
+
+
+def test_what_is_kept_out_stays_out_when_the_folder_is_restored_without_its_record(a, root, on_grid):
+    a.write({LIST: b".env", ".env": SECRET})
+    a.once()
+    (root / LIST).put(b"")
+    a.once()
+    shutil.rmtree(a.top)
+    (a / ".tenfold-sync").mkdir(parents=True)
+    a.write({LIST: b"", ".env": SECRET})
+    a.once()
+    assert on_grid() == {LIST: b""}
+
+
+@pytest.mark.parametrize(("old", "new"), [(".env", ".envbak"), ("keys", "old_keys2")])
+def test_a_longer_name_needs_no_dot(tmp_path, old, new):
+    (tmp_path / LIST).write_text(old), (tmp_path / old).write_bytes(SECRET)
+    (folder := Scanned(tmp_path)).offered()
+    save(tmp_path / old, b"a new secret")
+    (tmp_path / old).rename(tmp_path / new)
+    assert not folder.offered()
+
+
+def rotated_while_stopped(top, monkeypatch, name, how):
+    """What is offered once a left-out file has been renamed and made anew, on a disk with no times of birth."""
+    monkeypatch.setattr(system, "_LIBC", None)
+    (top / LIST).write_text("*.log"), (log := top / "app.log").write_bytes(SECRET)
+    os.utime(log, (1, 1))
+    (folder := Scanned(top)).offered()
+    if how == "written to":
+        log.write_bytes(b"a new secret")
+    else:
+        shutil.copy2(log.rename(top / ".tenfold-sync/holds the old number"), log)
+    log.rename(top / name), log.write_bytes(b"the next")
+    folder.restart()
+    return folder.offered()
+
+
+@pytest.mark.parametrize(("name", "how"), [("app.old", "written to"), ("yesterday", "mounted again")])
+def test_a_file_that_is_rotated_between_two_runs_stays_out(tmp_path, monkeypatch, name, how):
+    assert not rotated_while_stopped(tmp_path, monkeypatch, name, how)

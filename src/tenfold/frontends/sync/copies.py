@@ -52,6 +52,7 @@ class _Mark(msgspec.Struct):
     lock: str = ""
     """Both are identities."""
     turn: int = 0
+    directory: bytes = b""
 
 
 def mark_of(top: Path, home: Path) -> Path:
@@ -90,8 +91,18 @@ class Origin:
         self._turn = max(self._turn, mark.turn) if is_behind else self._turn
         self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -OLDER_S
         self.spare = Spare(self._mark.with_suffix(".left-out"), self._is_copy) if self._mark else None
+        self.directory = mark.directory
+        """The index of the directory that this device last synced at this path."""
         self._shown = b""
         self._show_turn()
+
+    def bind(self, directory: bytes, *, is_new_folder: bool) -> None:
+        """What an earlier folder at this path left out does not count for a new one."""
+        if self.spare and is_new_folder:
+            with suppress(OSError):
+                self.spare.file.unlink()
+        self.directory = directory
+        self._write_mark(self._turn)
 
     def check(self) -> None:
         """Raises if the record has been replaced since it was opened."""
@@ -156,7 +167,8 @@ class Origin:
         if self._mark:
             with suppress(OSError):  # A device's folder may be read-only.
                 self._mark.parent.mkdir(0o700, exist_ok=True)
-                write_in_place(self._mark, msgspec.json.encode(_Mark(*self._identities, turn)).ljust(_MARK_BYTES))
+                mark = _Mark(*self._identities, turn, self.directory)
+                write_in_place(self._mark, msgspec.json.encode(mark).ljust(_MARK_BYTES))
 
 
 def _identity(place: Path) -> str:

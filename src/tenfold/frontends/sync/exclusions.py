@@ -162,7 +162,7 @@ class Exclusions:
             # Only what is older than its mount can be in a lower layer.
             mounted = birth_of(root) if (root := mount_above(self._file.parent)) else 0
             fickle = {path for path in noted if birth_of(noted[path][0]) < mounted}
-        others = [was.local.identity for was in list(self._synced.values())] if fickle else []
+        others = [was.local.identity for was in list(self._synced.values())]
         return Likeness(self._top, noted, fickle, others, same_inodes=self._has_scanned)
 
     def keep_hideouts(self, hideouts: dict[str, Hideout]) -> None:
@@ -187,7 +187,7 @@ class Exclusions:
             was = self._synced.get(path)
             is_new = not (was or path in nodes or before in self._synced or identity in self._places)
             if self._likeness and is_new and known == path:
-                known = self._likeness.former_path(before, identity, is_directory) or path
+                known = self._likeness.former_path(path, before, identity, is_directory) or path
             is_shared = was and (was.local.identity == identity or (was.local.kind is Kind.FILE and not is_directory))
             names = (path,) if is_shared else (path, before, known)
             rule = next((self._noted[at].rule for at in names if at in self._noted), "")

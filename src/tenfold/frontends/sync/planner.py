@@ -201,9 +201,8 @@ class _Side:
         others = (self.tree[at] for at in self.unlike) if was.identity in self.identities else ()
         if any(one.identity == was.identity and not one.skip for one in others):
             return False
-        under = self.was if was.kind is Kind.DIRECTORY else ()
-        files = [at for at in under if at.startswith(f"{path}/") and self.was[at].kind is not Kind.DIRECTORY]
-        return not files or any(at in self.tree and not has_changed(self.tree[at], self.was[at]) for at in files)
+        files = (at for at in self.was if at.startswith(f"{path}/") and self.was[at].kind is not Kind.DIRECTORY)
+        return was.kind is not Kind.DIRECTORY or any(_is_same(self.tree.get(at), self.was[at]) for at in files)
 
     def is_directory(self, path: str) -> bool:
         return path in self.tree and self.tree[path].kind is Kind.DIRECTORY

@@ -176,7 +176,7 @@ class Record:
     def close(self) -> None:
         """If a restore has reached it, the log that this process has open must not be played into what that brought."""
         with suppress(OSError):
-            if self.is_restored and _inode(self._log) == self._log_inode:
+            if (self.is_restored or _inode(self.path) != self.inode) and _inode(self._log) == self._log_inode:
                 os.truncate(self._log, 0)
         self._connection.close()
 

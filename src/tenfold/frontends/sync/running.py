@@ -88,12 +88,16 @@ async def _bind(folder: Folder, grid: Grid, cap: Cap) -> None:
     Only the copy that `tenfold unshare` made is the same directory. The record holds for it too.
     """
     record = folder.record
-    if record.synced and (index := record.notes.get("directory", b"")) != cap.index:
+    index = record.notes.get("directory", b"") if record.synced else folder.origin.directory or cap.index
+    is_another = index != cap.index
+    if is_another:
         header = await grid.file(cap).own_header()
-        if not ancestry.descends(header.section(Tag.ANCESTORS), cap, index):
-            raise BadInputError(
-                f"{folder.top} is synced with another directory. To merge it with this one, delete {record.path} first"
-            )
+        is_another = not ancestry.descends(header.section(Tag.ANCESTORS), cap, index)
+    if is_another and record.synced:
+        raise BadInputError(
+            f"{folder.top} is synced with another directory. To merge it with this one, delete {record.path} first"
+        )
+    folder.origin.bind(cap.index, is_new_folder=is_another)
     record.note("directory", cap.index)
 
 
