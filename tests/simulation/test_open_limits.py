@@ -143,3 +143,35 @@ async def test_four_holders_that_answer_heartbeats_and_ignore_writers_are_replac
 def test_a_joiner_with_six_honest_sources_keeps_no_file_that_a_seventh_has_invented():
     sources = [FileState()] * 6 + [FileState(doubts=(V2,))]
     assert adopt(FileState(), V2.index, sources) == FileState()
+
+
+@known("six answers cannot show what is on the other four")
+@simulated(converges=False)
+async def test_six_holders_do_not_show_less_than_the_other_four_have_shown(world):
+    file, hand, _, _ = await unfinished(world, 4)
+    for server in hand.holders[4:]:
+        server.pause()
+    shown = await read_afresh(world, file.cap)
+    for server in hand.holders[:4]:
+        server.pause()
+    for server in hand.holders[4:]:
+        server.resume()
+    later = await read_afresh(world, file.cap)
+    assert shown is None or later in (None, shown)
+
+
+@known("one of the four can adopt from six that lack it")
+@simulated(converges=False)
+async def test_what_four_holders_show_stays_although_one_of_them_loses_its_disk(world):
+    file, hand, _, starved = await unfinished(world, 4)
+    for server in hand.holders[4:]:
+        server.kill()
+    shown = await read_afresh(world, file.cap)
+    for server in hand.holders[:4]:
+        server.kill()
+    starved.lift()
+    hand.holders[0].wipe()
+    for server in hand.holders[0], *hand.holders[4:]:
+        server.start()
+    await asyncio.sleep(30)
+    assert shown in (None, await read_afresh(world, file.cap))
