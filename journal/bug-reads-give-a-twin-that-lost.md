@@ -10,6 +10,10 @@ the holder that had voted against it among its denials.
 **Fix.** A reader passes over a version that seven lack, got late or have voted against, once a holder has recorded that it lost. Doing so
 before any verdict made reads pass over the twin that was about to win, which `test_siblings.py` caught.
 
+That fix caused a new bug, which the same case showed on a loaded machine in five runs of nine. If one holder had recorded the other outcome, a reader that heard
+all ten passed over the winner that readers of seven showed. So the rule now spares a version that four have recorded as the winner. Nine runs of nine then passed.
+
 **Cost.** None with ten answers.
 
 **Test.** `test_a_read_does_not_go_on_to_a_twin_that_seven_deny` in `tests/simulation/test_passed_over.py`.
+For the second bug, `test_ten_holders_show_the_winning_twin_that_seven_of_them_show` in `tests/protocol/test_reading.py`.

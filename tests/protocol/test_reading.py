@@ -217,3 +217,18 @@ def test_an_echoed_answer_is_the_one_that_its_report_gives():
         echoes += echoed is not None
         assert echoed in (None, Answer.of(b"b", True, other, parse_statement))
     assert echoes > 30
+
+
+def test_ten_holders_show_the_winning_twin_that_seven_of_them_show():
+    """Three got it late, four others had its twin first, and one of those has recorded the wrong outcome."""
+    winner, loser = sorted((version(2, saved=V1, size=size) for size in (0, 1)), key=lambda twin: twin.id)
+
+    def told(server):
+        copies = [(header.raw, server) for header in (V1, winner, loser)]
+        against, lost = winner if server > 5 else loser, winner if server == 9 else loser
+        report = Report(Standing(server, True, 0), copies, [], claim(99).raw, notice(V1).raw, 0)
+        report.votes, report.late = Votes((against.version,), (lost.version,)), [loser.id, *[winner.id] * (server < 3)]
+        return Answer.of(bytes([server]), True, report, parse_statement)
+
+    for heard in 7, 10:
+        assert choose([told(server) for server in range(heard)], more=heard < 10).header == winner

@@ -263,6 +263,8 @@ def _choose(
         """Repair restores only the twin that wins, so a reader must not go on to one that cannot have been saved."""
         if writing or version.sequence == floor.sequence or not any(version in one.votes.lost for one in witnesses):
             return late(version)
+        if twins.has_won(known[version], witnesses):  # Readers that hear fewer show it, whatever the odd holder says.
+            return late(version)
         return late(version) | twins.deniers(version, witnesses)
 
     def is_open(version: Version) -> bool | None:
