@@ -1,17 +1,20 @@
-# The last saves on substitute folders stay behind after a crash
+# A crash on substitute folders left the last saves behind
 
-**Found by** an independent tester of the fix for
-[putting-disks-back-loses-new-files](bug-putting-disks-back-loses-new-files.md).
+**Found by** an independent tester of the servers.
 
-**How it showed.** Ten servers were killed on substitute folders while a large file was appended to, and came up with
-their real disks. The file was unavailable.
+**How it showed.** Eight servers ran on empty folders while a 20 MB file was appended to. They were killed and came up
+with their real disks, as after a reboot. The file was unavailable, and salvaging it lacked a confirmed append.
 
-**Cause.** Its header is logged at once, and its share is copied later.
+**Cause.** Shares were copied beside the keys after the acknowledgement, and whole for each version, so the copy was
+always behind. The log of headers lagged too, by up to 30 s in a power cut.
 
-**Fix.** None. Copying only the changed runs would shorten the lag and not end it. Ending it would make every save in
-such a group wait for the key folder's disk, for good if the real disks have died. The shares are still in the
-substitute folders, and the handbook now says how to get them back with three of those.
+**Fix.** On a substitute folder in a new era, a claim, write or notice is answered only once its share and the log are
+synced beside the keys. Only the chunks that differ from the version before are added there. The fixed limit of 8 GiB is gone.
 
-**Cost.** Still open.
+**Cost.** Up to four more syncs for each such request, and a large upload's commit waits for its copy. Other groups pay nothing.
 
-**Test.** An expected failure in `tests/simulation/test_server_limits.py`. `test_carried_shares.py` tries the way back.
+**What is left.** More than a quarter of the room beside the keys is not carried, and `status` then says to put back three
+disks at a time. The bytes have nowhere else to go. Refusing those saves would block `revive` for good where the disks are
+really gone, which a server cannot tell.
+
+**Test.** `tests/simulation/test_carried_shares.py`

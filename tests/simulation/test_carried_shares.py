@@ -5,8 +5,9 @@ import asyncio
 import pytest
 
 from tenfold.admin.groups import STRANDED_ADVICE, Losses
-from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tests.repair.scripts import head, restored
+from tests.simulation.disk import CAPACITY_BYTES
 from tests.simulation.planted import swap
 from tests.simulation.test_eras import empty, unrecorded
 from tests.simulation.test_membership_schedules import stored_everywhere
@@ -26,6 +27,11 @@ async def saved_meanwhile(world, missing):
     await new.append(b"!")
     await asyncio.sleep(10)
     return old, new, content + b"!", disks
+
+
+def leave_room(world, size):
+    """For shares, beside the keys."""
+    world.patches.enter_context(swap("server.membership.carrier.DISK_PART", CAPACITY_BYTES // max(size, 1))())
 
 
 def carried(server):
@@ -83,20 +89,72 @@ async def test_disks_with_no_room_for_the_new_shares_serve_the_old_files_and_tak
 @simulated(converges=False)
 async def test_the_copies_of_a_busy_file_do_not_pile_up(world):
     _, new, _, disks = await saved_meanwhile(world, 7)
-    world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 500_000)())  # Room for one.
+    leave_room(world, 500_000)  # Room for one.
     for _ in range(20):
         await new.append(b".")
         assert max(len(carried(server)) for server in disks) <= 1
     await asyncio.sleep(10)
     for server in disks:
         (name,) = carried(server)
-        assert (await head(server, new)).id.hex() in name and not server.server.membership.carrier.left_behind
+        assert (await head(server, new)).raw in server.key_drive.files[name].data
+        assert not server.server.membership.carrier.left_behind
+
+
+@pytest.mark.parametrize("power", [False, True])
+@simulated(seeds=range(4), converges=False)
+async def test_the_last_save_outlasts_a_crash_after_which_the_disks_are_back(world, power):
+    _, new, content, disks = await saved_meanwhile(world, 10)
+    await new.append(b"?")
+    for server in disks:
+        server.kill(power=power)
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") == content + b"?"
+
+
+@simulated(seeds=range(4), converges=False)
+async def test_any_edits_are_carried_across_restarts(world):
+    _, new, content, disks = await saved_meanwhile(world, 10)
+    rng, content = world.random, bytearray(content)
+    for _ in range(25):
+        at, data = rng.randrange(400 * CHUNK_BYTES), rng.randbytes(rng.choice([1, 5000, 150 * CHUNK_BYTES]))
+        if rng.random() < 0.3:
+            await new.truncate(at)
+            content = content[:at].ljust(at, b"\0")
+        else:
+            await new.write(at, data)
+            content = content.ljust(at, b"\0")
+            content[at : at + len(data)] = data
+        if rng.random() < 0.2:
+            for server in rng.sample(world.servers, 3):
+                server.kill(power=True)
+            world.calm()
+            await asyncio.sleep(15)
+    for server in disks:
+        server.kill(power=True)
+        assert server.key_drive.used_bytes() < 4 * 550 * RECORD_BYTES
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") == content
+
+
+@simulated(converges=False)
+async def test_a_small_edit_adds_little_to_what_is_carried(world):
+    _, new, _, disks = await saved_meanwhile(world, 8)
+    for server in disks:
+        server.kill()
+    world.calm()
+    await asyncio.sleep(10)
+    before = {server: carried(server) for server in disks}
+    sizes = {server: server.key_drive.used_bytes() for server in disks}
+    await new.write(5, b"x")
+    await asyncio.sleep(1)
+    assert all(carried(server) == before[server] for server in disks)
+    assert all(RECORD_BYTES < server.key_drive.used_bytes() - sizes[server] < 20_000 for server in disks)
 
 
 @pytest.mark.parametrize("missing", [8, 10])
 @simulated(converges=False)
 async def test_the_advice_changes_when_the_shares_cannot_be_carried(world, missing):
-    world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 100_000)())
+    leave_room(world, 100_000)
     await saved_meanwhile(world, missing)
     statuses = [await server.run(server.server.reporter.status()) for server in world.servers]
     assert Losses.of(statuses).warning.endswith(STRANDED_ADVICE)
@@ -104,7 +162,7 @@ async def test_the_advice_changes_when_the_shares_cannot_be_carried(world, missi
 
 @simulated(converges=False)
 async def test_what_was_left_behind_is_repaired_from_three_substitutes(world):
-    world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 0)())
+    leave_room(world, 0)
     old, new, content, disks = await saved_meanwhile(world, 10)
     three = list(disks)[:3]
     for server in disks:

@@ -72,7 +72,7 @@ async def test_liars_cannot_pass_for_disks_that_have_returned(world):
 
 async def revived_meanwhile(world):
     """Only the substitute disks ever hear of it, and its shares stay on them."""
-    world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 0)())
+    world.patches.enter_context(swap("server.membership.carrier.DISK_PART", 1 << 60)())
     file, _, disks = await unmounted(world)
     survivors = [server for server in world.servers if server not in disks]
     for server in survivors:

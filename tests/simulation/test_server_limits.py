@@ -8,8 +8,7 @@ from tenfold.errors import UnavailableError
 from tests.repair.scripts import head
 from tests.repair.test_leaving import replaced_while_away, stored
 from tests.simulation.machines import outcome
-from tests.simulation.planted import swap
-from tests.simulation.test_carried_shares import saved_meanwhile
+from tests.simulation.test_carried_shares import leave_room, saved_meanwhile
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_membership_schedules import replaced, stored_everywhere
 from tests.simulation.test_returning_disks import put_back
@@ -29,7 +28,7 @@ async def read_unrecorded(world, file, near):
 @known("only so much fits beside the keys; the rest stays in the substitute folders")
 @simulated(converges=False)
 async def test_any_amount_that_was_saved_meanwhile_outlasts_the_return_of_eight_disks(world):
-    world.patches.enter_context(swap("server.membership.carrier.MAX_BYTES", 100_000)())
+    leave_room(world, 100_000)
     _, new, content, disks = await saved_meanwhile(world, 8)
     await put_back(world, disks)
     assert await unrecorded(world, new, "read") == content
@@ -59,15 +58,6 @@ async def test_a_stand_in_frees_the_memory_for_a_group_that_it_has_handed_back(w
     await world.until(lambda: world.holders(file) == holders)
     await asyncio.sleep(600)
     assert not stand_in.server.store.row_bytes
-
-
-@known("no save waits for its share to be copied beside the keys")
-@simulated(converges=False)
-async def test_the_last_save_outlasts_a_crash_after_which_eight_disks_are_back(world):
-    _, new, content, disks = await saved_meanwhile(world, 8)
-    await new.append(b"?")
-    await put_back(world, disks)
-    assert await unrecorded(world, new, "read") == content + b"?"
 
 
 @known("the only servers that know of the replacement are down, and every holder of the old view answers")

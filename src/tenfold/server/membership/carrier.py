@@ -1,60 +1,50 @@
 """Carries shares from a substitute data folder to the one that it stands in for, by way of the key folder.
 
 A substitute may be hidden or gone once the real disk is back. If eight or more return together, the files that were
-saved meanwhile would have no three shares. So each share whose header `rollback_guard.py` logs is copied too.
-
-A copy is one file: the header, and then each run of records with its proof. All is validated when it is taken in.
+saved meanwhile would have no three shares. So each share whose header `rollback_guard.py` logs is copied too, before
+it is acknowledged. All is validated when it is taken in.
 """
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
-from contextlib import closing, suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import suppress
 from functools import partial
-
-import msgspec
+from weakref import WeakValueDictionary
 
 from tenfold.base.waiting import wait
+from tenfold.format import tree, validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Refusal
+from tenfold.format.statements import NO_VERSION, Header, Version, index_in
+from tenfold.format.tree import Node, Span
+from tenfold.peers.diff import difference
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
+from tenfold.protocol.wire.message import Message
 from tenfold.server.limits.reserve import reserved_bytes
+from tenfold.server.membership.carried import PREFIX, Carried, Head, runs_of
 from tenfold.server.membership.rollback_guard import RollbackGuard
+from tenfold.server.serving.connection import Connection, Handler
 from tenfold.server.serving.shares import Shares, Step
-from tenfold.server.serving.staging import Staging
 from tenfold.store.disk import Disk
-from tenfold.store.store import DiskFullError, StoreError
+from tenfold.store.store import Delta, DiskFullError, Extent, StoreError
 
 log = logging.getLogger(__name__)
 
-MAX_BYTES = 8 << 30
 DISK_PART = 4
 """The copies take at most one part in this many of the room that the key folder's disk has."""
-_PREFIX = "share-"
-_BLOCK_BYTES = 4096
-_MAX_FRAME_BYTES = 4 << 20
+SLACK_BYTES = 64 << 10
+"""A file's copies are written afresh once they take this much more than twice its share."""
 _PAGE = 1024
 _REST_S = 0.05
-_REST_FACTOR = 4
-"""Each edit of a large file means copying all of its share, so it rests this many times as long as it worked."""
 _RETRY_S = 30.0
 _PIN_S = 2.0
 _TIDY_S = 2.0
-"""A notice frees older copies, and is not logged until the next sync."""
 
 
-def _name(copy: Copy) -> str:
-    return f"{_PREFIX}{copy.header.index.hex()}-{copy.header.id.hex()}-{copy.share}"
-
-
-def _index_in(name: str) -> bytes:
-    return bytes.fromhex(name.split("-")[1])
-
-
-def _size(copy: Copy) -> int:
-    return copy.header.chunks * RECORD_BYTES + _BLOCK_BYTES
+class _NoRoomError(OSError):
+    pass
 
 
 class Carrier:
@@ -64,53 +54,70 @@ class Carrier:
         self._guard = guard
         self._disk = keys
         self._now = shares.peers.host.now
-        self._files: dict[bytes, dict[str, int]] = {}
-        """The copies of each file that the data folder has had too, with their sizes."""
-        self._finished: set[str] = set()
-        """Those that this run has written. An earlier one may have left others unfinished."""
+        self._files: dict[bytes, list[Carried]] = {}
+        """What the data folder has had too. Only each file's last is added to."""
+        self._turns: WeakValueDictionary[bytes, asyncio.Lock] = WeakValueDictionary()
         self._bytes = 0
         self._seen_up_to = 0
-        self._untaken: dict[str, int] | None = None
-        """The copies that the data folder has yet to take, smallest first."""
+        self._untaken: list[Carried] = []
+        """What the data folder has yet to take, smallest first."""
+        self._running = False
         self.left_behind: set[bytes] = set()
         """Files whose newest shares could not be copied."""
 
     @property
     def waiting_bytes(self) -> int:
         """Of the copies for which the data folder has had no room."""
-        return sum((self._untaken or {}).values())
+        return sum(carried.size for carried in self._untaken)
+
+    def keeping(self, handler: Handler, signed: str) -> Handler:
+        """Holds a reply back until the real disk would get all that it tells of, even after a power cut.
+
+        `signed` is the request's field that names the file.
+        """
+
+        async def keep(peer: Connection, request: Message) -> Message:
+            reply = await handler(peer, request)
+            index = index_in(getattr(request, signed))
+            if self._running and self._guard.logs(index, self._store.head(index)):
+                await self._carry(index)
+                await self._guard.flush()
+            return reply
+
+        return lambda peer, request: (keep if self._guard.is_logging else handler)(peer, request)
 
     async def take_in(self) -> None:
         """Store the copies that the data folder lacks, if they fit. Call it at a start, before the server answers."""
-        if self._untaken is None:
-            self._untaken = {}
+        if not (self._untaken or self._files):
             with suppress(OSError):  # The guard reports a key folder that cannot be read.
-                sizes = {name: self._disk.size(name) for name in self._disk.names() if name.startswith(_PREFIX)}
-                self._untaken = dict(sorted(sizes.items(), key=lambda item: item[1]))
-        for name, size in list(self._untaken.items()):
+                names = sorted((name for name in self._disk.names() if name.startswith(PREFIX)), key=self._disk.size)
+                self._untaken = [Carried(self._disk, name) for name in names]
+        floors = {index: state.floor() for index, state in self._guard.substituted()}
+        for carried in list(self._untaken):
             with suppress(DiskFullError, OSError):
-                with suppress(Refusal, msgspec.DecodeError):
-                    await self._take(name, size)
-                self._note(name, self._untaken.pop(name))
+                await carried.load()
+                await self._take_all(carried, floors.get(carried.index, NO_VERSION))
+                async with self._turn(carried.index):
+                    self._untaken.remove(carried)
+                    self._files.setdefault(carried.index, []).insert(0, carried)
+                    self._bytes += carried.size
 
     async def run(self) -> None:
         """Call it once the guard has begun its run."""
-        retry_at = self._now() + _RETRY_S
+        self._running, retry_at = True, self._now() + _RETRY_S
         with suppress(StoreError):
             while True:
                 self._guard.logged.clear()
                 if self._untaken and self._now() > retry_at:
                     await self.take_in()
                     retry_at = self._now() + _RETRY_S
-                began_at = self._now()
                 await self.catch_up()
-                await asyncio.sleep(min((self._now() - began_at) * _REST_FACTOR, _RETRY_S))
                 await (wait(self._guard.logged, _TIDY_S) if self._files or self._untaken else self._guard.logged.wait())
                 await asyncio.sleep(_REST_S)
 
     async def catch_up(self) -> None:
-        """Call it before the server stops, too."""
-        if self._untaken is None:
+        """With what repair has brought. Call it before the server stops, too."""
+        if not self._running:
             return
         with suppress(StoreError):
             last = self._store.change_number
@@ -128,105 +135,128 @@ class Carrier:
                 for index in list(self._files):
                     await self._carry(index)
 
+    # ---- Out ----
+
+    def _turn(self, index: bytes) -> asyncio.Lock:
+        return self._turns.setdefault(index, asyncio.Lock())
+
     async def _carry(self, index: bytes) -> None:
-        """The newest copy and the saved one. Older ones go once one of those is durable, or if it needs their room."""
-        state, disk = self._store.head(index), self._disk
-        copies = state.copies if self._guard.logs(index, state) and not state.final_deletion() else ()
-        copies = tuple(copy for copy in copies if copy is copies[-1] or copy.header.version == state.floor())
-        wanted = {_name(copy): copy for copy in copies if not copy.missing and _name(copy) not in (self._untaken or ())}
-        kept = self._files.get(index, {})
-        stale = [name for name in kept if name not in wanted]
+        async with self._turn(index):
+            try:
+                while not await self._try_to_carry(index):
+                    pass
+                self.left_behind.discard(index)
+            except OSError as error:
+                if not self.left_behind:
+                    log.error("cannot keep shares in the server's own folder", extra={"cause": str(error)})
+                self.left_behind.add(index)
+
+    async def _try_to_carry(self, index: bytes) -> bool:
+        """False if a copy was replaced or found rotten meanwhile."""
+        state = self._store.head(index)
+        if not (state.copies and self._guard.logs(index, state)) or state.final_deletion():
+            await self._remove(index, keeping=0)
+        elif copies := [copy for copy in state.copies if not copy.missing]:
+            try:
+                await self._add_all(index, copies)
+            except Refusal as refusal:
+                if self._store.head(index).copies == state.copies:
+                    raise OSError(refusal.detail) from refusal
+                return False
+        return True
+
+    async def _add_all(self, index: bytes, copies: Sequence[Copy]) -> None:
+        """What they replace goes once they are durable, or if they need its room."""
+        if last := next(reversed(self._files.get(index, ())), None):
+            share_bytes = max(copy.header.chunks for copy in copies) * RECORD_BYTES
+            if last.size <= 2 * share_bytes + SLACK_BYTES:
+                with suppress(_NoRoomError):
+                    return await self._add_to(last, copies)
+        fresh = Carried.new(self._disk, index)
+        self._files.setdefault(index, []).append(fresh)
         try:
-            for name, copy in wanted.items():
-                if name not in kept and not self._fits(copy):
-                    await self._remove(stale)
-                    if not self._fits(copy):
-                        raise OSError("there is too little room")
-                if name not in self._finished:
-                    await self._write(name, copy)
-            if wanted:
-                await disk.run(disk.sync_folder)
-            if wanted or not copies:
-                await self._remove(stale)
-            self.left_behind.discard(index)
-        except Refusal:
-            pass  # The copy has been replaced or has rotted, and either is a change to the file.
-        except OSError as error:
-            if not self.left_behind:
-                log.error("cannot keep shares in the server's own folder", extra={"cause": str(error)})
-            self.left_behind.add(index)
+            await self._add_to(fresh, copies)
+        except _NoRoomError:
+            await self._remove(index, keeping=1)
+            await self._add_to(fresh, copies)
 
-    def _fits(self, copy: Copy) -> bool:
-        return self._bytes + _size(copy) <= min(MAX_BYTES, (self._bytes + self._disk.free_bytes()) // DISK_PART)
+    async def _add_to(self, carried: Carried, copies: Sequence[Copy]) -> None:
+        for copy in copies:
+            if not carried.has(copy.header.id, copy.share):
+                head = await self._head(carried, copy)
+                if self._bytes + head.size > (self._bytes + self._disk.free_bytes()) // DISK_PART:
+                    raise _NoRoomError("there is too little room")
+                await carried.append(head, self._records(copy, head.spans))
+                self._bytes += head.size
+        await self._remove(carried.index, keeping=1)
 
-    def _note(self, name: str, size: int) -> None:
-        kept = self._files.setdefault(_index_in(name), {})
-        self._bytes += size - kept.get(name, 0)
-        kept[name] = size
+    async def _head(self, carried: Carried, copy: Copy) -> Head:
+        """For the difference from the last entry, if the store still has that version."""
+        header, last = copy.header, carried.entries[-1] if carried.entries else None
+        base = self._store.copy(header.index, last.version, copy.share) if last and last.share == copy.share else None
+        new, old = self._shares.side(copy), self._shares.side(base) if base and not base.missing else None
+        everything = tree.merge([(0, header.chunks)])
+        spans = await difference(new, old, everything)
+        if old:
+            spans = tree.merge([*spans, *await difference(old, new, everything)])  # New holes show only this way.
+        return Head(header.raw, copy.share, spans, is_change=old is not None)
 
-    async def _write(self, name: str, copy: Copy) -> None:
-        disk, header, offset = self._disk, copy.header, 0
+    async def _records(self, copy: Copy, spans: Sequence[Span]) -> AsyncIterator[bytes]:
+        for number, (first, count) in enumerate(runs_of(spans)):
+            if number:
+                self._store.pin(copy.header.index, copy.header.id, _PIN_S)  # A busy file would never be copied whole.
+            yield (await self._shares.records(copy, first, count))[0]
 
-        async def append(value: object) -> None:
-            nonlocal offset
-            body = msgspec.msgpack.encode(value)
-            await disk.run(lambda: disk.write(name, offset, len(body).to_bytes(4, "little"), body))
-            offset += 4 + len(body)
+    async def _remove(self, index: bytes, *, keeping: int) -> None:
+        kept = self._files.get(index, [])
+        while len(kept) > keeping:
+            with suppress(FileNotFoundError):
+                await self._disk.run(partial(self._disk.remove, kept[0].name))
+            self._bytes -= kept.pop(0).size
+        if not kept:
+            self._files.pop(index, None)
 
-        is_new = name not in self._files.get(header.index, ())
-        self._note(name, _size(copy))
-        try:
-            await append((header.raw, copy.share))
-            for first in range(0, header.chunks, MAX_RUN_CHUNKS):
-                if header.chunks > MAX_RUN_CHUNKS:
-                    self._store.pin(header.index, header.id, _PIN_S)  # A busy file would never be copied whole.
-                await append(
-                    (first, *await self._shares.records(copy, first, min(MAX_RUN_CHUNKS, header.chunks - first)))
-                )
-            await disk.run(lambda: disk.sync(name))
-        except (Refusal, OSError):
-            await self._remove([name] if is_new else [])
-            raise
-        self._finished.add(name)
+    # ---- In ----
 
-    async def _remove(self, names: list[str]) -> None:
-        for name in names:
-            if name in (kept := self._files.get(index := _index_in(name), {})):
-                with suppress(FileNotFoundError):
-                    await self._disk.run(partial(self._disk.remove, name))
-                self._bytes -= kept.pop(name)
-                self._finished.discard(name)
-                if not kept:
-                    del self._files[index]
+    async def _take_all(self, carried: Carried, floor: Version) -> None:
+        """The newest versions, back to the saved one."""
+        wanted = []
+        for number, entry in reversed(list(enumerate(carried.entries))):
+            with suppress(Refusal):
+                head = await carried.head(entry.head_at)
+                if head and (header := self._shares.header(head.header)).version >= floor:
+                    floor = max(floor, header.saved)
+                    wanted.append((number, header))
+        for number, header in sorted(wanted, key=lambda one: one[1].version):
+            with suppress(Refusal):
+                await self._take(carried, number, header)
 
-    async def _frames(self, name: str) -> AsyncIterator[bytes]:
-        disk, offset = self._disk, 0
-
-        def read() -> bytes:
-            length = int.from_bytes(disk.read(name, offset, 4), "little")
-            return disk.read(name, offset + 4, min(length, _MAX_FRAME_BYTES))
-
-        while body := await disk.run(read):
-            offset += 4 + len(body)
-            yield body
-
-    async def _take(self, name: str, size: int) -> None:
-        shares, frames = self._shares, self._frames(name)
-        raw, share = msgspec.msgpack.decode(await anext(frames, b""), type=tuple[bytes, int])
-        header = shares.header(raw)
-        state = await self._store.load(header.index)
+    async def _take(self, carried: Carried, number: int, header: Header) -> None:
+        store, share = self._store, carried.entries[number].share
+        state = await store.load(header.index)
         if state.copy(header.id, share) or header.version < state.floor():
             return
-        shares.check_header(state, header)
-        if self._store.free_bytes - size < reserved_bytes(self._store) // 2:  # Edits and deletions need the rest.
+        self._shares.check_header(state, header)
+        size = min(carried.size, header.chunks * RECORD_BYTES)
+        if store.free_bytes - size < reserved_bytes(store) // 2:  # Edits and deletions need the rest.
             raise DiskFullError("the data folder has no room for it")
-        with closing(Staging(shares, header, share)) as staging:
-            async for frame in frames:
-                await staging.add(*msgspec.msgpack.decode(frame, type=tuple[int, bytes, bytes]))
-            delta = await staging.delta(None, [])
+        extents: list[Extent] = []
+        written: dict[Node, bytes] = {}
+        try:
+            async for first, records in carried.records(number):
+                leaves = validate.leaves_of(records, share)
+                written |= tree.cover_hashes(first, leaves)
+                extents.append(await store.stage(first, records, leaves))
+            extents.sort(key=lambda extent: extent.first)
+            change = validate.Change(0, header.chunks, [(extent.first, extent.count) for extent in extents])
+            change.check(header, b"", written)
+            await store.sync_staged(extents)
 
             def keep(state: FileState) -> Step:
+                delta = Delta(header.id, share, header.chunks, None, (), extents, change.holes)
                 return accept.with_copy(state, Copy(header, share, header.chunks)), delta
 
-            await shares.change(header.index, keep)
-            await self._store.durable(header.index)
+            await self._shares.change(header.index, keep)
+            await store.durable(header.index)
+        finally:
+            store.release(extents)

@@ -153,11 +153,7 @@ class RollbackGuard:
         if self._notes.missing and era < self._absent[-1].joined.get(group, era + 1):
             self._note_joined(entry := Joined(group, era))
             self._notes.append(entry)
-            try:
-                await self._write()
-                await self._notes.sync()
-            except OSError as error:
-                await self._give_up(error)
+            await self.flush()
 
     def _note_joined(self, entry: Joined) -> None:
         for one in self._absent:
@@ -195,13 +191,25 @@ class RollbackGuard:
             await self._files_changed.wait()
             self._files_changed.clear()
             if (change := store.durable_change) > self._noted_change:
-                while self.is_logging and (page := store.changes(self._logged_to, _PAGE)):
-                    for _, index, _ in page:
-                        self._log(index, store.head(index))
-                    self._logged_to = page[-1][0]
+                self._log_changes()
                 self._noted_change, self._logged_to = change, max(self._logged_to, change)
                 self._note(files=Point(self._views.run, change))
                 await asyncio.sleep(WRITE_GAP_S)
+
+    def _log_changes(self) -> None:
+        while self.is_logging and (page := self._store.changes(self._logged_to, _PAGE)):
+            for _, index, _ in page:
+                self._log(index, self._store.head(index))
+            self._logged_to = page[-1][0]
+
+    async def flush(self) -> None:
+        """Wait until the log has every change so far, and is on disk."""
+        self._log_changes()
+        try:
+            await self._write()
+            await self._notes.sync()
+        except OSError as error:
+            await self._give_up(error)
 
     async def _follow_views(self) -> None:
         while True:
