@@ -7,7 +7,7 @@ from tenfold.protocol.membership.view import Tenure, Term
 from tenfold.protocol.wire.group_messages import Endorse
 from tests.simulation.test_eras import empty, lose_a_save, new_file, unrecorded
 from tests.simulation.test_false_eras import GROUP, endorsed
-from tests.simulation.test_membership_schedules import read_from, stored_everywhere
+from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
 from tests.simulation.test_returning_disks import put_back, unmounted
 from tests.simulation.test_usurpers import bid, tell
 from tests.simulation.world import simulated
@@ -136,3 +136,23 @@ async def test_disks_that_replaced_dead_ones_long_ago_may_go_missing_and_return(
     await asyncio.sleep(5)
     await put_back(world, disks)
     assert [await read_from(world, one, world.servers) for one in (file, newer)] == [b"old", b"newer"]
+
+
+@simulated(servers=14, seeds=range(3), group_bits=0, converges=False)
+async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    for server in holders[:4]:
+        server.kill()
+    await replaced(world, file, holders[:4])
+    await file.replace(b"v2")
+    for server in holders[4:]:
+        server.wipe()
+    stand_ins = [server for server in world.servers if server not in holders]
+    for server in stand_ins:
+        server.kill()
+    world.calm(dead=stand_ins)
+    await asyncio.sleep(60)
+    assert await read_from(world, file, holders) is None
+    world.calm()
+    await asyncio.sleep(60)
+    assert await read_from(world, file, world.servers) == b"v2"

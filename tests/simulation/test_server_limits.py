@@ -10,7 +10,7 @@ from tests.repair.test_leaving import replaced_while_away, stored
 from tests.simulation.machines import outcome
 from tests.simulation.test_carried_shares import leave_room, saved_meanwhile
 from tests.simulation.test_eras import unrecorded
-from tests.simulation.test_membership_schedules import replaced, stored_everywhere
+from tests.simulation.test_membership_schedules import stored_everywhere
 from tests.simulation.test_returning_disks import put_back
 from tests.simulation.world import simulated
 
@@ -58,24 +58,6 @@ async def test_a_stand_in_frees_the_memory_for_a_group_that_it_has_handed_back(w
     await world.until(lambda: world.holders(file) == holders)
     await asyncio.sleep(600)
     assert not stand_in.server.store.row_bytes
-
-
-@known("the only servers that know of the replacement are down, and every holder of the old view answers")
-@simulated(servers=14, group_bits=0, converges=False)
-async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(world):
-    file, holders = await stored_everywhere(world, b"v1")
-    for server in holders[:4]:
-        server.kill()
-    await replaced(world, file, holders[:4])
-    await file.replace(b"v2")
-    for server in holders[4:]:
-        server.wipe()
-    stand_ins = [server for server in world.servers if server not in holders]
-    for server in stand_ins:
-        server.kill()
-    world.calm(dead=stand_ins)
-    await asyncio.sleep(60)
-    assert await read_unrecorded(world, file, holders) != b"v1"
 
 
 @known("no copy of their progress is left that shows them to have gone back")

@@ -30,11 +30,8 @@ class _Found(NamedTuple):
 
 
 class DiskLoss:
-    """`earlier` is the latest era that the server knew before this start. If all ten disks are lost, no view has it."""
-
-    def __init__(self, host: Host, earlier: int) -> None:
+    def __init__(self, host: Host) -> None:
         self._host = host
-        self._earlier = earlier
         self._polled_in: int | None = None
         """The era in which a poll found the disks lost, unless one has since found four."""
         self._found: _Found | None = None
@@ -68,13 +65,11 @@ class DiskLoss:
         """The first era in which the slot has surely acknowledged nothing. All that wait together agree on it."""
         now = self._host.now()
         if not self._found or self._found.holder != view.holders[slot]:
-            self._found = _Found(view.holders[slot], max(view.era, self._earlier), now)
+            self._found = _Found(view.holders[slot], view.era, now)
         if self._found.era < view.era:
             return view.era
         if not (self.is_wanted or invited):
             raise Setback("too few holders have their disks")
-        if view.era < self._earlier:
-            return view.era + 1  # Endorsers sign for one at a time, and nobody joins this one.
         # A bid for yet another era could arrive late, and take the first new files with it.
         if sum(holder.era == view.era for holder in view.holders) < WRITE_QUORUM and now < self._found.at + OPENING_S:
             raise Setback("others are beginning an era")

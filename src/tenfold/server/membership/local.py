@@ -11,8 +11,8 @@ from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.message import Message
 from tenfold.server.limits.budget import Budget, Chore
-from tenfold.server.membership.era_notes import EraNotes
 from tenfold.server.membership.rollback_guard import RollbackGuard
+from tenfold.server.membership.view_notes import ViewNotes
 from tenfold.store.disk import Disk
 from tenfold.store.store import Store
 
@@ -63,7 +63,7 @@ class Local(Contacts):
         self.budget = budget
         self.boot = self.host.random.getrandbits(62)
         self.guard = RollbackGuard(self.host, self.signer, self.boot, store, keys)
-        self.eras = EraNotes(keys)
+        self.views = ViewNotes(keys)
         self.checked = asyncio.Event()
         """Until the data folder's age is known and taken into account, the server says nothing of its groups."""
         self.joining = asyncio.Semaphore(JOINING_RANGES)

@@ -15,6 +15,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import POLL_TIMEOUT_S, Answers, Known
 from tenfold.protocol.file.reading import READ_QUORUM
 from tenfold.protocol.membership import eras, quorum, succession
+from tenfold.protocol.membership.certificates import believe
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.membership.view import ERAS, MAX_FORMER, NO_SLOT, Council, Standing, Tenure, Term, View
@@ -62,11 +63,21 @@ def stored_groups(store: Store) -> list[Group]:
 
 
 def _load(local: Local, group: Group) -> _Stored:
-    """A group that has not changed since it split off has its ancestor's record."""
+    """The data folder's record, with what the key folder adds to its view."""
+    roster = local.book.roster
+    first = View.first(roster, group)
+    stored, noted = _record(local, group) or _Stored(first, NO_SLOT, ()), local.views.recall(group, first)
+    with suppress(Refusal):
+        stored.view = believe(stored.view, noted, group, roster)
+    return stored
+
+
+def _record(local: Local, group: Group) -> _Stored | None:
+    """A group that has not changed since it split off has its ancestor's."""
     for bits in range(group.bits, -1, -1):
         if raw := local.store.get_meta(_key(group.at(bits)[0])):
             return msgspec.msgpack.decode(zlib.decompress(raw), type=_Stored)
-    return _Stored(View.first(local.book.roster, group), NO_SLOT, ())
+    return None
 
 
 class Seat(Known):
@@ -98,8 +109,8 @@ class Seat(Known):
         self.adopting = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0
-        self.loss = DiskLoss(local.host, local.eras.at_start(group))
-        local.eras.note(group, self.view.era)
+        self.loss = DiskLoss(local.host)
+        local.views.note(group, self.view)
         self.missed: list[bytes] = []
         """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
         self.awaited: Collection[bytes] = ()
@@ -216,7 +227,7 @@ class Seat(Known):
         former = tuple(key for key in dict.fromkeys((*replaced, *self.former)) if key not in view.servers)
         preferred = self.local.book.roster.placement.councillors(self.group)[:TOTAL_SHARES]
         self._store(view=view, former=former[:MAX_FORMER], homes=succession.homes_after(before, preferred, self.homes))
-        self.local.eras.note(self.group, view.era)
+        self.local.views.note(self.group, view)
         now = self.local.host.now()
         if view.holders != before.holders:
             self.moved_at = now

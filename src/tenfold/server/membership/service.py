@@ -124,7 +124,7 @@ class Membership:
         self._take_seats()
         self._open_gate()
         self._local.spawn(self.gate.run())
-        self._local.spawn(self._local.eras.run())
+        self._local.spawn(self._local.views.run(self._local.store))
         self._local.spawn(self._disk_check.run())
         self._local.spawn(self._heartbeat.run())
         self._local.spawn(self._newsroom.run(self._neighbours))
