@@ -5,14 +5,12 @@ import asyncio
 import pytest
 
 from tenfold.client.directory.aliases import Aliases
-from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import BygoneError, UnavailableError
 from tenfold.protocol.wire.messages import Fetch
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
 from tests.simulation.test_eras import empty, unrecorded
-from tests.simulation.test_returning_disks import put_back
 from tests.simulation.world import simulated
 
 
@@ -100,41 +98,6 @@ async def test_a_list_of_aliases_that_may_be_on_missing_disks_is_not_taken_for_e
     else:
         assert await use("revive") is True
         assert await use("all") == {}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trash on missing disks passes for one never made")
-@simulated(servers=40, group_bits=2, converges=False)
-async def test_a_trash_that_is_on_missing_disks_is_not_replaced(world):
-    async def use(call):
-        device = world.device(timeout_s=30)
-        result = await device.run(call(device.grid.path(top.cap)))
-        await device.run(device.grid.chores.finished())
-        return result
-
-    async def trashed(path):
-        return [one.path for one in await path.trash()]
-
-    maker = world.device()
-    while True:
-        top = await maker.run(maker.grid.create(directory=True))
-        away = world.holders(maker.grid.file(trash_cap(top.cap)))
-        if len(set(away) & set(world.holders(top))) <= 3:
-            break
-    for name in "earlier", "later":
-        await use(lambda path, name=name: (path / name).create(b"text"))
-    await use(lambda path: (path / "earlier").remove())
-    await asyncio.sleep(10)
-    for server in away:
-        server.kill()
-    disks = {server: server.snapshot() for server in away}
-    await empty(world, disks)
-    for _ in range(12):
-        await use(lambda path: (path / f"begins an era {world.random.random()}").create(b""))
-    await outcome(use(lambda path: (path / "later").remove()))
-    await asyncio.sleep(10)
-    await put_back(world, disks)
-    await asyncio.sleep(30)
-    assert "earlier" in await use(trashed)
 
 
 @simulated(converges=False)

@@ -9,6 +9,7 @@ from tenfold.cli.progress import progress_bar
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.belongings import Part, visit_parts
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.missing_trash import begin_anew
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.recounting import name_arrivals
 from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
@@ -101,6 +102,8 @@ async def _tree(grid: Grid, top: Entry) -> None:
             revive = _if_made if part.role else _one
             if isinstance(part.cap, WriteCap) and await revive(grid, part.cap):
                 print(f"{shown(part.label)}: saved anew")
+            if isinstance(part.cap, WriteCap) and part.cap.directory and await begin_anew(grid, part.cap):
+                print(f"{shown(part.label)}: its trash was lost, and is begun anew")
         except TenfoldError as error:
             note(part, error)
         return part.label not in errors

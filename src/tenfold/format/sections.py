@@ -29,6 +29,7 @@ class Tag(IntEnum):
     CONFLICTS = 133
     ANCESTORS = 134
     FORMER = 136
+    TRASH = 140
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

@@ -73,6 +73,8 @@ class Chores:
         self.births = Births()
         self.unfiled: dict[Cap, list[Entry]] = {}
         """By directory, the rows that its next chore takes to the trash."""
+        self.filed: set[Cap] = set()
+        """The directories whose next save is to say that they have a trash. See `missing_trash.py`."""
         self.settling: list[Cap | None] = []
         """Files whose other names are taken to be real, for one edit. See `pointers.Unsettled`."""
         self.moved_out: dict[str, Callable[[], Awaitable[bool]]] = {}

@@ -24,6 +24,7 @@ from tenfold.client.directory.errors import (
     preparing,
 )
 from tenfold.client.directory.filing import doubt_names_under
+from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import making
@@ -33,7 +34,7 @@ from tenfold.client.directory.removing import PASSES, Removal
 from tenfold.client.directory.rows import Arrival, Presence, Rows, presence, removal_time_us
 from tenfold.client.directory.session import new_token
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import closing, trash_cap
+from tenfold.client.directory.trashed import closing
 from tenfold.client.directory.upkeep import Upkeep, drop_unmade
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.snapshot import Stat
@@ -391,8 +392,7 @@ class Directory(Upkeep):
         with suppress(NotFoundError):
             if directory.counted:
                 _, entries, hidden = await Table(self.session, directory.write_cap).listing()
-                trash = self.session.file(trash_cap(directory.write_cap))
-                return not (entries or hidden) and await presence(trash) is Presence.ABSENT
+                return not (entries or hidden or await has_trash(self.session, directory.write_cap))
         return True
 
     async def _remove_directory(self, entry: Entry, *, recursive: bool, final: bool) -> bool:
@@ -434,7 +434,7 @@ class Directory(Upkeep):
         now_us = max(0, self._now_ns() // 1000)
         if not final and self._chores.births.is_recent(entry, now_us):
             with preparing():
-                final = await presence(self.session.file(trash_cap(entry.write_cap))) is Presence.ABSENT
+                final = not await has_trash(self.session, entry.write_cap)
         now_us = now_us if final else await removal_time_us(self.session, self.cap)
 
         async def mark(rows: Rows) -> Entry:

@@ -35,11 +35,12 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
         for start in range(0, len(kept), ROWS_AT_ONCE):
             table, batch = Table(session, trash_cap(directory)), partial(add, kept[start : start + ROWS_AT_ONCE])
             try:
-                await table.make_and_edit(batch)
+                await table.make_and_edit(batch, trash_of=directory)
             except RefusedError as refusal:
                 if not refusal.short_bytes or refusal.owner == session.peers.identity.admission.key:
                     raise
                 await table.edit(batch, take_over=True)  # The colleague who made this trash has no room for it.
+            session.chores.filed.add(directory)
             session.chores.progress += 1
 
     kept = [row for row in await each(rows, partial(_unless_spare, session)) if row]

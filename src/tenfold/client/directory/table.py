@@ -6,6 +6,7 @@ from typing import NamedTuple, TypeVar
 
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.entry import HIDDEN, Entry
+from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import Sections, making, overdrawing
 from tenfold.client.directory.rows import Rows
@@ -14,6 +15,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.errors import DeletedError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
 
 T = TypeVar("T")
 
@@ -58,13 +60,14 @@ class Table:
         Returns its result, the rows that it wrote, and the hidden rows. See `Draft` for `take_over`.
         """
         cap = self.cap.write_cap()
+        marks: Sections = {Tag.TRASH: b"\1"} if cap in self.session.chores.filed else {}
 
         async def edit(sections: Sections, draft: Draft) -> tuple[T, list[Entry], list[Entry]]:
             tree = BTree(draft)
             rows = Rows(self.session, tree, cap)
             result = await function(rows)
             await tree.flush(draft)
-            draft.sections |= sections
+            draft.sections |= sections | marks
             if take_over:
                 draft.take_over = True
             before_us = draft.base.modified_ns // 1000
@@ -75,15 +78,22 @@ class Table:
                 draft.modified_us = before_us
             return result, rows.written, self._hidden(tree.loaded())
 
-        return await overdrawing(lambda sections: self.file.edit(partial(edit, sections)))
+        saved = await overdrawing(lambda sections: self.file.edit(partial(edit, sections)))
+        if marks:
+            self.session.chores.filed.discard(cap)
+        return saved
 
-    async def make_and_edit(self, function: Callable[[Rows], Awaitable[object]]) -> None:
+    async def make_and_edit(
+        self, function: Callable[[Rows], Awaitable[object]], *, trash_of: WriteCap | None = None
+    ) -> None:
         """For a directory whose key follows from another, and which is made when it is first needed."""
         try:
             await self.edit(function)
         except DeletedError:
             raise
         except NotFoundError:
+            if trash_of:
+                await has_trash(self.session, trash_of)  # This raises if it may be on missing disks.
             await making(lambda sections: self.file.create(b"", None, new_key=False, sections=sections))
             await self.edit(function)
 

@@ -18,13 +18,20 @@ from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import given_up
-from tenfold.client.directory.rows import Presence, Rows, presence
+from tenfold.client.directory.rows import Presence, Rows, is_unmade, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import KEPT_S, Label, is_bound_for_trash
 from tenfold.client.directory.unsharing import Name, call_off
 from tenfold.client.directory.walking import Item, Place, Walk, items_at, listing
-from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.errors import (
+    ConflictError,
+    NotFoundError,
+    OutcomeUnknownError,
+    TenfoldError,
+    UnavailableError,
+    UnvouchedError,
+)
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.statements import Header
 
@@ -204,7 +211,10 @@ class Restoring:
         if await items_at(self._session, inside):
             return
         if not inside.directory:
-            return await discard(self._session, [item])
+            with suppress(UnvouchedError):  # The entry stays, since the disks that return may have more.
+                await is_unmade(self._session.file(inside.trash))
+                await discard(self._session, [item])
+            return
         with suppress(NoSuchEntryError, NotFoundError, NotEmptyError, ConflictError):  # Its cap may still be in use.
             await self._holder(item).remove(item.entry.name, seen=item.entry, final=True, wait=True)
 

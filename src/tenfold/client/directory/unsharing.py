@@ -30,6 +30,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
+from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.register import Register
@@ -295,7 +296,7 @@ class _Copy:
         rows = [Entry.parse(key, raw, old) for key, raw in await scan(version)]
         await file_rows(session, old, list(filter(is_bound_for_trash, rows)))
         rows = [row for row in rows if not is_bound_for_trash(row)]
-        if await presence(session.file(trash_cap(old))) is Presence.EXISTS:
+        if await has_trash(session, old):
             rows.append(earlier_row(old, self._cap, max(0, session.peers.host.wall_us())))
         for row in rows:
             await tree.set(fold(row.name), row.pack(self._cap))

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.filing import file_and_drop
+from tenfold.client.directory.missing_trash import check_never_made
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import settle
@@ -20,7 +21,7 @@ from tenfold.client.directory.rows import Presence, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Listing, Table
 from tenfold.client.directory.trashed import EARLIER, Label, entry_for, is_bound_for_trash, trash_cap
-from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import WriteCap
 
 
@@ -78,7 +79,7 @@ class Item(NamedTuple):
         return Place(cap, trash_cap(cap), names, self.removed_us, self.since_us)
 
 
-async def listing(session: Session, cap: WriteCap | None) -> Listing:
+async def listing(session: Session, cap: WriteCap | None, *, trash_of: WriteCap | None = None) -> Listing:
     """It starts no chore and waits for none. A directory that is not there is empty."""
 
     async def is_closed(entry: Entry) -> bool:
@@ -87,13 +88,16 @@ async def listing(session: Session, cap: WriteCap | None) -> Listing:
     async def current(entry: Entry) -> Entry:
         return entry.superseded() if await is_superseded(session, entry) else entry
 
-    with suppress(NotFoundError):
+    try:
         if cap:
             found = await (table := Table(session, cap)).listing()
             if closed := [one for one in found.entries if one.state is State.CLOSING and await is_closed(one)]:
                 await table.edit(partial(settle, closed))
                 found = await table.listing()
             return found._replace(entries=[await current(entry) for entry in found.entries])
+    except NotFoundError as error:
+        if trash_of and isinstance(error, UnvouchedError):
+            await check_never_made(session, trash_of)
     return Listing("", [], [])
 
 
@@ -157,7 +161,8 @@ class Walk:
         """Also the entries that lead to earlier trashes, and what is in those."""
         items, trashes = [], list(dict.fromkeys([place.trash, *earlier]))
         for trash in trashes:
-            _, entries, hidden = await listing(self._session, trash)
+            owner = place.directory if trash == place.trash else None
+            _, entries, hidden = await listing(self._session, trash, trash_of=owner)
             self.hidden += [Edge(trash, row) for row in hidden]
             for item in filter(None, (_item(place, trash, entry) for entry in entries)):
                 items.append(item)
