@@ -101,7 +101,10 @@ class MemoryFile:
 
     def __init__(self, grid, cap):
         self.grid, self.cap, self.last_seen = grid, cap, None
-        self._versions = grid.world.versions
+        self._versions, self._own = grid.world.versions, 0
+
+    def is_all_own(self, stat):
+        return stat.sequence == self._own
 
     def _state(self):
         if self.cap.index in self._versions:
@@ -149,6 +152,7 @@ class MemoryFile:
     async def _save(self, data):
         self.grid.world.owners.setdefault(self.cap.index, self.grid.member)
         self._versions[self.cap.index] = data, self._versions.get(self.cap.index, (None, 0))[1] + 1
+        self._own += 1
         with suppress(NotFoundError):
             self._state()
         saved = self.last_seen

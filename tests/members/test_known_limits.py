@@ -24,15 +24,6 @@ async def test_a_file_that_a_move_replaces_can_be_restored():
     assert await home.trash() == ["old"]
 
 
-@pytest.mark.xfail(strict=True, reason="a name that its process made in the last 5 s skips the trash")
-async def test_a_young_file_that_a_colleague_has_saved_can_be_restored():
-    home = await Household.make()
-    await home.perform(grid := home.session(), "put f mine")
-    await home.do("put f theirs", member="sam")
-    await home.run("rm f", grid)
-    assert await home.trash() == ["f"]
-
-
 @pytest.mark.xfail(strict=True, reason="unshare leaves a file alone if a writer has turned its entry into a link")
 async def test_unsharing_takes_back_the_cap_of_a_file_whose_entry_a_writer_has_changed():
     home = await Household.make("mkdir d", "put d/f text")

@@ -1,7 +1,11 @@
 """A removal goes to the trash unless it is certain that nothing is lost."""
 
+import asyncio
+import itertools
+
 import pytest
 
+import tenfold
 from tenfold.client.directory.register import Register
 from tests.members.household import Household
 
@@ -15,6 +19,41 @@ async def one_program(home, *commands):
         else:
             await home.perform(grid, command)
     await grid.chores.close()
+
+
+@pytest.mark.parametrize("appends", [False, True], ids=["last", "before its maker"])
+async def test_a_young_file_that_another_device_has_saved_goes_to_the_trash(shared_grid, appends):
+    async with tenfold.connect(shared_grid.home) as grid, tenfold.connect(shared_grid.home) as other:
+        grid.chores.births.is_recent = lambda *_: True
+        root = grid.path((await grid.create(directory=True)).cap)
+        journal, minutes = [await (root / name).create(b"a") for name in ("journal", "minutes")]
+        await journal.append(b"b")
+        await other.file(minutes.cap).append(b"b")
+        if appends:
+            await minutes.append(b"c")
+        for name in "journal", "minutes":
+            await (root / name).remove()
+        assert [one.path for one in await root.trash()] == ["minutes"]
+
+
+async def test_what_a_colleague_saves_during_the_removal_of_a_young_file_is_kept():
+    for steps in itertools.count():
+        home = await Household.make(seed=steps)
+        await home.perform(grid := home.session(), "put f mine")
+        await grid.chores.finished()
+        cap, grid.steps, grid.awake = (await home.entries())["f"].cap, steps, asyncio.Event()
+        removal = asyncio.ensure_future(home.run("rm f", grid))
+        while grid.steps >= 0 and not removal.done():
+            await asyncio.sleep(0)
+        if await home.shown(cap) is None:
+            grid.awake.set()
+            assert await removal is None and steps > 2
+            break
+        await home.session(member="sam").file(cap).replace(b"theirs")
+        grid.awake.set()
+        assert await removal is None
+        await home.run("restore f")
+        assert [*(await home.files()).values()] == ["theirs"]
 
 
 async def test_a_tree_that_was_set_aside_goes_to_the_trash():

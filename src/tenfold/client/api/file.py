@@ -73,6 +73,10 @@ class File(Reader):
     def __repr__(self) -> str:
         return f"<File {self.cap!r}>"
 
+    def is_all_own(self, stat: Stat) -> bool:
+        """Whether this version, and every one before it, was saved through this object."""
+        return stat.version == self._finder.all_own.hex()
+
     def expect_edit(self) -> None:
         """Prepare in the background for an edit, which then takes one round trip less."""
         self._saver.claim_ahead()

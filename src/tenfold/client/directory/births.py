@@ -1,6 +1,7 @@
 """Which names this session has made in the last moments.
 
-Journals, lock files and programs' temporary files are removed by whoever made them, and at once. They skip the trash.
+Journals, lock files and programs' temporary files are removed by whoever made them, and at once. They skip the trash,
+unless anyone else has saved to them.
 A file that has been renamed, has replaced another, or was given an earlier time may hold older work, and never does.
 """
 

@@ -31,7 +31,7 @@ from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.pointers import hand_over, lasting_cap
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
-from tenfold.client.directory.rows import Arrival, Presence, Rows, presence, removal_time_us
+from tenfold.client.directory.rows import Arrival, Rows, removal_time_us
 from tenfold.client.directory.session import new_token
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import closing
@@ -39,7 +39,14 @@ from tenfold.client.directory.upkeep import Upkeep, drop_unmade
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.errors import (
+    ConflictError,
+    NotFoundError,
+    OutcomeUnknownError,
+    RefusedError,
+    TenfoldError,
+    UnavailableError,
+)
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 
@@ -321,7 +328,7 @@ class Directory(Upkeep):
                 await rows.trash(entry if rest is entry else entry.without_caps())
             elif rest:
                 hold = entry.kind is Kind.FILE and in_use(rest)
-                if hold and not ends and rest.sole_name and (last := self.session.file(rest.write_cap).last_seen):
+                if not ends and rest.sole_name and (last := self.session.file(rest.write_cap).last_seen):
                     rest = rest.but(replaced_at=(last.sequence,))  # Other devices can go on saving to it.
                 await rows.discard(rest, hold=hold)
             return entry, heir
@@ -383,9 +390,15 @@ class Directory(Upkeep):
 
     async def _is_worth_keeping(self, entry: Entry) -> bool:
         """A directory may hold older things, however young it is."""
-        if entry.kind is not Kind.DIRECTORY and self._chores.births.is_recent(entry, self._now_ns() // 1000):
-            return False
-        return entry.state is State.NAMED or await presence(self.session.file(entry.write_cap)) is Presence.EXISTS
+        is_young = entry.kind is not Kind.DIRECTORY and self._chores.births.is_recent(entry, self._now_ns() // 1000)
+        if not entry.counted or (entry.state is State.NAMED and not is_young):
+            return not is_young
+        file = self.session.file(entry.write_cap)
+        try:
+            stat = await file.stat()
+        except UnavailableError as error:
+            return not isinstance(error, NotFoundError)
+        return not (is_young and file.is_all_own(stat))
 
     async def _has_nothing_to_restore(self, directory: Entry) -> bool:
         """Whether it is empty, and nothing is in its trash or on the way there."""

@@ -9,7 +9,7 @@ from tenfold.client.read.rot import check_changes
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import BygoneError, DeletedError, NotFoundError, OverloadedError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap, VerifyCap
-from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.format.statements import NO_ID, NO_VERSION, Header, Version
 from tenfold.net import budget
 from tenfold.net.link import Link
 from tenfold.peers.fetch import Fetcher
@@ -60,6 +60,8 @@ class Finder:
         self.read_key = b"" if isinstance(cap, VerifyCap) else cap.read_cap().read_key
         self.latest: Snapshot | None = None
         """The newest version found or saved here."""
+        self.all_own = NO_ID
+        """The id of the last version saved here, as long as all before it were too."""
         self.deletion: Header | None = None
         """The last deletion that was seen to be saved."""
         self.let_down: set[tuple[bytes, bytes]] = set()
@@ -87,6 +89,8 @@ class Finder:
     def note_own(self, saved: Snapshot) -> None:
         """This device has saved a version."""
         self.latest = saved
+        if saved.header.parent == self.all_own:
+            self.all_own = saved.header.id
         self._note_current(saved, saved.header.version)
 
     def links(self) -> tuple[Link, ...]:

@@ -1,0 +1,14 @@
+# A file that was removed within 5 s of being made skipped the trash, even with a colleague's save in it
+
+**Found by:** the list of known bugs, from the manual.
+
+**How it showed:** One program made a file, another device saved to it, and the program removed it. Nothing could be restored.
+
+**Cause:** Only the name's age was looked at.
+
+**Fix:** The removal reads the file's version, and skips the trash only if that and every one before it was saved by this process.
+A save between that look and the deletion becomes a conflict copy.
+
+**Cost:** One round trip more for removing a young file, such as SQLite's journal.
+
+**Test:** `tests/members/test_skipping_the_trash.py`, the two tests of young files. One runs on real servers.
