@@ -1,13 +1,25 @@
-# Open: an older mapped write undoes a later one that was synced
+# An older mapped write undid a later one that was synced
 
 Found by an independent tester of the mount.
 
 **How it showed.** Two programs opened different versions of a file, both took a lock, and wrote the same bytes through mappings. The second
-called `msync`. The first one's bytes were saved, with no error. Release 0.4.0 passes this script.
+called `msync`. The first one's bytes were saved, with no error. A `pread` could also miss the other's `pwrite`. Release 0.4.0 passes this script.
 
-**Cause.** Since lock holders share one view, `Pages._own_part` merges their pages. It cannot tell which of two mapped writes came last.
+**Cause.** Lock holders share one view, but each has a kernel inode with its own cache. The mount merged their pages, and could not tell which
+of two mapped writes came last.
 
-**Tried or weighed in vain.** Letting the synced one win would drop a later unsynced write in silence. Failing with `ESTALE` is the next thing to try, once it is
-known that SQLite's `-shm` file never gets there. A `pread` through a dirty mapping's node can also miss the other's `pwrite`.
+**Fix.** Nothing is merged. Each page is in at most one inode's cache: before one reads or writes it, the other must drop it, which sends it back
+first if it is dirty. `fsync` covers all of them.
 
-**Test.** `tests/mount/test_locked_content.py`: `test_one_holders_mapped_page_does_not_undo_the_same_bytes_that_another_has_synced`, expected to fail.
+**Weighed in vain.** One inode for every version cannot keep an open file's version. Making the two exclude each other as devices do would lock a
+second SQLite connection out for as long as the first lives. Passing the whole cache back and forth would let one busy reader starve the other.
+A truncation that waited for all of the other's pages stalled against that one's reads, so it now claims only the pages that it cuts.
+
+**Cost.** Only such programs pay: six that fought over three pages made about 40% as many calls as on one inode.
+
+**Still open.** The kernel ignores a smaller size if the inode changed while it asked. Just after one holder has shortened the file, and while others
+use it, another's read can therefore end with zeros up to the edge of the page. It showed twice in 100 s of six processes that did little else. The next
+read was right, and so was the saved file. FUSE has no message that lowers a size.
+
+**Tests.** `tests/mount/test_shared_pages.py`, and in `test_locked_content.py`,
+`test_one_holders_mapped_page_does_not_undo_the_same_bytes_that_another_has_synced`.

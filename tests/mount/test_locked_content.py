@@ -234,7 +234,6 @@ def test_a_save_that_cannot_be_told_from_another_devices_is_known_by_its_content
     assert file.read() == b"New"
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="nothing tells a program's zeros from the kernel's own")
 def test_a_mapping_can_clear_what_another_holder_appended_before_it_was_made(sharing):
     stored, first, second = sharing
     os.pwrite(second.fileno(), b"end", 5)
@@ -246,7 +245,6 @@ def test_a_mapping_can_clear_what_another_holder_appended_before_it_was_made(sha
     assert stored.read() == b"....." + bytes(3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount cannot tell which mapping was written last")
 def test_one_holders_mapped_page_does_not_undo_the_same_bytes_that_another_has_synced(sharing):
     stored, first, second = sharing
     with mmap.mmap(first.fileno(), 0) as memory, mmap.mmap(second.fileno(), 0) as other:

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import errno
+import mmap
 import os
 import signal
 from collections.abc import Awaitable, Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -16,6 +18,8 @@ from tenfold.frontends.mount.kernel import Feature, Op
 
 _WANTED = Feature(sum(Feature))
 _BACKGROUND_REQUESTS = 64
+_MOST_NOTICES = 1024
+_UNREADABLE_BYTE = memoryview(mmap.mmap(-1, 1, prot=0))
 
 
 @dataclass(slots=True)
@@ -57,6 +61,8 @@ class Channel:
         self._waiting_for_locks: set[int] = set()
         self._saving_for: dict[int, int] = {}
         """The threads that wait in `close` or `fsync`, by request."""
+        self._notifying = ThreadPoolExecutor(_MOST_NOTICES)
+        """Each may wait for a request that needs a thread itself, so none must wait for a free one."""
         self._leaving = False
         self._ended: asyncio.Future[None] = asyncio.Future()
 
@@ -75,14 +81,26 @@ class Channel:
             loop.remove_reader(self._descriptor)
 
     async def invalidate(self, node: int, offset: int = 0, length: int = 0) -> None:
-        """Empties the kernel's cache of a file. It first sends us any dirty pages, so this cannot wait on the loop."""
-        if self._leaving:  # Nothing would take those pages.
+        """Empties the kernel's cache of a file. It first sends us any dirty pages."""
+        await self._notify(kernel.NOTIFY_INVALIDATE_INODE, kernel.INVALIDATE_INODE.pack(node, offset, length))
+
+    async def extend(self, node: int, size: int) -> None:
+        """Tells the kernel that a file has at least this size, without waiting for it to ask.
+
+        FUSE has only one message that does so, which also stores bytes in the cache. Those could land on a newer write.
+        So its one byte comes from memory that cannot be read: the kernel takes the size, and then gives up.
+        """
+        if size:
+            await self._notify(kernel.NOTIFY_STORE, kernel.STORE.pack(node, size - 1, 1), _UNREADABLE_BYTE)
+
+    async def _notify(self, code: int, *parts: bytes | memoryview) -> None:
+        """The kernel may wait for a request to be answered, so this cannot be done on the loop."""
+        if self._leaving:  # Nothing would answer it.
             return
-        body = kernel.INVALIDATE_INODE.pack(node, offset, length)
         try:
-            await asyncio.to_thread(self._send, 0, kernel.NOTIFY_INVALIDATE_INODE, body)
+            await asyncio.get_running_loop().run_in_executor(self._notifying, self._send, 0, code, *parts)
         except OSError as error:
-            if error.errno not in (errno.EINVAL, errno.ENODEV):  # It has just been unmounted.
+            if error.errno not in (errno.EFAULT, errno.EINVAL, errno.ENODEV):  # The last two: it has been unmounted.
                 raise
 
     def _receive(self, handlers: Mapping[int, Handler], forget: Callable[[int, int], None]) -> None:
@@ -151,9 +169,10 @@ class Channel:
         self._send(number, 0, kernel.INIT_OUT.pack(kernel.MAJOR, kernel.MINOR, readahead, low, *limits, high))
         self.ready.set()
 
-    def _send(self, number: int, code: int, body: bytes | memoryview = b"") -> None:
+    def _send(self, number: int, code: int, *parts: bytes | memoryview) -> None:
+        length = kernel.REPLY.size + sum(map(len, parts))
         with contextlib.suppress(FileNotFoundError):  # Nobody waits for it any longer.
-            os.writev(self._descriptor, [kernel.REPLY.pack(kernel.REPLY.size + len(body), code, number), body])
+            os.writev(self._descriptor, [kernel.REPLY.pack(length, code, number), *parts])
 
     def _end(self, error: Exception | None) -> None:
         asyncio.get_running_loop().remove_reader(self._descriptor)

@@ -197,13 +197,13 @@ class Files:
         self, handle: Handle, offset: int | None, data: memoryview | None, *, mapped: bool = False
     ) -> None:
         """Writes at an offset, appends without one, and truncates without data."""
-        async with (shared := handle.shared).turn:
-            first = not handle.view.changed_ns
-            waits = await self.pages.change(handle, offset, data, mapped=mapped)
-            if first or not shared.timer:
-                self._save_later(shared, APPEND_SAVE_S)
-        if waits:
-            await self.pages.settle()
+        first = not handle.view.changed_ns
+        if data is None:
+            await self.pages.truncate(handle, offset or 0)
+        else:
+            await self.pages.write(handle, offset, data, mapped=mapped)
+        if first or not handle.shared.timer:
+            self._save_later(handle.shared, APPEND_SAVE_S)
 
     async def save(self, handle: Handle, *, closing: bool = False) -> None:
         async with handle.shared.turn:
@@ -223,8 +223,7 @@ class Files:
 
     async def save_all_of(self, node: Node) -> None:
         """With what has been written to mappings."""
-        if node.view and any(handle.writes and handle.node is node for handle in self.handles.values()):
-            await self.pages.drop([node])
+        await self.pages.drop([one.node for one in self.handles.values() if one.writes and one.view is node.view])
         if node.entry.cap and self.opened.is_open(node.entry):
             async with self.opened.using(node) as shared:
                 if earlier := _earlier_writers(node, shared):
@@ -311,7 +310,6 @@ class Files:
             if not others:
                 view.close()
             if not any(other.node is node for other in others):
-                node.unsure_from = None
                 node.view, node.cached_version = None, view.saved.version if view.is_plain else ""
                 node.note(view.saved)
         self.opened.leave(shared)

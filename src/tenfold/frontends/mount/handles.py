@@ -74,3 +74,8 @@ class Handle:
     """The one that opened it."""
     unheard: bool = False
     """A save has failed in a `close` that may not have been the program's own."""
+
+    @property
+    def other_nodes(self) -> list[Node]:
+        """Those that share its view."""
+        return [node for node in self.shared.nodes_on(self.view) if node is not self.node]

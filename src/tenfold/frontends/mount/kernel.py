@@ -55,9 +55,10 @@ class Feature(enum.IntFlag):
 
 SET_MODE, SET_UID, SET_GID, SET_SIZE, SET_MTIME, SET_HANDLE = 1, 2, 4, 8, 32, 64
 OPEN_DIRECT_IO, OPEN_KEEP_CACHE = 1, 2
-WRITE_FROM_CACHE = 1
+WRITE_FROM_CACHE, READ_PAST_CACHE = 1, 2
+"""Linux calls the second FUSE_READ_LOCKOWNER, and sets it on direct reads alone."""
 RENAME_NOREPLACE = 1
-NOTIFY_INVALIDATE_INODE = 2
+NOTIFY_INVALIDATE_INODE, NOTIFY_STORE = 2, 4
 
 REQUEST = Struct("=IIQQ8xI4x")
 """length, operation, request number, node, caller's thread"""
@@ -100,3 +101,5 @@ STATFS_OUT = Struct("=QQQQQIII28x")
 """blocks, free, available, files, free files, block size, longest name, fragment size"""
 INVALIDATE_INODE = Struct("=Qqq")
 """node, offset, length"""
+STORE = Struct("=QQI4x")
+"""node, offset, length; the bytes follow"""

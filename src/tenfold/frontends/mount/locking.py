@@ -202,9 +202,9 @@ class Locking:
                     shared.merge(view, into=target)
                 elif view is handle.view:
                     raise os_error(errno.ESTALE)
-        if len(nodes := shared.nodes_on(target)) > 1:
-            await self._pages.drop(nodes)
-        await self._pages.settle()
+                else:
+                    continue
+            await self._pages.drop(shared.nodes_on(target))
 
     def _note_change(self, handle: Handle) -> None:
         self._changed.set()

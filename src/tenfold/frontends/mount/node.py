@@ -57,8 +57,6 @@ class Node:
     """Nothing that was heard of a directory's children before this is believed."""
     cached_version: str = ""
     """The version whose pages the kernel may still have."""
-    unsure_from: int | None = None
-    """Another node of its view has changed the size. The kernel may take the file to end here, and zero the rest."""
     removed: bool = False
     is_gone: bool = False
     """The grid had no such file when it was last asked. Most likely another has just taken its name."""

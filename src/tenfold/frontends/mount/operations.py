@@ -199,11 +199,12 @@ class Operations:
         return self._entry(handle.node) + opened
 
     async def read(self, request: Request) -> Reply:
-        number, offset, length, _, _ = kernel.TRANSFER_IN.unpack(request.body)
+        number, offset, length, how, _ = kernel.TRANSFER_IN.unpack(request.body)
         handle = self.files.handles[number]
-        if (base := handle.view.base) and not (handle.ahead and handle.ahead.snapshot is base):
-            handle.ahead = ReadAhead(base)
-        return await handle.view.read(offset, length, handle.ahead)
+        async with self.files.pages.reading(handle, offset, length, cached=not how & kernel.READ_PAST_CACHE):
+            if (base := handle.view.base) and not (handle.ahead and handle.ahead.snapshot is base):
+                handle.ahead = ReadAhead(base)
+            return await handle.view.read(offset, length, handle.ahead)
 
     async def write(self, request: Request) -> Reply:
         number, offset, length, how, flags = kernel.TRANSFER_IN.unpack_from(request.body)
@@ -219,7 +220,9 @@ class Operations:
         return kernel.WRITE_OUT.pack(length)
 
     async def fsync(self, request: Request) -> None:
-        await self.files.save(self._handle(request))
+        handle = self._handle(request)
+        await self.files.pages.drop(handle.other_nodes)  # It covers their mappings too.
+        await self.files.save(handle)
 
     async def flush(self, request: Request) -> None:
         """A descriptor is being closed, and `close` returns this answer."""
@@ -264,6 +267,7 @@ class Operations:
 
     async def _opened(self, handle: Handle, flags: int, caller: int) -> bytes:
         node, handle.process = handle.node, process_of(caller)
+        await self.files.pages.drop(handle.other_nodes)
         if flags & os.O_TRUNC:
             try:
                 await self.files.change(handle, 0, None)

@@ -1,99 +1,203 @@
-"""The kernel's caches of an open file: one for each node, although several nodes may share a view.
+"""The kernel's caches of an open file: one for each node, although the nodes of those who hold locks share a view.
 
-A write through one node drops the others' pages. The kernel first sends back any that a mapping has changed, whole, and
-so with the bytes from before that write. Only what the mapping has really changed may be taken from those.
+The mount does not hear of a write to a mapping until the kernel sends the page back, whole. Two copies of a page could
+therefore not be merged. So each page of a shared view is in at most one node's cache: before a node reads or writes
+it, the node that has it is made to drop it, and the kernel sends it back first if it has been changed.
+
+Dropping a page waits while the kernel has it locked, which it does until a request for that page is answered. No two
+requests wait for each other, because:
+
+- A page that is sent back is taken at once.
+- A read that is still waiting has locked only empty pages, so nobody needs to drop those.
+- A write has locked at most its last page, and is not kept waiting for a page of its own node.
 """
 
 import asyncio
-import errno
-from collections.abc import Iterable
-from typing import NamedTuple
+import contextlib
+import itertools
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+from weakref import WeakKeyDictionary
 
-from tenfold.client.read.readahead import ReadAhead
+from tenfold.base.waiting import Signal, ignore_failure
 from tenfold.frontends.mount.channel import Channel
-from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.handles import Handle
+from tenfold.frontends.mount.kernel import PAGE_BYTES
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.view import View
 
+_USE_S = 0.002
+"""How long a program is given to use a page that it has waited for, before another node's read takes it away."""
+_TRUNCATION_S = 5.0
+"""The kernel sends no pages back from a node that is being truncated, so two truncations could wait for each other."""
 
-class _Outdated(NamedTuple):
-    """What a node's pages may still hold."""
+
+@dataclass(eq=False)
+class _Claim:
+    """A request's need of some pages."""
 
     node: Node
-    offset: int
-    data: bytes
-    is_overruled: bool
-    """A plain write has replaced these bytes, which came later than anything that the mapping had made of them."""
+    pages: range
+    is_unfilled: bool = False
+    """It is a read into the cache, and has not been let through yet."""
+    news: Signal = field(default_factory=Signal)
+    ended: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def overlaps(self, pages: range) -> bool:
+        return self.pages.start < pages.stop and pages.start < self.pages.stop
+
+    async def waits_for(self, notice: Coroutine[Any, Any, None], *, unless: Callable[[], bool]) -> bool:
+        """Says whether the kernel is done with it. If another request holds it up, it is left to end by itself."""
+        task = asyncio.create_task(notice)
+        task.add_done_callback(lambda _: self.news.check())
+        await self.news.until(lambda: task.done() or unless(), None)
+        return task.done() and task.result() is None
+
+
+class _Caches:
+    """Those of one view."""
+
+    def __init__(self) -> None:
+        self.holders: dict[int, _Claim] = {}
+        """For each page that may be in a cache, the request that put it there."""
+        self.claims: list[_Claim] = []
+
+    @contextlib.contextmanager
+    def claiming(self, claim: _Claim) -> Iterator[None]:
+        self.claims.append(claim)
+        self.announce()
+        try:
+            yield
+        finally:
+            self.claims.remove(claim)
+            claim.ended.set()
+
+    def announce(self) -> None:
+        for one in self.claims:
+            one.news.check()
+
+    def is_claimed(self, node: Node, pages: range) -> bool:
+        return any(one.node is node and one.overlaps(pages) for one in self.claims)
+
+    def is_empty(self, node: Node, pages: range) -> bool:
+        """Whether a waiting read shows that the node lacks one of the pages."""
+        return any(one.is_unfilled and one.node is node and one.overlaps(pages) for one in self.claims)
+
+    def rival(self, claim: _Claim, page: int) -> Node | None:
+        """The other node that may have the page."""
+        node = self.holders.get(page, claim).node
+        return None if node is claim.node or self.is_empty(node, range(page, page + 1)) else node
+
+    def in_the_way(self, claim: _Claim) -> list[tuple[Node, range]]:
+        """The runs of pages that other nodes must drop."""
+        runs = ((node, list(run)) for node, run in itertools.groupby(claim.pages, partial(self.rival, claim)))
+        return [(node, range(run[0], run[-1] + 1)) for node, run in runs if node]
 
 
 class Pages:
     def __init__(self, channel: Channel) -> None:
         self._channel = channel
-        self._dropping: dict[asyncio.Task[None], _Outdated] = {}
+        self._caches: WeakKeyDictionary[View, _Caches] = WeakKeyDictionary()
 
     async def drop(self, nodes: Iterable[Node]) -> None:
         """The kernel first sends what programs have written to their mappings. So the file's turn must be free."""
         for node in dict.fromkeys(nodes):
             await self._channel.invalidate(node.id)
+            if node.view:
+                await self._channel.extend(node.id, node.view.size)
 
-    async def change(self, handle: Handle, offset: int | None, data: memoryview | None, *, mapped: bool) -> bool:
-        """As `Files.change`, in the file's turn. Says whether the caller should then `settle`.
+    @contextlib.asynccontextmanager
+    async def reading(self, handle: Handle, offset: int, length: int, *, cached: bool) -> AsyncIterator[None]:
+        """Reads take turns in order, or a program that reads one page again and again would keep it for ever."""
+        if not handle.other_nodes:
+            yield
+            return
+        caches, claim = self._caches_of(handle), _Claim(handle.node, _pages(offset, length), cached)
+        earlier = [one for one in caches.claims if one.overlaps(claim.pages)]
+        with caches.claiming(claim):
+            for one in earlier:
+                await one.ended.wait()
+            if earlier:
+                await asyncio.sleep(_USE_S)
+            await self._clear(caches, claim)
+            claim.is_unfilled = False
+            caches.holders.update(dict.fromkeys(claim.pages if cached else (), claim))
+            yield
 
-        The kernel may keep a page locked until its write is answered. Two writes that each waited for the other's page
-        would never end, so a write does not wait while another is in progress here. The next lock waits instead.
+    async def write(self, handle: Handle, offset: int | None, data: memoryview, *, mapped: bool) -> None:
+        """An offset of None appends."""
+        if mapped or not handle.other_nodes:
+            async with handle.shared.turn:
+                if mapped and handle.other_nodes:  # One of those may have cut the file short.
+                    data = data[: max(0, handle.view.size - (offset or 0))]
+                if data:
+                    handle.view.write(offset, data)
+            return
+        caches, claim = self._caches_of(handle), _Claim(handle.node, range(0))
+        with caches.claiming(claim):
+            while True:
+                async with handle.shared.turn:
+                    size = handle.view.size
+                    start = size if offset is None else offset
+                    claim.pages = _pages(start, len(data))
+                    caches.announce()
+                    if not caches.in_the_way(claim):
+                        handle.view.write(offset, data)
+                        break
+                await self._clear(caches, claim)
+            stop = start + len(data)
+            caches.holders.update(dict.fromkeys(range(-(-start // PAGE_BYTES), stop // PAGE_BYTES), claim))
+            if stop > size:
+                await self._extend(caches, claim, handle)
+        # The page that took these bytes may have been dropped, and read again, before the write got here.
+        ignore_failure(asyncio.create_task(self._channel.invalidate(handle.node.id, start, len(data))))
+
+    async def truncate(self, handle: Handle, size: int) -> None:
+        if not handle.other_nodes:
+            async with handle.shared.turn:
+                handle.view.truncate(size)
+            return
+        caches, claim = self._caches_of(handle), _Claim(handle.node, _pages(size, max(0, handle.view.size - size)))
+        with caches.claiming(claim):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._clear(caches, claim), _TRUNCATION_S)
+            async with handle.shared.turn:
+                grows, late = size > handle.view.size, caches.in_the_way(claim)
+                handle.view.truncate(size)
+            for node, _ in late:
+                ignore_failure(asyncio.create_task(self._channel.invalidate(node.id, size)))
+            if grows:
+                await self._extend(caches, claim, handle)
+
+    def _caches_of(self, handle: Handle) -> _Caches:
+        return self._caches.get(handle.view) or self._caches.setdefault(handle.view, _Caches())
+
+    async def _clear(self, caches: _Caches, claim: _Claim) -> None:
+        while runs := caches.in_the_way(claim):
+            for node, pages in runs:
+                await self._take(caches, claim, node, pages)
+
+    async def _take(self, caches: _Caches, claim: _Claim, node: Node, pages: range) -> None:
+        holders = {page: caches.holders[page] for page in pages if caches.rival(claim, page) is node}
+        if len(holders) < len(pages):
+            return
+        dropping = self._channel.invalidate(node.id, pages[0] * PAGE_BYTES, len(pages) * PAGE_BYTES)
+        if await claim.waits_for(dropping, unless=lambda: caches.is_empty(node, pages)):
+            for page, holder in holders.items():
+                if caches.holders.get(page) is holder:
+                    del caches.holders[page]
+
+    async def _extend(self, caches: _Caches, claim: _Claim, handle: Handle) -> None:
+        """Or the kernel would fill the gap with zeros, if a program wrote past what it takes for the end.
+
+        It takes the size first, and then waits for any request that has locked the last page.
         """
-        view, others = handle.view, [node for node in handle.shared.nodes_on(handle.view) if node is not handle.node]
-        start, old = view.size if offset is None else min(offset, view.size), b""
-        if data is not None and mapped:
-            data = await self._own_part(handle, offset or 0, data[: max(0, view.size - start)] if others else data)
-            if not data:
-                return False
-            await _check_end(handle, start, data)
-        if data is not None and any(other.writes and other.node in others for other in handle.shared.handles):
-            old = await _read(view, start, len(data))
-        size = view.size
-        view.truncate(offset or 0) if data is None else view.write(offset, data)
-        alone, length = not self._dropping, len(data) if data and start == offset else 0
-        for node in others:
-            if view.size != size:
-                node.unsure_from = min(size, view.size, size if node.unsure_from is None else node.unsure_from)
-            task = asyncio.create_task(self._channel.invalidate(node.id, start, length))
-            self._dropping[task] = _Outdated(node, start, old, not mapped)
-            task.add_done_callback(self._dropping.pop)
-        return alone and not mapped
-
-    async def settle(self) -> None:
-        if self._dropping:
-            await asyncio.wait(list(self._dropping))
-
-    async def _own_part(self, handle: Handle, offset: int, pages: memoryview) -> memoryview:
-        """The pages, with what other nodes have written wherever the mapping has left them as they were."""
-        outdated = [one for one in self._dropping.values() if one.node is handle.node]
-        if not outdated:
-            return pages
-        before: dict[int, int] = {}
-        overruled: set[int] = set()
-        for one in reversed(outdated):
-            first = max(offset, one.offset)
-            part = dict(zip(range(first - offset, len(pages)), one.data[first - one.offset :], strict=False))
-            before |= part
-            overruled.update(part if one.is_overruled else ())
-        merged, current = bytearray(pages), await _read(handle.view, offset, len(pages))
-        for at, byte in before.items():
-            if (merged[at] == byte or at in overruled) and at < len(current):
-                merged[at] = current[at]
-        return memoryview(merged)
+        for node in handle.other_nodes:
+            is_locked = partial(caches.is_claimed, node, _pages(handle.view.size - 1, 1))
+            await claim.waits_for(self._channel.extend(node.id, handle.view.size), unless=is_locked)
 
 
-async def _check_end(handle: Handle, offset: int, pages: memoryview) -> None:
-    """Zeros over what another node has appended may be the kernel's own, and nothing tells them from a program's."""
-    if handle.node.unsure_from is not None:
-        skipped = max(0, handle.node.unsure_from - offset)
-        current = await _read(handle.view, offset + skipped, len(pages) - skipped)
-        if any(old and not new for old, new in zip(current, pages[skipped:], strict=False)):
-            handle.view.failure = os_error(errno.ESTALE)
-
-
-async def _read(view: View, offset: int, length: int) -> bytes:
-    return bytes(await view.read(offset, length, ReadAhead(view.base) if view.base else None))
+def _pages(offset: int, length: int) -> range:
+    return range(offset // PAGE_BYTES, -(-(offset + length) // PAGE_BYTES))

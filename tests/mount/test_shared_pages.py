@@ -1,0 +1,90 @@
+"""Lock holders that opened different versions of a file have a kernel cache each, and still see one content."""
+
+import fcntl
+import mmap
+import os
+import random
+
+import pytest
+
+from tests.mount.mounting import at_once, needs_fuse
+from tests.mount.test_locked_content import opened, sharing  # noqa: F401
+
+pytestmark = needs_fuse
+
+PAGE = mmap.PAGESIZE
+
+
+@pytest.fixture
+def holders(here, root, opened):  # noqa: F811
+    """A file of two pages of zeros, and three descriptors that opened different versions of it and hold a lock."""
+    stored, descriptors = (root / "file").create(), []
+    for filler in (2, 1, 0):
+        stored.replace(bytes([filler]) * 2 * PAGE)
+        descriptors.append(opened(here / "file").fileno())
+    for descriptor in descriptors:
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+    return stored, descriptors
+
+
+def test_a_read_and_a_sync_include_what_another_holder_has_written_to_its_mapping(sharing):  # noqa: F811
+    stored, first, second = sharing
+    with mmap.mmap(first.fileno(), 0) as memory:
+        assert second.read() == b"....."
+        memory[0] = ord("A")
+        assert os.pread(second.fileno(), 5, 0) == b"A...."
+        memory[1] = ord("B")
+        os.fsync(second.fileno())
+        assert stored.read() == b"AB..."
+
+
+def test_a_mapping_reaches_what_another_holder_has_appended_since_it_was_made(holders):
+    stored, (first, second, _) = holders
+    os.ftruncate(first, 3 * PAGE)
+    with mmap.mmap(first, 0) as memory:
+        os.ftruncate(first, 2 * PAGE + 1)
+        os.pwrite(second, b"end", 2 * PAGE + 1)
+        memory[2 * PAGE + 2] = ord("N")
+        memory.flush()
+    assert stored.read(2 * PAGE) == b"\0eNd"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_holders_that_take_turns_at_random_see_what_a_local_disk_would_show(holders, seed):
+    stored, descriptors = holders
+    choose, expected = random.Random(seed), bytearray(2 * PAGE)
+    maps = [mmap.mmap(descriptor, 0) for descriptor in descriptors]
+    for step in range(1, 200):
+        side, at = choose.randrange(3), PAGE + choose.randrange(-2, 2)
+        match choose.choice(["map", "map", "write", "append", "truncate", "read", "read the map"]):
+            case "map":
+                maps[side][at] = expected[at] = step
+            case "write":
+                expected[at : at + 2] = bytes([step]) * os.pwrite(descriptors[side], bytes([step]) * 2, at)
+            case "append":
+                expected += b"+" * os.pwrite(descriptors[side], b"+++", len(expected))
+            case "truncate":
+                os.ftruncate(descriptors[side], size := 2 * PAGE + choose.randrange(8))
+                expected = expected[:size].ljust(size, b"\0")
+            case "read":
+                assert os.pread(descriptors[side], 3 * PAGE, 0) == expected
+            case _:
+                assert maps[side][:] == expected[: 2 * PAGE]
+    for memory in maps:
+        memory.close()
+    os.fsync(descriptors[0])
+    assert stored.read() == expected
+
+
+def test_holders_that_read_and_write_across_one_edge_of_a_page_at_once_all_finish(holders):
+    stored, descriptors = holders
+
+    def work(side):
+        for step in range(50):
+            os.pwrite(descriptors[side], b"both", PAGE - 2)
+            os.pwrite(descriptors[side], bytes([step]), side)
+            assert os.pread(descriptors[side], 2 * PAGE, 0)[side] == step
+
+    at_once(work, 0, 1, 2)
+    os.fsync(descriptors[0])
+    assert (stored.read(0, 3), stored.read(PAGE - 2, 4)) == (bytes([49] * 3), b"both")
