@@ -6,13 +6,15 @@
 
 **Cause:** The old entry still owned the file.
 
-**Fix:** In part. After a revival the member's trees are read, and a file that two rows own becomes a hard link. An expected file
-gets its name. If the other name is not under an alias, or the cap that was given, it is not found, and the tester's script, which
-uses two bare caps, still shows the loss. Having each move leave a mark was tried and taken out: servers ration claims on unknown
-files, so a large restore would have held up the member's other saves. Making every old entry a link, or a doubtful name, would
-stop `rm` and `unshare` from working in every revived tree.
+**Fix:** After a revival the member's trees are read, and a file that two rows own becomes a hard link. An expected file gets its
+name. For a new name that is out of reach, the move's own register is the trace: its key now follows from the old entry, and servers
+remember it after it is deleted. A revived entry that has one becomes a link.
 
-**Cost:** `revive` reads all of the member's directories at its end.
+**Tried in vain:** A further file as a mark of each move. Servers ration claims on unknown files, so a large restore would have held
+up the member's other saves. Making every old entry a link would stop `rm` and `unshare` from working in every revived tree.
 
-**Test:** `tests/members/test_reviving_trees.py`, `test_a_name_that_had_been_moved_away_does_not_own_its_file`, which is expected
-to fail where the name is out of reach.
+**Cost:** One round trip more for a move or `ln`. `revive` reads all of the member's directories, and asks twice for each name in a
+revived one. A move that died after making its register, and was lost too, leaves a link whose file only `rm CAP` frees.
+There is no trace if 0.4.0 made the move, or if every server that had the register lost its disk as well.
+
+**Test:** `tests/members/test_reviving_trees.py`, `test_a_name_that_had_been_moved_away_does_not_own_its_file` and the three after it.

@@ -80,6 +80,7 @@ class World:
         self.versions = {}
         self.pointers = {}
         """By index, the section that makes a file a pointer."""
+        self.revived = set()
         self.now_s = 10**9
         self.owners, self.quotas = {}, {}
         """By index, the member who is charged; and by member, how many bytes they may store."""
@@ -117,7 +118,7 @@ class MemoryFile:
 
     def _header(self):
         def section(tag):
-            return leads_to if tag == Tag.SUCCESSOR else b""
+            return {Tag.SUCCESSOR: leads_to, Tag.REVIVAL: b"1" * (index in self.grid.world.revived)}.get(tag, b"")
 
         leads_to, index = self.grid.world.pointers.get(self.cap.index, b""), self.cap.index
         data, version = self._state()

@@ -5,24 +5,64 @@ import json
 
 import pytest
 
+from tenfold import connect_blocking
 from tenfold.cli import reviving
 from tenfold.client.directory.belongings import visit_parts
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.recounting import name_arrivals
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.removing import change_log_cap, lease_cap
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
 from tenfold.errors import BygoneError, UnavailableError
 from tests.live_grid import wait_for
 from tests.members.household import Household
 
 
-def lose_seven_disks(grid):
+def lose_seven_disks(grid, more=0):
     grid.cli("repair", "-r", "home:")
-    grid.kill(*range(7))
-    grid.wipe(*range(7))
-    grid.start(*range(7))
+    grid.kill(*range(7 + more))
+    grid.wipe(*range(7 + more))
+    grid.start(*range(7 + more))
     wait_for(lambda: not grid.cli("revive", code=None).returncode)
+
+
+def test_a_list_or_a_directory_with_two_shares_can_be_begun_anew(make_grid):
+    grid = make_grid()
+    cli = grid.cli
+    cli("alias", "create", "home")
+    for name in "ab":
+        cli("put", "-", f"home:{name}", stdin=b"text")
+    cli("rm", "home:a")
+    top = cli("cap", "write", "home:").text
+    lose_seven_disks(grid, more=1)
+    cli("alias", "add", "home", top)
+    cli("revive", "home:", code=3)
+    cli("revive", "home:", "-", stdin=b"text", code=2)
+    cli("revive", "home:", "-", stdin=b"")
+    cli("revive", "-r", "home:")
+    cli("put", "-", "home:c", stdin=b"text")
+    cli("rm", "home:c")
+    cli("trash", "restore", "home:c")
+    assert cli("ls", "home:").text == "c"
+
+
+def test_leases_and_change_logs_are_checked_and_revived(make_grid):
+    def bygone():
+        rows = json.loads(cli("check", "-r", "home:", "--json").stdout)["files"]
+        return {row["path"] for row in rows if "error" in row}
+
+    grid = make_grid()
+    cli = grid.cli
+    cli("alias", "create", "home")
+    cli("put", "-", "home:f", stdin=b"text")
+    with connect_blocking(grid.home) as device:
+        for cap in lease_cap(device.path("home:f").cap()), change_log_cap(device.path("home:").cap()):
+            device.create(b"", cap=cap)
+    lose_seven_disks(grid)
+    cli("revive", "home:f")
+    assert bygone() == {". (its change log)", "f (its lock)"}
+    cli("revive", "-r", "home:")
+    assert not bygone()
 
 
 def test_trashes_and_registers_are_revived_and_so_are_the_directories_on_a_path(make_grid):
@@ -109,6 +149,7 @@ async def test_a_directory_on_the_way_is_revived_whatever_makes_it_unavailable()
 async def revive(home, cap, version, *, reach):
     """The directory goes back to a version, as if its holders had missed the later ones."""
     home.world.versions[cap.index] = version[0], home.world.versions[cap.index][1] + 1
+    home.world.revived.add(cap.index)
     grid = home.session(secret=b"")
     await name_arrivals(grid, cap)
     grid.path(reach)
@@ -117,14 +158,7 @@ async def revive(home, cap, version, *, reach):
 
 
 @pytest.mark.parametrize("name", ["d", "d/f"])
-@pytest.mark.parametrize(
-    ("removed", "reach"),
-    [
-        ("inbox", "."),
-        ("archive", "."),
-        pytest.param("inbox", "inbox", marks=pytest.mark.xfail(strict=True, reason="the other name is out of reach")),
-    ],
-)
+@pytest.mark.parametrize(("removed", "reach"), [("inbox", "."), ("archive", "."), ("inbox", "inbox")])
 async def test_a_name_that_had_been_moved_away_does_not_own_its_file(name, removed, reach):
     home = await Household.make("mkdir inbox/d", "mkdir archive", "put inbox/d/f text")
     holder = await home.cap(f"inbox/{name}".rpartition("/")[0])
@@ -133,6 +167,35 @@ async def test_a_name_that_had_been_moved_away_does_not_own_its_file(name, remov
     await revive(home, holder, version, reach=await home.cap(reach))
     await home.do(f"rm-r {removed}", "empty .")
     assert await home.shown(cap) == "text"
+
+
+@pytest.mark.parametrize(
+    "lost", [["ln inbox/f archive/f"], ["rm inbox/f", "restore inbox/f", "mv inbox/f archive/f"]], ids=len
+)
+async def test_nor_does_one_that_had_been_linked_or_restored_on_its_way(lost):
+    home = await Household.make("mkdir inbox", "mkdir archive", "put inbox/f draft", "save inbox/f text")
+    inbox, cap = await home.cap("inbox"), await home.cap("inbox/f")
+    version = home.world.versions[inbox.index]
+    await home.do(*lost)
+    await revive(home, inbox, version, reach=inbox)
+    await home.do("final inbox/f")
+    assert (await home.files(), await home.shown(cap)) == ({"archive/f": "text"}, "text")
+
+
+async def test_a_name_that_had_been_away_and_come_back_still_owns_its_file():
+    home = await Household.make("mkdir d", "put f text", "mv f d/f", "mv d/f f", "rm f", "restore f")
+    cap = await home.cap("f")
+    await revive(home, home.top, home.world.versions[home.top.index], reach=home.top)
+    await home.do("final f")
+    assert await home.shown(cap) is None
+
+
+async def test_a_name_can_leave_again_that_an_older_release_has_brought_back():
+    home = await Household.make("mkdir d", "put f text", "mv f d/f", "mv d/f f")
+    await home.session().directory(home.top).edit(lambda rows: rows.swap("f", lambda entry: entry.but(token=0)))
+    cap = await home.cap("f")
+    await home.do("mv f d/f", "final d/f")
+    assert await home.shown(cap) is None
 
 
 async def test_a_name_that_had_been_removed_does_not_expire_with_its_entry_in_the_trash():

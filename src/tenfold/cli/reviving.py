@@ -7,15 +7,20 @@ from dataclasses import replace
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.belongings import Part, visit_parts
+from tenfold.client.directory.belongings import CHANGE_LOG, LEASE, STRAYS, TRASH, Part, visit_parts
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.missing_trash import begin_anew
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.recounting import name_arrivals
-from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
+from tenfold.client.directory.remnants import raise_if_absent, revive_empty, revive_or_begin
+from tenfold.errors import BadInputError, BygoneError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.local import open_input
+
+_LIST = "your own lists"
+_ANEW = {CHANGE_LOG: b"", LEASE: b"\0"}
+"""What is left of these would mislead. A lease gets an unknown holder, so that the next one waits and takes over."""
 
 
 def add_revive(parser: argparse.ArgumentParser) -> None:
@@ -39,6 +44,11 @@ async def _revive(grid: Grid, arguments: argparse.Namespace) -> None:
             return await _tree(grid, entry.but(cap=entry.write_cap))
         if arguments.file is None:
             revived = await _one(grid, entry.write_cap)
+        elif entry.write_cap.directory:
+            with open_input(arguments.file) as data:
+                if data.read(1):
+                    raise BadInputError("a directory takes only an empty FILE, and then loses all its names")
+            revived = await revive_empty(grid, entry.write_cap)
         else:
             with open_input(arguments.file) as data, progress_bar() as progress:
                 revived = await grid.file(entry.write_cap).revive(data, progress=progress)
@@ -64,30 +74,38 @@ async def _reach(grid: Grid, path: GridPath) -> Entry:
     return await path.entry()
 
 
-async def _one(grid: Grid, cap: Cap) -> bool:
+async def _one(grid: Grid, cap: Cap, role: str = "") -> bool:
+    if role in _ANEW:
+        return await grid.file(cap).revive(_ANEW[role])
     with progress_bar() as progress:
-        revived = await grid.file(cap).revive(progress=progress)
+        is_list = role in (TRASH, STRAYS, _LIST)
+        revived = await (revive_or_begin(grid, cap) if is_list else grid.file(cap).revive(progress=progress))
     if revived and cap.directory:
         await name_arrivals(grid, cap.write_cap())
     return revived
 
 
-async def _if_made(grid: Grid, cap: Cap) -> bool:
+async def _if_made(grid: Grid, cap: Cap, role: str = "") -> bool:
     try:
         if (await grid.file(cap).own_header()).section(Tag.SUCCESSOR):
             return False
     except NotFoundError:
         return False
-    except UnavailableError:
-        pass
+    except UnavailableError as error:
+        if role in _ANEW and not isinstance(error, BygoneError):  # It must not be made if it never was.
+            return False
     with suppress(NotFoundError):  # What is left of it may be its deletion.
-        return await _one(grid, cap)
+        try:
+            return await _one(grid, cap, role)
+        except UnavailableError:
+            await raise_if_absent(grid, cap)
+            raise
     return False
 
 
 async def _lists(grid: Grid) -> bool:
     """The member's other lists, on which every removal and every unsharing depends."""
-    return any([await _if_made(grid, cap) for cap in grid.trash.lists])
+    return any([await _if_made(grid, cap, _LIST) for cap in grid.trash.lists])
 
 
 async def _tree(grid: Grid, top: Entry) -> None:
@@ -100,7 +118,7 @@ async def _tree(grid: Grid, top: Entry) -> None:
     async def visit(part: Part) -> bool:
         try:
             revive = _if_made if part.role else _one
-            if isinstance(part.cap, WriteCap) and await revive(grid, part.cap):
+            if isinstance(part.cap, WriteCap) and await revive(grid, part.cap, part.role):
                 print(f"{shown(part.label)}: saved anew")
             if isinstance(part.cap, WriteCap) and part.cap.directory and await begin_anew(grid, part.cap):
                 print(f"{shown(part.label)}: its trash was lost, and is begun anew")
@@ -108,7 +126,10 @@ async def _tree(grid: Grid, top: Entry) -> None:
             note(part, error)
         return part.label not in errors
 
-    await _lists(grid)
+    try:
+        await _lists(grid)
+    except TenfoldError as error:
+        note(Part((), top, _LIST), error)
     await visit_parts(grid, top, visit, note, 1)
     await grid.trash.recount()
     if errors:

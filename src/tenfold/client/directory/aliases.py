@@ -12,9 +12,10 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import BeingUnsharedError, EntryExistsError, NoSuchEntryError, preparing
 from tenfold.client.directory.names import clean_alias
+from tenfold.client.directory.remnants import revive_or_begin
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
-from tenfold.errors import BadInputError, BygoneError, ConflictError, NotFoundError, UnavailableError, UnvouchedError
+from tenfold.errors import BadInputError, BygoneError, ConflictError, NotFoundError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -82,14 +83,11 @@ class Aliases:
             await self.directory.file.create(b"", None, new_key=new_secret, shared=True)
 
     async def revive(self) -> bool:
-        """As `File.revive`, for the list itself. If no trace of it is left, it begins an empty one."""
+        """As `File.revive`, for the list itself. If too little of it is left, it begins an empty one."""
         try:
-            await self.directory.file.stat()
+            return await revive_or_begin(self.directory.session, self.directory.cap)
         except UnvouchedError:
             return await self.directory.file.create(b"", None, new_key=False)
-        except UnavailableError:
-            pass
-        return await self.directory.file.revive()
 
     async def _changing(self, change: Callable[[], Awaitable[T]]) -> T:
         """The list is made when it is first needed."""

@@ -1,7 +1,4 @@
-"""Every file that a tree depends on: those with names, and those whose keys are in hidden rows or follow from others.
-
-Leases and change logs are left out. Their users make them anew.
-"""
+"""Every file that a tree depends on: those with names, and those whose keys are hidden or follow from others."""
 
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -10,7 +7,7 @@ from typing import NamedTuple
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.removing import strays_cap
+from tenfold.client.directory.removing import change_log_cap, lease_cap, strays_cap
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import Label, trash_cap
@@ -37,7 +34,8 @@ class Part(NamedTuple):
         return ("/".join(self.names) or ".") + f" ({self.role})" * bool(self.role)
 
 
-_TRASH, _REMOVED, _STRAYS = "its trash", "in the trash", "its list of earlier files"
+TRASH, STRAYS, LEASE, CHANGE_LOG = "its trash", "its list of earlier files", "its lock", "its change log"
+_REMOVED, _NAMES = "in the trash", "its list of names"
 
 
 async def visit_parts(
@@ -70,17 +68,20 @@ async def visit_parts(
 def _beside(session: Session, part: Part) -> list[Part]:
     """Those whose keys are in its entry, or follow from that."""
     names, entry, role = part
-    if not isinstance(entry.cap, WriteCap):
+    if not isinstance(entry.cap, WriteCap) or role in (_NAMES, LEASE, CHANGE_LOG):
         return []
     found = [Part(names, Entry.for_cap("", cap), "an earlier file") for cap in entry.pointers]
     if entry.next_cap:
         found.append(Part(names, entry.superseded(), "its copy"))
     if entry.register:
-        found.append(Part(names, Entry.for_cap("", Register(session, entry).file.cap), "its list of names"))
-    if entry.cap.directory and role not in (_TRASH, _STRAYS):
-        found.append(Part(names, Entry.for_cap("", trash_cap(entry.cap)), _TRASH))
-    elif entry.counted and not entry.cap.directory:
-        found.append(Part(names, Entry.for_cap("", strays_cap(entry.cap)), _STRAYS))
+        found.append(Part(names, Entry.for_cap("", Register(session, entry).file.cap), _NAMES))
+    if entry.cap.directory and role not in (TRASH, STRAYS):
+        found.append(Part(names, Entry.for_cap("", trash_cap(entry.cap)), TRASH))
+        found.append(Part(names, Entry.for_cap("", change_log_cap(entry.cap)), CHANGE_LOG))
+    if not entry.cap.directory:
+        found.append(Part(names, Entry.for_cap("", lease_cap(entry.cap)), LEASE))
+    if entry.counted and not entry.cap.directory:
+        found.append(Part(names, Entry.for_cap("", strays_cap(entry.cap)), STRAYS))
     return found
 
 
@@ -94,9 +95,9 @@ async def _under(session: Session, part: Part) -> list[Part]:
         return found
     _, entries, hidden = await Table(session, cap).listing()
     for entry in entries:
-        if part.role == _TRASH and (split := Label.split(entry.name)):
-            found.append(Part((*part.names, split[1]), entry, _TRASH if split[0].closed else _REMOVED))
-        elif part.role == _STRAYS:
+        if part.role == TRASH and (split := Label.split(entry.name)):
+            found.append(Part((*part.names, split[1]), entry, TRASH if split[0].closed else _REMOVED))
+        elif part.role == STRAYS:
             found.append(Part(part.names, entry, "an earlier file"))
         else:
             is_unsure = entry.state is not State.NAMED or entry.next_cap
@@ -104,5 +105,5 @@ async def _under(session: Session, part: Part) -> list[Part]:
     for row in hidden:
         name, _, ending = row.name.partition(HIDDEN)
         is_closed = (split := Label.split(ending)) and split[0].closed
-        found.append(Part((*part.names, name), row, _TRASH if is_closed else "without its name"))
+        found.append(Part((*part.names, name), row, TRASH if is_closed else "without its name"))
     return [one for one in found if one.entry.cap and (one.entry.counted or one.role != _REMOVED)]

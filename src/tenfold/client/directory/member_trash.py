@@ -10,6 +10,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import aclosing, contextmanager, suppress
+from functools import partial
 from typing import Protocol
 
 from tenfold.client.directory.aliases import Aliases
@@ -17,7 +18,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.giving_way import GivingWay
-from tenfold.client.directory.recounting import recount
+from tenfold.client.directory.recounting import disown_moved, recount
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import notes_cap
 from tenfold.client.directory.removing import Removal
@@ -203,6 +204,7 @@ class MemberTrash:
         """After a revival, which may have left two rows that each own one file. See `recounting.py`."""
         items = sorted((await self._reach()).items, key=lambda item: item.removed_us)
         await recount(self._session, [item.edge for item in items])
+        await each({item.holder: None for item in items}, partial(disown_moved, self._session), 4)
 
     # ---- Internals ----
 

@@ -31,7 +31,7 @@ from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import BeingUnsharedError, IntoItselfError, NoSuchEntryError, finishing, preparing
 from tenfold.client.directory.pointers import bring_along, hand_over
-from tenfold.client.directory.register import FIRST, Register
+from tenfold.client.directory.register import FIRST, Register, first_register
 from tenfold.client.directory.removing import with_pointers_packed
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session, new_token
@@ -96,7 +96,7 @@ async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entr
 
 
 async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
-    stamped, token = await _stamp(source, name)
+    stamped, token, is_first = await _stamp(source, name)
     entry = stamped.without_caps().but(name=new_name, mover=0, token=token, owned=stamped.kind is Kind.FILE)
 
     async def add(rows: Rows) -> None:
@@ -110,7 +110,7 @@ async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) ->
             raise NoSuchEntryError(f"{name!r} does not exist")
         await rows.set(now.name, now.but(mover=0) if now.mover == token else now)
 
-    counted = _counted(source, stamped, destination, entry, replace=False)
+    counted = _counted(source, stamped, destination, entry, replace=False, is_first=is_first)
     async with _unstamping(source, stamped), counted as (arrival, _):
         with preparing():
             await source.edit(confirm)
@@ -137,7 +137,7 @@ class Move:
 
     async def run(self, terms: Terms, trail: Trail | None, freeing: list[Chore]) -> Moved:
         source, destination = self._source, self._destination
-        stamped, token = await _stamp(source, self._name)
+        stamped, token, is_first = await _stamp(source, self._name)
         entry = stamped.without_caps().but(name=self._new_name, token=token if stamped.cap else stamped.token)
 
         async def confirm(rows: Rows) -> None:
@@ -166,7 +166,8 @@ class Move:
                     raise error
                 if entry.kind is Kind.DIRECTORY and trail:
                     await _clear_the_way(trail, destination, stamped)
-            async with _counted(source, stamped, destination, entry, replace=terms.replace) as (arrival, rivals):
+            counted = _counted(source, stamped, destination, entry, replace=terms.replace, is_first=is_first)
+            async with counted as (arrival, rivals):
                 if arrival:
                     with preparing():
                         await source.edit(confirm)
@@ -246,7 +247,7 @@ class Move:
 
         async def finish(rows: Rows) -> None:
             if (now := await rows.get(entry.name)) and now.mover == entry.mover:
-                now = now.but(owned=True, register=0, token=FIRST) if alone else now
+                now = now.but(owned=True, register=0) if alone else now
                 await rows.set(now.name, now.but(mover=0))
                 if register and alone:
                     await rows.discard(Entry.for_cap(now.name, register.file.cap, owned=True))
@@ -256,23 +257,26 @@ class Move:
             await register.confirm()
 
 
-async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
+async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int, bool]:
+    """Returns the entry, its stamp, and whether this has given it its register."""
     token = new_token(source.session)
 
-    async def stamp(rows: Rows) -> Entry:
+    async def stamp(rows: Rows) -> tuple[Entry, bool]:
         entry = await rows.found(name)
         if entry.next_cap:
             raise BeingUnsharedError(name)
-        entry = entry.but(mover=token, register=token, token=FIRST) if entry.sole_name else entry.but(mover=token)
-        await rows.set(entry.name, entry)
-        return entry
+        if is_first := entry.sole_name:
+            entry = entry.but(register=first_register(source.cap.write_cap(), entry), token=FIRST)
+            entry = entry.but(register=token) if await Register(source.session, entry).is_made() else entry
+        await rows.set(entry.name, entry := entry.but(mover=token))
+        return entry, is_first
 
     with preparing():
-        stamped = await source.edit(stamp)
+        stamped, is_first = await source.edit(stamp)
         if stamped.borrowed_key:
             await source.mend(stamped)
-            stamped = await source.edit(stamp)
-        return stamped.but(state=State.NAMED) if stamped.state is State.CLOSING else stamped, token
+            stamped, is_first = await source.edit(stamp)
+        return stamped.but(state=State.NAMED) if stamped.state is State.CLOSING else stamped, token, is_first
 
 
 @asynccontextmanager
@@ -292,7 +296,7 @@ async def _unstamping(source: Upkeep, stamped: Entry) -> AsyncIterator[None]:
 
 @asynccontextmanager
 async def _counted(
-    source: Upkeep, stamped: Entry, destination: Upkeep, entry: Entry, *, replace: bool
+    source: Upkeep, stamped: Entry, destination: Upkeep, entry: Entry, *, replace: bool, is_first: bool
 ) -> AsyncIterator[tuple[Arrival | None, bool]]:
     """Steps 2 and 3, which a symlink or a link does not need. Also says whether a third name is counted."""
     if not stamped.counted:
@@ -303,7 +307,7 @@ async def _counted(
             if stamped.kind is Kind.DIRECTORY:
                 await _rule_out_a_ring(stamped, destination)
             register, is_link = Register(destination.session, stamped), not entry.mover
-            names = await register.add(entry.token, new_key=stamped.register == entry.token, stays=is_link)
+            names = await register.add(entry.token, new_key=is_first, stays=is_link)
             if stamped.kind is Kind.DIRECTORY:
                 await _keep_open(source, stamped)
         yield arrival, names > 2

@@ -2,7 +2,8 @@
 
 It may lack its last changes, and so still own a file that was moved or restored since, or still expect one that has
 had its name. Freeing such a row would delete a file that is in use. So an expected file is given its name, and a file
-that two rows own is counted under both, as a hard link. A row that the member cannot reach is not found.
+that two rows own is counted under both, as a hard link. If the other row is out of the member's reach, the
+register of the move shows that there is one, and the entry becomes a link.
 """
 
 from collections import defaultdict
@@ -15,12 +16,15 @@ from tenfold.client.directory.entry import DEFAULT_MODES, HIDDEN, Entry, State
 from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.nesting import Edge
-from tenfold.client.directory.register import FIRST, Register
+from tenfold.client.directory.pointers import lasting_cap
+from tenfold.client.directory.register import FIRST, Register, first_register
 from tenfold.client.directory.rows import Presence, Rows, presence
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.table import Table
-from tenfold.errors import BygoneError
+from tenfold.client.directory.trashed import trash_cap
+from tenfold.errors import BygoneError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
 
 
 async def name_arrivals(session: Session, directory: WriteCap) -> None:
@@ -69,6 +73,23 @@ async def recount(session: Session, names: Iterable[Edge]) -> None:
         if edge.entry.counted:
             by_file[edge.entry.cap].append(edge)
     await each([edges for edges in by_file.values() if edges[1:]], join)
+
+
+async def disown_moved(session: Session, directory: WriteCap) -> None:
+    """If the directory has been revived, its sole names that had been moved or linked since become links."""
+
+    async def disown(entry: Entry) -> None:
+        # It may also have gone to the trash first, and been restored.
+        registers = [entry.but(register=first_register(cap, entry)) for cap in (directory, trash_cap(directory))]
+        if any(await each(registers, lambda one: Register(session, one).is_made())):
+            cap = await lasting_cap(session, entry) or entry.cap
+            link = {"cap": cap, "owned": False, "token": 0, "pointers": (), "turning": False, "next_cap": None}
+            with suppress(NoSuchEntryError):
+                await _rewrite(session, Edge(directory, entry), **link)
+
+    with suppress(NotFoundError, BygoneError):
+        if (await session.file(directory).own_header()).section(Tag.REVIVAL):
+            await each([one for one in (await Table(session, directory).listing()).entries if one.sole_name], disown)
 
 
 async def _counted(session: Session, edge: Edge) -> Entry:

@@ -20,7 +20,7 @@ from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntry
 from tenfold.client.directory.overdraft import Sections, making
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
-from tenfold.errors import DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
+from tenfold.errors import BygoneError, DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -40,6 +40,16 @@ class Register:
 
     async def tokens(self) -> list[int]:
         return [token for token in await self._listed() if token >= 0]
+
+    async def is_made(self) -> bool:
+        """Even if it has been deleted since."""
+        try:
+            await self.file.stat()
+        except BygoneError:
+            return True
+        except NotFoundError as error:
+            return isinstance(error, DeletedError)
+        return True
 
     async def add(self, token: int, *, new_key: bool, stays: bool) -> int:
         """Counts a further name, provided that this entry's own still counts. That one either `stays` or is to go.
@@ -169,6 +179,14 @@ class Register:
 
     async def _create(self, raw: bytes) -> bool:
         return await making(lambda sections: self.file.create(raw, None, new_key=False, sections=sections))
+
+
+def first_register(holder: WriteCap, entry: Entry) -> int:
+    """The register that a sole name gets when it is moved or linked. Each move leaves the new name another token.
+
+    Servers remember a deleted file, so a directory that has lost its last changes can tell which names had left it.
+    """
+    return int.from_bytes(tagged_hash("first-register", holder.body + entry.token.to_bytes(8))[:8]) >> 1 or 1
 
 
 async def has_other_names(session: Session, entry: Entry) -> bool:

@@ -1,0 +1,36 @@
+"""Reviving what must work again even if lost disks have left too little of it to read."""
+
+from tenfold.client.api import health
+from tenfold.client.directory.session import Session
+from tenfold.client.read.rot import check_lost
+from tenfold.errors import NotFoundError, UnavailableError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.chunks import NEEDED_SHARES
+
+
+async def revive_empty(session: Session, directory: Cap) -> bool:
+    """Unless the directory can be read. As a plain file, it takes content that is given."""
+    return await session.file(WriteCap(directory.write_cap().body)).revive(b"")
+
+
+async def revive_or_begin(session: Session, cap: Cap) -> bool:
+    """For a list or a trash. With one or two shares left it is begun empty, as it is when none are."""
+    try:
+        return await session.file(cap).revive()
+    except UnavailableError:
+        await raise_if_absent(session, cap)
+        await check_lost(session.peers, cap.index, None)  # A third share may be on a server that is slow.
+        found = await health.check(session.peers, cap.index)
+        if not (found.bygone and found.shares < NEEDED_SHARES):
+            raise
+    return await revive_empty(session, cap)
+
+
+async def raise_if_absent(session: Session, cap: Cap) -> None:
+    """A group can say that it has no such file only in its new era, which a failed revival may just have begun."""
+    try:
+        await session.file(cap).own_header()
+    except NotFoundError:
+        raise
+    except UnavailableError:
+        return
