@@ -29,15 +29,15 @@ from tenfold.protocol.membership import adoption
 HOLDERS, QUORUM, FAULTS = 10, 7, 3
 
 
-def _signed(sequence, *tags, **fields):
+def signed(sequence, *tags, **fields):
     editors = {bytes([tag]) * 8: mark for mark, tag in enumerate(tags, 1)}
     fixed = {"size": 0, "root": bytes(32), "deed": bytes(DEED_BYTES), "session": bytes(8)}
     return Header.sign(Signer(bytes(32)), sequence=sequence, editors=editors, **fixed, **fields)
 
 
-BASE = _signed(1, 1)
-LOW, HIGH = sorted((_signed(2, tag, parent=BASE.id, saved=BASE.version) for tag in (2, 3)), key=lambda h: h.id)
-FOLLOWER = _signed(3, 4, 5, parent=bytes([1]) * 32, saved=BASE.version)
+BASE = signed(1, 1)
+LOW, HIGH = sorted((signed(2, tag, parent=BASE.id, saved=BASE.version) for tag in (2, 3)), key=lambda h: h.id)
+FOLLOWER = signed(3, 4, 5, parent=bytes([1]) * 32, saved=BASE.version)
 """The other kind of higher twin: it follows a version that has the lower one's number."""
 START = accept.with_notice(accept.with_copy(FileState(), Copy(BASE, 0, 0)), LOW)
 

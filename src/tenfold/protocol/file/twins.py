@@ -59,6 +59,7 @@ class Witness(Protocol):
     again: bool
     copies: list[tuple[Header, int]]
     known: dict[Version, Header]
+    floor: Version
     late: Collection[bytes]
     votes: Votes
     stands_in: bool
@@ -111,7 +112,10 @@ def votes_by_order(held: Sequence[Header]) -> Votes:
 
 
 def _denials(version: Version, witnesses: Sequence[Witness]) -> int:
-    return sum(version not in witness.known or version in witness.votes.against for witness in witnesses)
+    """A holder that has recorded a version as the winner `backs` it, so it must not also help another to win."""
+    return sum(
+        version not in w.known or (version in w.votes.against and not _is_winner_at(version, w)) for w in witnesses
+    )
 
 
 def deniers(version: Version, witnesses: Sequence[Witness]) -> set[bytes]:
@@ -211,11 +215,14 @@ def may_be_passed_over(twins: Sequence[Header], lost: Container[Version], witnes
     return any(sum(header.id in witness.late for witness in witnesses) >= READ_QUORUM for header in winners)
 
 
-def is_winner_at(version: Version, witness: Witness) -> bool:
-    """Whether a holder knows this version, and has recorded that a twin loses to it."""
-    lost = witness.votes.lost
-    is_judged = any(abs(loser.sequence - version.sequence) < SPAN for loser in lost)
-    return is_judged and version in witness.known and version not in lost
+def _is_winner_at(version: Version, witness: Witness) -> bool:
+    """Whether a holder knows this version, and has recorded that its twins lose. A third may have come since."""
+    lost, known = witness.votes.lost, witness.known
+    if version not in known or version in lost or all(abs(loser.sequence - version.sequence) >= SPAN for loser in lost):
+        return False
+    return not any(
+        are_twins(known[version], known[other]) for other in known if other > witness.floor and other not in lost
+    )
 
 
 def backs(witness: Witness, header: Header) -> bool:
@@ -223,12 +230,12 @@ def backs(witness: Witness, header: Header) -> bool:
     version, against = header.version, witness.votes.against
     rivals = (other for other, known in witness.known.items() if are_twins(known, header))
     is_first = version in witness.known and version not in against and all(other in against for other in rivals)
-    return is_winner_at(version, witness) or (is_first and version not in witness.votes.lost)
+    return _is_winner_at(version, witness) or (is_first and version not in witness.votes.lost)
 
 
 def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:
     """Whether four holders have recorded that. Every later choice then agrees."""
-    return sum(is_winner_at(header.version, witness) for witness in witnesses) >= READ_QUORUM
+    return sum(_is_winner_at(header.version, witness) for witness in witnesses) >= READ_QUORUM
 
 
 def at_risk(base: Header, answers: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
