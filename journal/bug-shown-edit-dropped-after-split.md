@@ -9,10 +9,7 @@
 **Fix.** A read shows a version without a notice or seven acknowledgements only if four knew it in time, and seven know it and no twin before it. Any
 four sources of a join then include one. A holder that sees a version on four witnesses keeps its header at once, so a slow fetch or a full disk does not block reads.
 
-One case is left, and has an expected failure in `tests/protocol/test_staying_model.py`. Three holders knew the version in time, a rival has claimed,
-six got it late, and the tenth is new in its slot. If its predecessor was in time, a read may have shown the version. If not, the rival may drop it. Nobody
-can tell, so the choice is between that risk and a file that cannot be read until the next save. A rule by which all ten void the
-claim might settle it, and was not tried.
+That left [a case with a holder that is new in its slot](bug-shown-edit-dropped-after-new-holder.md).
 
 **Cost.** Such a version is unavailable until repair has told seven, and for as long as the servers cannot reach each other.
 

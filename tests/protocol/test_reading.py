@@ -208,6 +208,7 @@ def test_an_echoed_answer_is_the_one_that_its_report_gives():
         standing, told = Standing(rng.randrange(3), True, rng.randrange(10)), rng.choice([b"", V2.raw])
         extras = {"receipt": rng.choice([None, (V1.id, 1)]), "late": rng.choice([[], [V2.id]])}
         extras |= {"staying": rng.choice([[], [V2.id]]), "unsaved": rng.choice([[], [V2.id]])}
+        extras |= {"unsure": rng.choice([[], [V2.id]]), "fenced": rng.choice([None, V2.id])}
         return Report(
             standing, copies, doubts, claimed, told, 0, votes=rng.choice([None, Votes((V1.version,))]), **extras
         )

@@ -4,6 +4,7 @@ Holders differ only in their histories, so a case is a multiset of those. A hist
 
     v  the version arrives, from its writer or by repair     c, C  a rival's claim, and a later one, is granted
     r  the server restarts, which changes the stamp          t     a new tenure begins, after a stand-in's
+    f  it fences the version
 """
 
 import functools
@@ -13,15 +14,18 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.format.statements import parse_statement
-from tenfold.protocol.file import accept, grants
-from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM, Answer, Verdict, choose, findings
-from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file import accept, fences, grants
+from tenfold.protocol.file.reading import FENCE_QUORUM, LIARS, WRITE_QUORUM, Answer, Verdict, choose, findings
+from tenfold.protocol.file.state import Copy, Fence, FileState
+from tenfold.protocol.membership.adoption import adopt
 from tenfold.protocol.membership.view import Standing, Tenure, Term, View
 from tenfold.protocol.wire.messages import Report
+from tenfold.protocol.wire.sync_messages import pack_state, unpack_state
 from tests.protocol.versions import claim, version
 
 BASE = version(1)
 UNFINISHED = version(20, saved=BASE, parent=BASE.id)
+RIVAL = version(40, saved=BASE, parent=BASE.id)
 CLAIMS = {"c": claim(40), "C": claim(60)}
 HISTORIES = ("", "v", "c", "vc", "cv", "vcrC", "cvrC")
 SILENT = None
@@ -39,6 +43,8 @@ def state_after(slot, history):
     state, event = state_after(slot, history[:-1]), history[-1]
     if event in CLAIMS:
         return accept.with_grant(state, CLAIMS[event], standing(slot, history))
+    if event == "f":
+        return fences.put_up(state, UNFINISHED, CLAIMS["C"])
     return accept.with_copy(state, Copy(UNFINISHED, slot, 0)) if event == "v" else state
 
 
@@ -48,6 +54,8 @@ def answer(slot, history, *, recorded=True):
     copies, claimed = [(copy.header.raw, slot) for copy in state.copies], state.claim.raw if state.claim else b""
     late = grants.late(state.grant, state.headers(), state.floor(), now) if recorded else []
     report = Report(now, copies, [], claimed, b"", 0, receipt=state.receipt, late=late)
+    report.unsure = grants.unsure(state.grant, state.claimed, state.headers(), state.floor(), now) if recorded else []
+    report.fenced = state.fence and state.fence.version
     return Answer.of(bytes([slot]), True, report, parse_statement)
 
 
@@ -58,7 +66,12 @@ def read(case, *, overdue, more=False, recorded=True):
 
 
 def rival_can_drop(case):
-    """It wakes, gets the grants that it lacks, and hears the seven that knew least when they granted its claim."""
+    """It wakes, gets the grants that it lacks, and hears the seven that knew least when they granted its claim.
+
+    Its version must then reach three holders.
+    """
+    if sum(not fences.keeps_out(state_after(slot, history or ""), RIVAL) for slot, history in enumerate(case)) < 3:
+        return False
     granted = [answer(slot, (history or "").partition("c")[0]) for slot, history in enumerate(case)]
     seven = sorted(granted, key=lambda grant: len(grant.known))[:WRITE_QUORUM]
     return choose(seven, more=False, overdue=True, floor=BASE.version, writing=True).header == BASE
@@ -117,9 +130,40 @@ def test_three_liars_cannot_make_a_read_pass_over_a_save(lie):
                 assert all(read(case, overdue=overdue) != BASE for overdue in (False, True)), case
 
 
-@pytest.mark.xfail(strict=True, reason="a holder that is new in its slot is taken to have known the version in time")
-def test_what_a_read_returns_stays_although_a_slot_has_changed_hands():
-    assert not dropped(("vc",) * 3 + ("cv",) * 6 + ("cvt",))
+def test_what_a_read_returns_stays_although_slots_have_changed_hands():
+    for case in cases("vc", "cv", "cvt", "ctvC", "cvf", "cvtf", "vcf", SILENT):
+        assert case.count(SILENT) > LIARS or not dropped(case), case
+
+
+def test_eight_holders_decide_by_fences_where_they_are_unsure():
+    fenced = 0
+    for case in cases("vc", "cv", "cvt", "vctC", SILENT):
+        heard = [answer(slot, history) for slot, history in enumerate(case) if history]
+        if len(heard) >= FENCE_QUORUM and fences.needed_for(heard):
+            assert read(case, overdue=True) is None
+            assert read([history and history + "f" for history in case], overdue=True) == UNFINISHED, case
+            fenced += 1
+        elif len(heard) == 10:
+            assert read(case, overdue=True), case
+    assert fenced
+
+
+def test_the_search_finds_a_dropped_version_behind_seven_fences(monkeypatch):
+    monkeypatch.setattr("tenfold.protocol.file.reading.FENCE_QUORUM", FENCE_QUORUM - 1)
+    assert any(dropped(case) for case in cases("vc", "cv", "cvf", "cvtf"))
+
+
+def test_a_holder_that_has_the_rivals_version_puts_up_no_fence():
+    state = accept.with_copy(state_after(0, "cv"), Copy(RIVAL, 0, 0))
+    assert fences.put_up(state, UNFINISHED, CLAIMS["c"]) is state
+
+
+def test_a_fence_is_stored_and_inherited_but_never_above_a_signed_claim():
+    state = state_after(0, "cvf")
+    assert FileState.decode(state.encode()).fence == state.fence == Fence(60, UNFINISHED.id)
+    for told in state, replace(state, fence=Fence(10**9)):
+        assert adopt(FileState(), BASE.index, [unpack_state(pack_state(told))]).fence == Fence(60)
+    assert accept.with_notice(state, version(81, saved=version(80))).fence is None
 
 
 def test_a_holder_does_not_say_late_of_what_its_stand_in_may_have_acknowledged():

@@ -13,7 +13,7 @@ from tenfold.peers.patience import Patience
 from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.survey import Survey
 from tenfold.peers.timing import LATE_S
-from tenfold.protocol.file import accept, deletion, reading, recovery
+from tenfold.protocol.file import accept, deletion, fences, reading, recovery
 from tenfold.protocol.file.reading import Answer
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire import messages
@@ -76,6 +76,14 @@ class Inquiry(Survey):
 
     def findings(self) -> dict[bytes, bool]:
         return reading.findings(self._heard(), self.least_sequence) if self.complete else {}
+
+    def to_fence(self) -> tuple[Header, Claim] | None:
+        """A version that readers cannot show until it is fenced, and the highest claim."""
+        if not (self.complete and (header := fences.needed_for(self._heard(), self.least_sequence))):
+            return None
+        highest = self.replies[max(self.answers.values(), key=lambda answer: answer.claimed).server]
+        claim = self.peers.verified(highest.claim) if isinstance(highest, Report) and highest.claim else None
+        return (header, claim) if isinstance(claim, Claim) else None
 
     def taught(self, state: FileState) -> FileState:
         """A server's state, with the answers' best signed proof of a save, and what may have been saved since."""

@@ -295,7 +295,8 @@ def pruned(state: FileState) -> FileState:
         votes = None
     receipt, grant = (state.receipt, state.grant) if claim else (None, None)
     findings = state.findings and _about_unconfirmed(state, state.findings)
-    return FileState(tuple(copies), doubts, claim, notice, state.high, receipt, votes, grant, findings)
+    fence = state.fence if state.fence and state.fence.sequence > floor.sequence else None
+    return FileState(tuple(copies), doubts, claim, notice, state.high, receipt, votes, grant, findings, fence)
 
 
 def with_findings(state: FileState, found: Mapping[bytes, bool]) -> FileState:
@@ -328,7 +329,7 @@ def may_grant(state: FileState, claim: Claim) -> bool:
 
 def with_claim(state: FileState, claim: Claim) -> FileState:
     """Hold the higher claim. Only `may_grant` says whether its sender may be told that it was granted."""
-    held = max(state.floor().sequence, state.claim.sequence if state.claim else 0)
+    held = max(state.floor().sequence, state.claimed)
     return replace(state, claim=claim) if claim.sequence > held else state
 
 
@@ -339,7 +340,7 @@ def with_grant(state: FileState, claim: Claim, standing: Standing) -> FileState:
         state = replace(state, receipt=None)  # Reports would pass it off as one of this tenure.
     if head and standing.witness and acknowledges(state, head, standing.slot):
         state = replace(state, receipt=(head.id, standing.stamp))
-    grant = grants.noted(state.grant, claim.sequence, state.headers(), state.floor(), standing)
+    grant = grants.noted(state.grant, state.claimed, claim.sequence, state.headers(), state.floor(), standing)
     return with_claim(replace(state, grant=grant), claim)
 
 

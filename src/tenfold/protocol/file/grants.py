@@ -5,7 +5,7 @@ claim has barred an acknowledgement ever since. A copy that comes by repair look
 acknowledged, so only this record tells them apart. `reading.py` decides by it.
 
 The record holds for one tenure. It survives restarts, but a stand-in that had the slot meanwhile may have acknowledged
-what this server could not.
+what this server could not. A holder with no record of a claim that it holds is *unsure* of the versions below it.
 """
 
 from collections.abc import Iterable
@@ -26,17 +26,20 @@ class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The highest number that it has granted as a witness in this tenure."""
     in_time: tuple[bytes, ...]
     """The ids of the unconfirmed versions that it knew then, and that were not late."""
+    unsure: tuple[bytes, ...] = ()
+    """Those of them that an earlier tenure may have got late."""
 
 
 def noted(
-    last: Grant | None, sequence: int, known: Iterable[Header], floor: Version, standing: Standing
+    last: Grant | None, claimed: int, sequence: int, known: Iterable[Header], floor: Version, standing: Standing
 ) -> Grant | None:
-    """The record after granting a claim."""
+    """The record after granting a claim. `claimed` is the number of the one that was held before."""
     if not (tenure := _tenure(standing)):
         return last
     unconfirmed = [header for header in known if header.version > floor]
     left_out = set(late(last, unconfirmed, floor, standing))
-    return Grant(*tenure, sequence, tuple(header.id for header in unconfirmed if header.id not in left_out))
+    in_time = tuple(header.id for header in unconfirmed if header.id not in left_out)
+    return Grant(*tenure, sequence, in_time, tuple(unsure(last, claimed, unconfirmed, floor, standing)))
 
 
 def late(grant: Grant | None, known: Iterable[Header], floor: Version, standing: Standing) -> list[bytes]:
@@ -45,6 +48,14 @@ def late(grant: Grant | None, known: Iterable[Header], floor: Version, standing:
         return []
     below = (header for header in known if floor < header.version and header.sequence < grant.sequence)
     return [header.id for header in below if header.id not in grant.in_time]
+
+
+def unsure(
+    grant: Grant | None, claimed: int, known: Iterable[Header], floor: Version, standing: Standing
+) -> list[bytes]:
+    """The ids of those that may have been in time or late."""
+    below = [header.id for header in known if floor < header.version and header.sequence < claimed]
+    return [one for one in below if one in grant.unsure] if grant and is_current(grant, standing) else below
 
 
 def is_current(grant: Grant | None, standing: Standing) -> bool:

@@ -19,10 +19,12 @@ decides is whether each holder knew the version *in time*, before it granted a h
   every stand-in will adopt it and no twin can win. So it stays, unless some of them lie.
 - A holder that got it late, or has only heard of it from its fellows, has never acknowledged it. So a reader counts
   that as a denial in step 1.
+- A holder that is new in its slot may be unsure which it was. It counts as in time once eight have ruled the rival's
+  write out: see `fences.py`.
 
 Of ten holders, either four knew it in time or seven did not, and repair tells the rest of one that four hold. Each
-holder then records its `findings`, and four of those do for a reader. `grants.py` has the records of claims, `_stays`
-what is done where those fall short, and `tests/protocol/test_staying_model.py` checks both.
+holder then records its `findings`, and four of those do for a reader. `grants.py` has the records of claims, and
+`tests/protocol/test_staying_model.py` checks all this.
 
 Most often a version fails 2 or 3 only because it is still on its way to the holders, and so they are asked again.
 Later answers can show that a version stays or who has it. Only first answers can lack a version, since what matters is
@@ -56,6 +58,8 @@ from tenfold.protocol.wire.messages import Report
 Source = tuple[bytes, int]
 """A server's key and a share number that it offers."""
 ArePoll = Callable[[Collection[bytes]], bool]
+FENCE_QUORUM = TOTAL_SHARES - NEEDED_SHARES + 1
+"""A version that so many refuse is on too few servers for anyone to build on it."""
 
 
 class Answer(msgspec.Struct, gc=False):
@@ -82,6 +86,10 @@ class Answer(msgspec.Struct, gc=False):
     """The ids of those that it has found to stay."""
     unsaved: Collection[bytes] = ()
     """The ids of those that it has found seven to have got late."""
+    unsure: Collection[bytes] = ()
+    """The ids of those that it cannot say whether its slot knew in time."""
+    fenced: bytes | None = None
+    """The id of the one that it has fenced."""
     stands_in: bool = False
     """It is not one of the file's own ten servers. This is set only where the answer could have twins."""
 
@@ -112,6 +120,8 @@ class Answer(msgspec.Struct, gc=False):
             unheld=report.unheld,
             staying=report.staying,
             unsaved=report.unsaved,
+            unsure=report.unsure,
+            fenced=report.fenced,
         )
 
     def echoed(self, own: Report, server: bytes, report: Report) -> "Answer | None":
@@ -137,6 +147,8 @@ class Answer(msgspec.Struct, gc=False):
                     report.unheld,
                     report.staying,
                     report.unsaved,
+                    report.unsure,
+                    report.fenced,
                 )
         return None
 
@@ -334,9 +346,8 @@ def _stays(
         return False
     knowing = [answer for answer in counted if version in latest[answer.server].known and answer.server not in late]
     if waited:
-        # A holder that has just taken over a slot cannot say when its slot first knew the version, and is taken to have
-        # been in time.
-        return len({answer.server for answer in knowing}) >= READ_QUORUM
+        is_fenced = sum(answer.fenced == version.id for answer in latest.values()) >= FENCE_QUORUM
+        return len({answer.server for answer in knowing if is_fenced or version.id not in answer.unsure}) >= READ_QUORUM
     # A doubt is no promise to go on knowing: it may yet be refuted.
     in_time = {answer.server for answer in knowing if sources([answer], version) and answer.shows_in_time(version)}
     overtaken = {answer.server for answer in counted if answer.claimed > version.sequence} - in_time

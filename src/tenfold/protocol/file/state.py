@@ -47,6 +47,14 @@ Findings = tuple[tuple[bytes, bool], ...]
 """Ids of unconfirmed versions, each with whether it stays or was never saved: see `reading.findings`."""
 
 
+class Fence(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A holder takes no new version under a claim up to this number: see `fences.py`."""
+
+    sequence: int
+    version: bytes = NO_ID
+    """The id of the version that it protects. One that was inherited has none."""
+
+
 class _Stored(msgspec.Struct, array_like=True):
     copies: list[tuple[bytes, int, int]]
     doubts: list[bytes]
@@ -59,6 +67,7 @@ class _Stored(msgspec.Struct, array_like=True):
     votes: Votes | None = None
     grant: Grant | None = None
     findings: Findings = ()
+    fence: Fence | None = None
 
 
 _header = attrgetter("header")
@@ -83,6 +92,11 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     grant: Grant | None = None
     """Which versions it knew in time, for as long as it holds a claim."""
     findings: Findings = ()
+    fence: Fence | None = None
+
+    @property
+    def claimed(self) -> int:
+        return self.claim.sequence if self.claim else 0
 
     @property
     def head(self) -> Header | None:
@@ -183,9 +197,8 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts] if self.doubts else []
         gaps = missing if any(missing) else []
-        return _encode(
-            _Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, self.votes, self.grant, self.findings)
-        )
+        records = self.votes, self.grant, self.findings, self.fence
+        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, *records))
 
     @classmethod
     def decode(cls, raw: bytes) -> "FileState":
@@ -220,4 +233,5 @@ def _restored(stored: _Stored, header_of: Callable[[bytes, int], Header | None])
         stored.votes,
         stored.grant,
         stored.findings,
+        stored.fence,
     )

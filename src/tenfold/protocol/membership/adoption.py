@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header, Statement
-from tenfold.protocol.file import accept, deletion
+from tenfold.protocol.file import accept, deletion, fences
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.quorum import ROLLBACKS
@@ -48,6 +48,7 @@ def adopt(own: FileState, index: bytes, sources: Sequence[FileState], *, all_ver
         if (claiming := accept.with_claim(state, claim)) is not state and genuine(claim):
             state = claiming
     for source in sources:
+        state = fences.inherited(state, source)
         if (end := source.final_deletion()) and (proof := source.floor_proof()) and genuine(end) and genuine(proof):
             state = deletion.with_final(state, end, proof)
     return own if state is own else accept.with_votes(own, state)

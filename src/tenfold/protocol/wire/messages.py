@@ -227,6 +227,10 @@ class Report(Message):
     """The ids of those that it has found to stay, although no notice has come: see `reading.findings`."""
     unsaved: list[Hash] = msgspec.field(default_factory=list)
     """The ids of those that it has found seven to have got late. They are among its `late` ones too."""
+    unsure: list[Hash] = msgspec.field(default_factory=list)
+    """The ids of those that its slot may have got in time or late, for all that it has on record."""
+    fenced: Hash | None = None
+    """The id of the version for whose sake it refuses the writes of claims that it knew: see `fences.py`."""
 
 
 class Refused(Message):

@@ -6,8 +6,8 @@ import msgspec
 
 from tenfold.format.chunks import HASH_BYTES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Claim, Header, parse_statement
-from tenfold.protocol.file.state import Copy, FileState
+from tenfold.format.statements import MAX_SEQUENCE, Claim, Header, parse_statement
+from tenfold.protocol.file.state import Copy, Fence, FileState
 from tenfold.protocol.file.summary import SUMMARY_BYTES
 from tenfold.protocol.file.twins import Votes
 from tenfold.protocol.membership.placement import Group
@@ -84,13 +84,15 @@ class _Listed(Record, frozen=True):
     claim: bytes
     notice: bytes
     votes: Votes | None = None
+    fenced: Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)] = 0
 
 
 def pack_state(state: FileState) -> bytes:
-    """A file's signed statements, share numbers and votes. It does not depend on how a store keeps them."""
+    """A file's signed statements, share numbers, votes and fence, however a store keeps them."""
     copies = [(copy.header.raw, copy.share) for copy in state.copies]
     claim, notice = (statement.raw if statement else b"" for statement in (state.claim, state.notice))
-    return msgspec.msgpack.encode(_Listed(copies, [doubt.raw for doubt in state.doubts], claim, notice, state.votes))
+    doubts, fenced = [doubt.raw for doubt in state.doubts], state.fence.sequence if state.fence else 0
+    return msgspec.msgpack.encode(_Listed(copies, doubts, claim, notice, state.votes, fenced))
 
 
 def unpack_state(packed: bytes) -> FileState:
@@ -106,6 +108,7 @@ def unpack_state(packed: bytes) -> FileState:
         Claim.parse(listed.claim) if listed.claim else None,
         None if isinstance(notice, Claim) else notice,
         votes=listed.votes,
+        fence=Fence(listed.fenced) if listed.fenced else None,
     )
 
 

@@ -3,7 +3,7 @@
 Until it comes, a server keeps the versions that the save replaced. Their owner pays for them, and a read cap opens what
 the save removed. So the server asks the holders. One of them may have the notice. If none has, seven acknowledgements
 show the server just what they showed the writer. It also records whether the version stays, so that readers can learn
-that while some holders are away.
+that while some holders are away, and puts up a fence where the holders cannot tell.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ from tenfold.base.tasks import Tasks
 from tenfold.base.waiting import together
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.peers.inquiry import Inquiry
-from tenfold.protocol.file import accept, recovery
+from tenfold.protocol.file import accept, fences, recovery
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import Summary
 from tenfold.server.serving.shares import Shares
@@ -100,13 +100,17 @@ def _may_shrink(state: FileState) -> bool:
 
 
 def _may_change(inquiry: Inquiry) -> bool:
-    """Whether asking again could show more: a holder is away, or repair is still spreading a version."""
+    """Whether asking again could show more: a holder is away, or has yet to get a version or to fence it."""
+    if inquiry.to_fence():
+        return True
     spreads = (len(inquiry.sources(header)) for header in recovery.candidates(inquiry.heard)[:1])
     return len(inquiry.counted) < TOTAL_SHARES or any(NEEDED_SHARES <= count < TOTAL_SHARES for count in spreads)
 
 
 def _confirmed(inquiry: Inquiry, state: FileState) -> FileState:
     state = accept.with_findings(inquiry.taught(state), inquiry.findings())
+    if wanted := inquiry.to_fence():
+        state = fences.put_up(state, *wanted)
     for copy in state.copies:
         if inquiry.is_acknowledged(copy.header):
             state = accept.without_replaced(state, copy.header)

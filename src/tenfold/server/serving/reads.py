@@ -64,12 +64,14 @@ class Reads:
             receipt=state.receipt,
             incomplete=bool(state.copies and state.copies[-1].missing),
             votes=state.votes,
+            fenced=state.fence.version if state.fence else None,
         )
         if (state.doubts or report.incomplete) and (former := self._former(index)):
             report.standing = replace(report.standing, former=former)
-        if state.grant:
-            standing = self._standing(index, grants.WITH_VIEW)
-            report.late = grants.late(state.grant, state.headers(), state.floor(), standing)
+        if state.claim:
+            standing, known, floor = self._standing(index, grants.WITH_VIEW), state.headers(), state.floor()
+            report.late = grants.late(state.grant, known, floor, standing)
+            report.unsure = grants.unsure(state.grant, state.claimed, known, floor, standing)
             if state.receipt and grants.is_current(state.grant, standing):
                 report.receipt = state.receipt[0], standing.stamp
         for version, stays in state.findings:

@@ -12,7 +12,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, parse_statement
 from tenfold.format.tree import Node, Span
 from tenfold.peers.fetch import compute
-from tenfold.protocol.file import accept, grants
+from tenfold.protocol.file import accept, fences, grants
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import (
     MAX_RUN_CHUNKS,
@@ -225,6 +225,8 @@ class Writes:
         """The copy to build on. Raises a refusal unless the version could be kept."""
         if accept.is_superseded(state, header):
             raise Refusal(Reason.STALE, "this server has held a newer version")
+        if fences.keeps_out(state, header):
+            raise Refusal(Reason.STALE, "this claim has been given up for an unfinished save")
         base = state.copy(request.base, request.share) if request.base else None
         if request.base and not base:
             raise Refusal(Reason.UNKNOWN_BASE, "this server does not hold the base")

@@ -1,0 +1,56 @@
+"""A sleeping rival cannot drop what a read has shown, although a holder has lost its record of the rival's claim."""
+
+import asyncio
+
+import pytest
+
+from tenfold.protocol.wire.messages import Look
+from tests.simulation.staying import read_afresh, sleep_and_die
+from tests.simulation.world import simulated
+
+
+async def empty(world, server):
+    server.wipe()
+    server.start()
+    await world.until(lambda: server.server and server.server.membership.ready)
+
+
+async def unsure(world):
+    """Three holders know an append in time, and seven got it after a sleeper's claim. One of those loses its disk."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders, starved = world.holders(file), world.hold(Look, sources=world.servers)
+    wake = await sleep_and_die(world, file.cap, holders, holders[:3])
+    await empty(world, holders[9])
+    starved.release()
+    return file, holders, wake
+
+
+@pytest.mark.parametrize("emptied_later", [0, 3])
+@pytest.mark.parametrize("wait_s", [0, 30])
+@simulated(seeds=range(2))
+async def test_what_a_read_shows_is_kept_when_the_rival_wakes(world, wait_s, emptied_later):
+    file, holders, wake = await unsure(world)
+    await asyncio.sleep(wait_s)
+    shown = await read_afresh(world, file.cap)
+    assert shown or not wait_s
+    for server in holders[3 : 3 + emptied_later]:
+        await empty(world, server)
+    wake()
+    await asyncio.sleep(30)
+    assert (await read_afresh(world, file.cap)).startswith(shown or b"_")
+
+
+@simulated()
+async def test_once_it_is_fenced_four_holders_show_it_and_saves_go_on(world):
+    file, holders, _ = await unsure(world)
+    await asyncio.sleep(60)
+    for server in holders[:6]:
+        server.kill()
+    shown = await read_afresh(world, file.cap)
+    assert len(shown) == 9
+    for server in holders[:3]:
+        server.start()
+    await asyncio.sleep(10)
+    await file.append(b"!")
+    assert await file.read() == shown + b"!"
