@@ -34,9 +34,12 @@ async def test_what_a_read_shows_is_kept_when_the_rival_wakes(world, wait_s, emp
     await asyncio.sleep(wait_s)
     shown = await read_afresh(world, file.cap)
     assert shown or not wait_s
+    starved = world.hold(Look, sources=holders[3 : 3 + emptied_later])
     for server in holders[3 : 3 + emptied_later]:
         await empty(world, server)
     wake()
+    await asyncio.sleep(5)
+    starved.release()
     await asyncio.sleep(30)
     assert (await read_afresh(world, file.cap)).startswith(shown or b"_")
 
