@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from tenfold.errors import UnavailableError
-from tests.repair.scripts import head
 from tests.repair.test_leaving import replaced_while_away, stored
 from tests.simulation.machines import outcome
 from tests.simulation.test_carried_shares import leave_room, saved_meanwhile
@@ -75,18 +74,3 @@ async def test_four_machines_that_are_restored_with_their_keys_give_no_old_versi
     world.calm(dead=holders[4:7])
     await asyncio.sleep(60)
     assert await read_unrecorded(world, file, holders) != b"v1"
-
-
-@known("only the catalog says where the log begins")
-@simulated(converges=False)
-async def test_a_store_that_has_lost_both_catalogs_keeps_what_is_in_its_log(world):
-    await asyncio.sleep(5)
-    file = await world.device().create(b"just saved")
-    await asyncio.sleep(0.1)
-    for server in world.servers:
-        server.kill()
-    server = world.servers[0]
-    server.restore({name: data for name, data in server.snapshot().items() if not name.startswith("catalog-")})
-    server.start()
-    await world.until(lambda: server.server)
-    assert await head(server, file)

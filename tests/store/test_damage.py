@@ -387,14 +387,15 @@ def test_a_catalog_that_is_removed_under_a_running_store_is_made_again():
     simulate(scenario)
 
 
-def test_without_a_catalog_the_store_starts_empty_and_says_so(caplog):
+def test_without_a_catalog_the_store_starts_fresh_and_says_so(caplog):
     async def scenario(machine):
-        await saved_files(machine)
+        (file,) = await saved_files(machine)
         await machine.run(machine.store.close())
         for name in [name for name in machine.drive.files if name.startswith("catalog")]:
             del machine.drive.files[name].data[30:]
         store = await machine.start()
-        assert store.fresh and not await machine.run(store.scan(0, 1 << 16))
+        assert store.fresh and not store.get_meta(b"joined")
+        await machine.run(file.check(store, file.head.header.id))
 
     simulate(scenario)
     assert "catalog is damaged" in caplog.text

@@ -68,6 +68,14 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
     return replayed, whole
 
 
+async def find_start(volume: Volume) -> int:
+    """Without a catalog: the oldest frame that begins a file, or 0. A member's data never lies there."""
+    heads = [next(cells.scan(await volume.read(name, 0, CELL_BYTES))) for name in LOG_NAMES]
+    numbers = [frames.number_of(cell) for cell in heads if cell]
+    # The second file may be left over from an earlier log, which had other numbers.
+    return min((number for number in numbers if abs(number - numbers[0]) < NUMBERS), default=0)
+
+
 def _format2_end(offset: int, record_bytes: int, mirror_bytes: int) -> int:
     """Its frames had the records and then both mirrors, a block or more apart, and no trailer."""
     length = round_up(record_bytes, CELL_BYTES) + max(mirror_bytes, BLOCK_BYTES) + mirror_bytes

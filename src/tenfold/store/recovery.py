@@ -24,7 +24,7 @@ from tenfold.store.delta import Delta, Run
 from tenfold.store.graves import PLOT
 from tenfold.store.heads import decode_row
 from tenfold.store.log import LOG_NAMES
-from tenfold.store.log_reading import Replayed, read_log
+from tenfold.store.log_reading import Replayed, find_start, read_log
 from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
 from tenfold.store.packs import PACK_NAME
 from tenfold.store.parts import LOST, Parts, Saved
@@ -91,16 +91,17 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
     parts, lost = Parts(volume, capacity_bytes), set[bytes]()
     await _load_catalog(parts, lost)
     catalog, log, missing_plots = parts.catalog, parts.log, await parts.graves.open(parts.meta)
-    frames, log_whole = await read_log(volume, log, catalog.log_start) if catalog.number else ([], False)
+    start = catalog.log_start if catalog.number else await find_start(volume)
+    frames, log_whole = await read_log(volume, log, start) if start else ([], False)
     whole, mend = log_whole and catalog.whole and log.checkpoint <= catalog.number and not missing_plots, bool(lost)
     finished = catalog.number
     catalog.number = log.checkpoint = max(catalog.number, log.checkpoint)
     parts.files.written, parts.files.next_checkpoint = catalog.number, catalog.number + 1
     parts.checkpoints.advance(catalog.number)
-    gapped: set[bytes] = set()
+    gapped = set() if finished else {index for frame in frames for index, _ in frame.items}
     cut = _name_packs(parts, frames)
     for frame in frames:
-        _replay(parts, frame, finished, lost, gapped)
+        _replay(parts, frame, finished or catalog.number, lost, gapped)
     parts.heads.arrange()
     is_short, mend = await note_shortfall(parts, cut), mend or catalog.blocked
     log.synced_change = log.change
