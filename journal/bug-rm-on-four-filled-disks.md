@@ -1,15 +1,14 @@
-# Open: `rm` of a name fails while another program has filled four of the directory's disks
+# `rm` of a name failed while another program had filled four of the directory's disks
 
-Found by an earlier check of full disks.
+**Found by** an earlier check of full disks.
 
-**How it showed.** It exits 5. Deleting a file by its cap works.
+**How it showed.** It exited 5. Deleting a file by its cap worked.
 
-**Cause.** Removing a name saves the directory, which brings records. The ballast is given up only for headers and checkpoints.
+**Cause.** Removing a name saves the directory, which brings records. The ballast was given up only for headers and checkpoints.
 
-**Fix.** None yet.
+**Fix.** A small edit that does not grow its file may use the ballast too, until a quarter is left for deletions.
 
-**Tried or weighed in vain.** Weighed, and not built: servers cannot tell a directory's save from any other small one, so letting
-those into the ballast would use it up at once.
+**What is left.** Servers cannot tell a directory from any other file, on purpose. So some thousands of small edits on the full
+disks use that room up, and `rm` then fails as before until the other program's files are removed.
 
-**Test.** `tests/simulation/test_room_on_disks.py`: `test_a_name_can_be_removed_while_another_program_has_filled_four_disks`, an
-expected failure.
+**Test.** `tests/simulation/test_room_on_disks.py`

@@ -77,19 +77,21 @@ async def test_a_new_file_waits_for_the_room_of_a_deleted_one(world):
         await device.run(file.delete())
 
 
-@pytest.mark.xfail(strict=True, reason="a directory's save brings records, for which the ballast is not given up")
+@pytest.mark.parametrize("final", [False, True])
+@pytest.mark.parametrize("filled", [4, 10])
 @simulated(converges=False)
-async def test_a_name_can_be_removed_while_another_program_has_filled_four_disks(world):
+async def test_a_name_can_be_removed_while_another_program_has_filled_disks(world, filled, final):
     device = world.device()
     path = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "large"
     await device.run(path.create(world.random.randbytes(1 << 20)))
     await asyncio.sleep(70)
-    for server in world.servers[:4]:
+    for server in world.servers[:filled]:
         server.kill()
         server.drive.fill()
         server.start()
     await asyncio.sleep(20)
-    await device.run(path.remove(final=True))
+    await device.run(path.remove(final=final))
+    assert not await device.run(path.find())
 
 
 @simulated(converges=False)

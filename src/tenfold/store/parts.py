@@ -30,6 +30,7 @@ MIN_PART_BYTES = 256 << 10
 RESERVE_BYTES = 2 << 20
 UNCHECKED_BYTES = 32 << 10
 """How much is accepted before asking the disk again how full it is."""
+SMALL_EDIT_BYTES = 32 << 10
 STEPS_PER_SAVE = 2
 LOST = b"\0lost/"
 """Starts the meta key that marks a file whose last state was destroyed."""
@@ -106,14 +107,17 @@ class Parts:
         return self.packs.size + self.graves.size + catalog_bytes + sum(self.log.sizes) + self.volume.ballast_bytes
 
     @property
+    def _promised_bytes(self) -> int:
+        return 2 * (self.dirty_bytes + self.writing_bytes) + self.packs.buffered_bytes
+
+    @property
     def free_bytes(self) -> int:
         if self.volume.full:
             return 0
-        promised = 2 * (self.dirty_bytes + self.writing_bytes) + self.packs.buffered_bytes
         # The cleaner copies before it frees, and so does a new generation of the catalog.
         ballast_bytes = ballast_for(self.packs.size)
         reserve = RESERVE_BYTES + max(0, 2 * self.packs.full_bytes - ballast_bytes) + 3 * self.heads.row_bytes
-        free = self.volume.disk.free_bytes() - promised - reserve
+        free = self.volume.disk.free_bytes() - self._promised_bytes - reserve
         if self.capacity_bytes is not None:
             free = min(free, self.capacity_bytes - self.used_bytes)
         # The log and the ballast grow after the data that made them grow has been accepted.
@@ -129,6 +133,17 @@ class Parts:
             self._allowance_bytes = min(free, max(size, self.volume.ballast_bytes // 16, UNCHECKED_BYTES))
         self._allowance_bytes -= size
         self.accepted_bytes += size
+
+    def _may_use_ballast(self, file: File, delta: Delta, size: int) -> bool:
+        """A name must be removed before its file is deleted, and that is a small edit in place. A quarter stays."""
+        if size <= self._allowance_bytes or size > SMALL_EDIT_BYTES or self.free_bytes >= size or self.volume.full:
+            return False
+        base = file.state.copy(delta.base or b"", delta.share)
+        in_place = base and delta.base != delta.version and delta.chunks <= base.header.chunks
+        room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - self._promised_bytes
+        if self.capacity_bytes is not None:
+            room = min(room, self.capacity_bytes - self.used_bytes)
+        return bool(in_place) and room - size > ballast_for(self.packs.live_bytes) // 4
 
     # ---- Changes ----
 
@@ -190,7 +205,10 @@ class Parts:
         item = _encode(Saved(number, file.needs, msgspec.Raw(change), bare, log.record_bytes))
         size = logged_bytes(len(item), len(records))
         if delta and (records or not (delta.extents or file.state.copies)):
-            self.require_room(size)
+            if self._may_use_ballast(file, delta, size):
+                self.accepted_bytes += size
+            else:
+                self.require_room(size)
         logged = self._admit(size, loggable=loggable)
         self.apply(file, number, state, delta, len(item))
         if logged:
