@@ -8,8 +8,9 @@ refused its own.
 
 **Cause.** A folder with no owner went to whoever opened it.
 
-**Fix.** A server notes itself only in an empty folder, or in the one that its key folder shows for its last run.
+**Fix.** A server notes itself only in an empty folder, or in the one that its key folder shows for its last run. At first that
+let a second start on the wrong disk take it. So any other folder is marked as having no known owner.
 
-**Cost.** Two starts in a row on the same wrong disk make it that server's.
+**Cost.** Such a folder is never refused to anyone, as in 0.4.0.
 
 **Test.** `tests/frozen/test_swapped_at_upgrade.py`

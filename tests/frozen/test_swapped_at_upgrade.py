@@ -7,7 +7,7 @@ from tests.live_grid import LiveGrid
 
 
 @pytest.mark.parametrize("frozen", LATER[2:3], indirect=True, ids=["0.4.0"])
-def test_servers_start_on_their_own_disks_after_one_start_on_each_others(frozen):
+def test_servers_start_on_their_own_disks_after_starts_on_each_others(frozen):
     one, other, aside = (frozen.folder / "data" / name for name in ("1", "2", "aside"))
 
     def swap():
@@ -17,6 +17,8 @@ def test_servers_start_on_their_own_disks_after_one_start_on_each_others(frozen)
 
     swap()
     with LiveGrid(frozen.folder) as servers:
+        servers.command("down")
+        servers.command("up")
         servers.command("down")
         swap()
         servers.command("up")

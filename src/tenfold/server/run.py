@@ -30,6 +30,8 @@ log = logging.getLogger(__name__)
 
 PROGRESS_FOLDER = "progress"
 _OWNER = b"owner"
+_UNKNOWN = b"?"
+"""The owner of a folder from before owners were noted, if the next to open it was not the last. It may be another's."""
 OPEN_FILES = 2 * MAX_STREAMS
 
 
@@ -98,10 +100,9 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
                 stack.enter_context(serve_metrics(settings.metrics, server.reporter.status))
         with _listening(settings.listen):
             await server.start(settings.listen)
-        # A folder from before owners were noted may be another server's.
-        if (store.fresh or server.membership.had_last_run) and not store.get_meta(_OWNER):
+        if not store.get_meta(_OWNER):
             with suppress(DiskFullError):
-                store.put_meta(_OWNER, folder.entry.key)
+                store.put_meta(_OWNER, folder.entry.key if store.fresh or server.membership.had_last_run else _UNKNOWN)
         log.info("listening", extra={"listen": settings.listen, "id": folder.entry.key, "pid": os.getpid()})
         on_listening()
         failure, stopped = asyncio.create_task(store.failed()), asyncio.create_task(stop.wait())
@@ -116,7 +117,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
 
 def _check_owner(store: Store, folder: ServerFolder) -> None:
     """Another server's views, and its mark for leaving, must not pass for this one's."""
-    if (owner := store.get_meta(_OWNER)) and owner != folder.entry.key:
+    if (owner := store.get_meta(_OWNER)) and owner not in (folder.entry.key, _UNKNOWN):
         other = folder.roster.by_key.get(owner)
         whose = other.name if other else "a server that this one's roster does not list"
         raise BadInputError(
