@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 from tenfold.admin.groups import Blockage, find_blockage, is_hung
 from tenfold.errors import RefusedError, UnavailableError
@@ -19,6 +20,13 @@ from tenfold.protocol.wire.status_messages import GetGroups, GetStatus, GroupSta
 TIMEOUT_S = 3.0
 AT_ONCE = 200
 ENOUGH_FOR_NEWS = 32
+
+
+class Rival(NamedTuple):
+    serial: int
+    raw: bytes
+    is_stray: bool
+    """Fewer servers would take it than the roster that it was compared with."""
 
 
 class Census:
@@ -75,15 +83,24 @@ class Census:
                 return
         raise UnavailableError(f"none of the {len(servers)} servers answered")
 
-    async def find_rival(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> bytes | None:
-        """A server's roster, if there is one that `roster` cannot replace and that cannot replace `roster`."""
+    async def find_rival(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Rival | None:
+        """Of servers' rosters that neither descend from this one nor lead up to it, the one that most would take."""
+        found = [(roster, b"")]
         for server, status in statuses.items():
-            if status and (status.roster, status.roster_mark) not in roster.line:
+            if status and not any(_would_take(status, known) for known, _ in found):
                 reply = await self.ask(server, News())
                 with _ignoring_forgeries():
-                    if isinstance(reply, News) and _are_rivals(roster, Roster.verify(reply.roster, roster.cooperative)):
-                        return reply.roster
-        return None
+                    if isinstance(reply, News):
+                        found.append((Roster.verify(reply.roster, roster.cooperative), reply.roster))
+
+        def takers(one: Roster) -> int:
+            return sum(_would_take(status, one) for status in statuses.values())
+
+        rivals = [(takers(other), other.serial, raw) for other, raw in found if _are_rivals(roster, other)]
+        if not rivals:
+            return None
+        count, serial, raw = max(rivals)
+        return Rival(serial, raw, is_stray=count < takers(roster))
 
     async def fetch_roster(self, contacts: Sequence[ServerEntry], cooperative_key: bytes) -> bytes:
         """The roster that can replace those of the most servers, which is the newest unless some are rivals."""
@@ -105,6 +122,11 @@ class Census:
 def listed_servers(book: AddressBook) -> list[ServerEntry]:
     """Every server that is not revoked, at its present address."""
     return [server for entry in book.roster.servers if (server := book.find(entry.key))]
+
+
+def _would_take(status: Status | None, roster: Roster) -> bool:
+    """Whether a server has this roster, or one that it descends from."""
+    return status is not None and (status.roster, status.roster_mark) in roster.line
 
 
 def _are_rivals(one: Roster, other: Roster) -> bool:

@@ -79,6 +79,8 @@ class Overview(msgspec.Struct):
     """These three are as in `Blockage`."""
     unrecoverable_files: int = 0
     """Repair has found fewer than three shares of each."""
+    rival_rosters: bool = False
+    """Two copies of the cooperative's folder have signed rosters that are in use."""
 
     @classmethod
     def of(
@@ -145,4 +147,5 @@ async def take_overview(census: Census, book: AddressBook) -> Overview:
         statuses.update(zip(answering, await census.statuses(answering, silent), strict=True))
     overview = Overview.of(book.roster.serial, list(statuses.items()), await census.blockage(book.roster, statuses))
     overview.features_on = book.roster.features
+    overview.rival_rosters = await census.find_rival(book.roster, statuses) is not None
     return overview

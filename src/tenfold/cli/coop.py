@@ -1,4 +1,4 @@
-"""`tenfold coop`, which needs the cooperative's key and no network, and `tenfold publish`, which is the reverse."""
+"""`tenfold coop`, which needs the cooperative's key and no network."""
 
 import argparse
 import re
@@ -11,16 +11,15 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from tenfold.admin.census import ENOUGH_FOR_NEWS, Census
+from tenfold.admin.census import Census
 from tenfold.admin.groups import counted
 from tenfold.admin.overview import Overview, take_overview
 from tenfold.admin.upgrades import check_enough_have
 from tenfold.cli.members import ask_usage, print_members
-from tenfold.cli.options import Verbs, add_home, checked
+from tenfold.cli.options import Verbs, checked
 from tenfold.cli.table import print_table
 from tenfold.config.cooperative import Cooperative, Offer
-from tenfold.config.device import load_device
-from tenfold.config.keys import ROSTER_FILE, keep_roster, read_roster
+from tenfold.config.keys import ROSTER_FILE, read_roster
 from tenfold.config.offers import (
     DEFAULT_QUOTA_BYTES,
     full_names,
@@ -35,15 +34,9 @@ from tenfold.config.settings import parse_disk
 from tenfold.config.table import Table
 from tenfold.config.text import MAX_LIST_BYTES, parse_address, parse_name, read_text
 from tenfold.config.units import show_size
-from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError
-from tenfold.format.refusal import Refusal
-from tenfold.net.host import Host
+from tenfold.errors import BadInputError, RefusedError
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Roster, ServerEntry
-from tenfold.protocol.wire.group_messages import News
-from tenfold.protocol.wire.status_messages import Status
-
-SERVERS_ROSTER_FILE = "servers-roster"
 
 
 def add_coop(parser: argparse.ArgumentParser) -> None:
@@ -291,44 +284,3 @@ async def _list(arguments: argparse.Namespace) -> None:
     )
     print()
     print_members(members, roster, used)
-
-
-def add_publish(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("roster", type=Path, metavar="ROSTER", help="the file 'roster' from the cooperative's folder")
-    add_home(parser)
-    parser.set_defaults(run=_publish)
-
-
-async def _publish(arguments: argparse.Namespace) -> None:
-    device = load_device(arguments.home)
-    roster, raw = read_roster(arguments.roster, device.roster.cooperative)
-    try:
-        roster.check_admitted(device.identity.admission, device.identity.device.key if device.identity.device else b"")
-    except Refusal:
-        raise BadInputError("this roster revokes this very device; publish it from another member's") from None
-    book = AddressBook(roster, raw)
-    book.take_moves(device.moves())
-    with closing(Census(device.identity)) as census:
-        await census.exchange_news(book)
-        statuses = await census.all_statuses(book)
-        newer = book.roster_raw if book.roster is not roster else None
-        if ahead := newer or await census.find_rival(roster, statuses):
-            write_private(path := device.path / SERVERS_ROSTER_FILE, ahead)
-            serial = Roster.verify(ahead, roster.cooperative).serial
-            raise RefusedError(
-                f"nothing was changed: this roster {roster.serial} does not descend from the servers' roster {serial}."
-                f" If it is its folder's newest, take {path} there and run 'tenfold coop catch-up' on it"
-            )
-        if not (lacking := [server for server, status in statuses.items() if status and not _has(status, roster)]):
-            raise RefusedError(f"nothing was changed: every server that answers already has roster {roster.serial}")
-        chosen = Host().random.sample(lacking, min(len(lacking), ENOUGH_FOR_NEWS))
-        await census.ask_all(chosen, News(roster.serial, raw))
-        count = sum(_has(status, roster) for status in await census.statuses(chosen))
-    if not count:
-        raise OutcomeUnknownError("no server confirmed that it took this roster; publish it again")
-    keep_roster(device.path, roster, raw)
-    print(f"{count} servers have taken roster {roster.serial}, and pass it on to any others.")
-
-
-def _has(status: Status | None, roster: Roster) -> bool:
-    return status is not None and status.roster_mark == roster.mark

@@ -26,6 +26,9 @@ from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 KEY_FILE = "cooperative-key.json"
 MEMBERS_FILE = "members.json"
+EARLIER_FOLDER = "earlier"
+EARLIER_ROSTERS = 100
+"""They show `catch_up` which of two copies has changed something."""
 MAX_ROSTER_BYTES = MAX_FRAME_BYTES * 7 // 8
 """The rest of a message is for changes of address."""
 _KEPT_BYTES = MAX_FRAME_BYTES // 8
@@ -180,7 +183,7 @@ class Cooperative:
                 serial = max(own.serial, grid.serial) + 1
                 rekeyed.append(member)
             device_keys[member] = Signer(self._device_seed(member, serial)).key
-        self._sign(balanced(merged(own, grid, device_keys, os.urandom(KEY_BYTES))))
+        self._sign(balanced(merged(own, grid, device_keys, os.urandom(KEY_BYTES), self._earlier(parted, grid))))
         return rekeyed
 
     def _with_offers(self, offers: Sequence[Offer]) -> tuple[ServerEntry, ...]:
@@ -228,8 +231,20 @@ class Cooperative:
         self._keep_roster(roster, raw)
 
     def _keep_roster(self, roster: Roster, raw: bytes) -> None:
+        if self.roster_raw:
+            make_private_folder(folder := self.path / EARLIER_FOLDER)
+            write_private(folder / f"roster-{self.roster.serial:09}", self.roster_raw)
+            for path in sorted(folder.glob("roster-*"))[:-EARLIER_ROSTERS]:
+                path.unlink()
         write_private(self.path / ROSTER_FILE, raw)
         self.roster, self.roster_raw = roster, raw
+
+    def _earlier(self, serial: int, grid: Roster) -> Roster | None:
+        """The roster with that serial from which both this folder's and `grid` descend, if it has been kept."""
+        if not (path := self.path / EARLIER_FOLDER / f"roster-{serial:09}").exists():
+            return None
+        roster, _ = read_roster(path, self.roster.cooperative)
+        return roster if (serial, roster.mark) in self.roster.line & grid.line else None
 
     def _keep_members(self, members: list[Member]) -> None:
         write_members(self.path / MEMBERS_FILE, members)

@@ -56,6 +56,8 @@ def verdict(overview: Overview) -> tuple[str, str]:
     if groups := overview.unreadable_groups or overview.unsavable_groups:
         verb = "read" if overview.unreadable_groups else "saved"
         return "bad", f"Files in {counted(groups, 'group')} cannot be {verb}; 'tenfold doctor' says why"
+    if overview.rival_rosters:
+        return "bad", "Rosters from two copies of the cooperative's folder are in use; 'tenfold doctor' says more"
     full = overview.servers_full
     if overview.servers_up - full < WRITE_QUORUM:
         return "bad", f"No new files fit, with {counted(full, 'server')} full"

@@ -1,7 +1,8 @@
 """Joining two rosters of which neither descends from the other, because one was signed from an outdated folder.
 
-Nobody can tell which of them is right where they differ, so the result shuts out whoever either shuts out. A server
-that only one of them had ended has gone on signing in the other, so it ends only with the result.
+What only one of them has changed since they parted stays changed. Without the roster at which they parted nobody can
+tell what that is, and the result shuts out whoever either shuts out. A server that only one of them had ended has gone
+on signing in the other, so it ends only with the result.
 """
 
 from collections.abc import Mapping
@@ -9,7 +10,9 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from tenfold.protocol.membership.placement import free_spot
-from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.roster import Roster, ServerEntry
+
+_SETTABLE = "address", "capacity_bytes", "zone", "contact"
 
 
 def parted_at(one: Roster, other: Roster) -> int:
@@ -17,11 +20,16 @@ def parted_at(one: Roster, other: Roster) -> int:
     return max((serial for serial, _ in one.line & other.line), default=min(one.traced_from, other.traced_from))
 
 
-def merged(own: Roster, grid: Roster, device_keys: Mapping[bytes, bytes], salt: bytes) -> Roster:
-    """A roster that continues both. Where they differ in a quota or a server's entry, `grid` counts."""
+def merged(
+    own: Roster, grid: Roster, device_keys: Mapping[bytes, bytes], salt: bytes, base: Roster | None = None
+) -> Roster:
+    """A roster that continues both, which parted at `base`. Where both may have changed a value, `grid` counts."""
     servers = [
-        replace(server, retired=server.retired or own.by_key.get(server.key, server).retired) for server in grid.servers
+        _entry(own.by_key.get(server.key, server), server, base.by_key.get(server.key) if base else None)
+        for server in grid.servers
     ]
+    recalled = base.barred - (own.barred & grid.barred) if base else frozenset()
+    quotas = {key: quota for key, quota in grid.quotas.items() if not base or base.quotas.get(key) != quota}
     for server in own.servers:
         if server.key not in grid.by_key:
             servers.append(replace(server, spot=free_spot(servers), gains=(), sheds=()))
@@ -35,8 +43,8 @@ def merged(own: Roster, grid: Roster, device_keys: Mapping[bytes, bytes], salt: 
     roster = both.amended(
         salt,
         servers=tuple(servers),
-        revoked=tuple(dict.fromkeys([*grid.revoked, *own.revoked])),
-        quotas=own.quotas | grid.quotas,
+        revoked=tuple(key for key in dict.fromkeys([*grid.revoked, *own.revoked]) if key not in recalled),
+        quotas=grid.quotas | own.quotas | quotas,
         device_keys=dict(device_keys),
         features=tuple(sorted({*own.features, *grid.features})),
         sections=own.sections | grid.sections,
@@ -44,6 +52,11 @@ def merged(own: Roster, grid: Roster, device_keys: Mapping[bytes, bytes], salt: 
     return replace(
         roster, ancestors=tuple(sorted(own.line | grid.line)), traced_from=max(own.traced_from, grid.traced_from)
     )
+
+
+def _entry(own: ServerEntry, grid: ServerEntry, base: ServerEntry | None) -> ServerEntry:
+    unchanged = [field for field in _SETTABLE if base and getattr(grid, field) == getattr(base, field)]
+    return replace(grid, retired=grid.retired or own.retired, **{field: getattr(own, field) for field in unchanged})
 
 
 def _larger(one: dict[bytes, int], other: dict[bytes, int]) -> dict[bytes, int]:

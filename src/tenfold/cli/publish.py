@@ -1,0 +1,94 @@
+"""`tenfold publish`, which takes a roster to the servers. It needs the network, and not the cooperative's key."""
+
+import argparse
+from contextlib import closing
+from pathlib import Path
+
+from tenfold.admin.census import ENOUGH_FOR_NEWS, Census, Rival
+from tenfold.cli.options import add_home
+from tenfold.config.device import Device, load_device
+from tenfold.config.keys import keep_roster, read_roster
+from tenfold.config.private import write_private
+from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.format.refusal import Refusal
+from tenfold.net.host import Host
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire.group_messages import News
+from tenfold.protocol.wire.status_messages import Status
+
+SERVERS_ROSTER_FILE = "servers-roster"
+
+
+def add_publish(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("roster", type=Path, metavar="ROSTER", help="the file 'roster' from the cooperative's folder")
+    add_home(parser)
+    parser.set_defaults(run=_publish)
+
+
+async def _publish(arguments: argparse.Namespace) -> None:
+    device = load_device(arguments.home)
+    roster, raw = read_roster(arguments.roster, device.roster.cooperative)
+    try:
+        roster.check_admitted(device.identity.admission, device.identity.device.key if device.identity.device else b"")
+    except Refusal:
+        raise BadInputError("this roster revokes this very device; publish it from another member's") from None
+    book = AddressBook(roster, raw)
+    book.take_moves(device.moves())
+    with closing(Census(device.identity)) as census:
+        await census.exchange_news(book)
+        if book.roster is not roster:
+            raise _outdated(device, roster, Rival(book.roster.serial, book.roster_raw, is_stray=False))
+        count, rival = await _spread(census, book)
+    if rival and not (count or rival.is_stray):
+        raise _outdated(device, roster, rival)
+    if count:
+        keep_roster(device.path, roster, raw)
+        print(f"{count} servers have taken roster {roster.serial}, and pass it on to any others.")
+    if rival:
+        raise TenfoldError(
+            f"some servers cannot take roster {roster.serial}: theirs was signed from another copy of the cooperative's"
+            f" folder. Take {_leave(device, rival)} to this one, run 'tenfold coop catch-up' on it, and publish again"
+        )
+    if not count:
+        raise OutcomeUnknownError("no server confirmed that it took this roster; publish it again")
+
+
+async def _spread(census: Census, book: AddressBook) -> tuple[int, Rival | None]:
+    """How many servers took the book's roster, and any rival to it.
+
+    One server gets it ahead of the rest, the same for everyone. Of two rivals that are published at once, it takes one.
+    """
+    roster, news = book.roster, News(book.roster.serial, book.roster_raw)
+    statuses = await census.all_statuses(book)
+    rival = await census.find_rival(roster, statuses)
+    if rival and not rival.is_stray:
+        return 0, rival
+    lacking = [server for server, status in statuses.items() if status and not _has(status, roster)]
+    if not lacking:
+        raise RefusedError(f"nothing was changed: every server that answers already has roster {roster.serial}")
+    first = min(lacking, key=lambda server: server.key)
+    await census.ask(first, news)
+    if not _has((await census.statuses([first]))[0], roster):
+        rival = await census.find_rival(roster, await census.all_statuses(book))
+        if rival and not rival.is_stray:
+            return 0, rival
+    await census.ask_all(Host().random.sample(lacking, min(len(lacking), ENOUGH_FOR_NEWS)), news)
+    statuses = await census.all_statuses(book)
+    return sum(_has(status, roster) for status in statuses.values()), await census.find_rival(roster, statuses)
+
+
+def _has(status: Status | None, roster: Roster) -> bool:
+    return status is not None and status.roster_mark == roster.mark
+
+
+def _leave(device: Device, rival: Rival) -> Path:
+    write_private(path := device.path / SERVERS_ROSTER_FILE, rival.raw)
+    return path
+
+
+def _outdated(device: Device, roster: Roster, ahead: Rival) -> RefusedError:
+    return RefusedError(
+        f"nothing was changed: this roster {roster.serial} does not descend from the servers' roster {ahead.serial}."
+        f" If it is its folder's newest, take {_leave(device, ahead)} there and run 'tenfold coop catch-up' on it"
+    )

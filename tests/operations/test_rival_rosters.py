@@ -1,0 +1,83 @@
+"""Two copies of the cooperative's folder have both signed rosters."""
+
+import asyncio
+import shutil
+from argparse import Namespace
+
+import pytest
+from msgspec.structs import replace
+
+from tenfold.admin.census import Census
+from tenfold.cli.publish import _publish
+from tenfold.config.cooperative import Cooperative
+from tenfold.errors import RefusedError
+from tests.live_grid import tenfold, wait_for
+from tests.operations.test_cooperative import Member, coop, publish
+from tests.operations.test_rosters import copy_of, keeper, offer  # noqa: F401
+
+
+@pytest.mark.parametrize("swapped", [False, True])
+def test_what_only_one_copy_has_changed_outlasts_catching_up(keeper, tmp_path, swapped):  # noqa: F811
+    keeper.admit([offer("mill", 101), offer("barn", 102)])
+    keeper.change_servers([replace(keeper.server("mill"), retired=True)], [keeper.server("mill").key])
+    keeper.set_quota("Ida", 1)
+    keeper.set_quota("Kit", 1)
+    one, other = keeper, copy_of(keeper, tmp_path / "other")
+    one.recall("mill")
+    one.set_quota("Ida", 2)
+    one.change_servers([replace(one.server("barn"), zone="north")])
+    other.set_quota("Kit", 3)
+    other.change_servers([replace(other.server("barn"), contact="Lee")])
+    own, grid = (other, one) if swapped else (one, other)
+
+    own.catch_up(grid.roster, grid.roster_raw)
+    assert own.server("mill").key not in own.roster.barred and own.server("mill").retired
+    assert [own.roster.quotas[own.member(name).key] for name in ("Ida", "Kit")] == [2, 3]
+    assert (own.server("barn").zone, own.server("barn").contact) == ("north", "Lee")
+
+
+def test_a_stray_server_does_not_keep_a_roster_from_the_others(make_grid, tmp_path):
+    grid = make_grid()
+    ida, older = Member(grid, "ida"), shutil.copytree(grid.folder / "cooperative", tmp_path / "older")
+    grid.kill(0)
+    coop(grid, "quota", "ida", "2 GB")
+    publish(grid)
+    with Cooperative.open(older) as outdated:
+        outdated.set_quota("ida", 10**9)
+    shutil.copy(older / "roster", grid.settings_folder(0))
+    grid.wipe(0)
+    grid.start(0)
+    assert b"two copies" in grid.cli("status", code=3).stdout
+
+    coop(grid, "revoke", "ida")
+    published = grid.cli("publish", grid.folder / "cooperative/roster", code=1)
+    assert b"9 servers have taken" in published.stdout and b"catch-up" in published.stderr
+    wait_for(lambda: tenfold("put", "-", "--home", ida.home, code=None).returncode == 4)
+    coop(grid, "catch-up", grid.home / "servers-roster")
+    publish(grid)
+    wait_for(lambda: not grid.cli("status", code=None).returncode)
+
+
+def test_of_two_copies_that_publish_at_once_one_is_refused(make_grid, tmp_path, monkeypatch):
+    grid = make_grid()
+    Member(grid, "ida")
+    folders = grid.folder / "cooperative", shutil.copytree(grid.folder / "cooperative", tmp_path / "other")
+    for quota, folder in enumerate(folders):
+        with Cooperative.open(folder) as cooperative:
+            cooperative.set_quota("ida", quota)
+    find_rival, looked, both = Census.find_rival, set(), asyncio.Barrier(2)
+
+    async def look_together(census, *arguments):
+        rival = await find_rival(census, *arguments)
+        if census not in looked:
+            looked.add(census)
+            await both.wait()
+        return rival
+
+    async def publish_both():
+        calls = (_publish(Namespace(home=grid.home, roster=folder / "roster")) for folder in folders)
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    monkeypatch.setattr(Census, "find_rival", look_together)
+    assert {type(result) for result in asyncio.run(publish_both())} == {type(None), RefusedError}
+    grid.cli("status")
