@@ -246,6 +246,8 @@ class MemoryFile:
 class MemoryGrid:
     """One session. After `steps` halves of an operation it is cut off, for `outage` more of them."""
 
+    quota_lag_s = 0
+
     def __init__(self, world, steps=math.inf, outage=math.inf, secret=b"", ahead_s=0, member="ann"):
         self.world, self.steps, self.outage = world, steps, outage
         host = SimpleNamespace(random=world.random, wall_us=lambda: (world.now_s + ahead_s) * 10**6)

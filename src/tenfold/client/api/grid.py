@@ -26,10 +26,13 @@ from tenfold.client.write.announcer import Announcer
 from tenfold.config.device import load_device
 from tenfold.config.keys import add_checksum
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.net.host import Host
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S, Peers
 
+_AUDIT_LAG_S = 3.0
+"""A server waits up to 2 s for the others' counts, and refuses on them for 1 s. See `server/limits/audit.py`."""
 _KEPT_WARM = 64
 
 
@@ -79,6 +82,11 @@ class Grid:
         trash_bytes = await self.trash.charged_bytes(self.peers.identity.admission.key)
         usage = await own_usage(self.peers)
         return usage._replace(trash_bytes=min(trash_bytes, usage.used_bytes))
+
+    @property
+    def quota_lag_s(self) -> float:
+        """For how long servers may still count a file that has been deleted. Of ten, each has its own exact count."""
+        return _AUDIT_LAG_S if len(self.peers.groups.roster.placement.servers) > TOTAL_SHARES else 0.0
 
     def path(self, place: str | Cap) -> GridPath:
         root, names = parse_location(place)

@@ -33,10 +33,14 @@ from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
 EXPIRING_EVERY_S = 3600
+_REFUSAL_ON_ITS_WAY_S = 10.0
 
 
 class Member(Session, Protocol):
     secret: bytes
+
+    @property
+    def quota_lag_s(self) -> float: ...
 
 
 class _Reach(Walk):
@@ -59,6 +63,10 @@ class MemberTrash:
         self._expired_s = -math.inf
         self._making_room = asyncio.Lock()
         self._rooms_made = self._searches = 0
+        self._counted_at = -math.inf
+        """When the servers will have counted the last room that was made, by the loop's clock."""
+        self._tried_again: set[bytes] = set()
+        """The files whose saves have had another try since."""
         self._too_little: dict[bytes, tuple[int, int]] = {}
         """By member, the last search that found too little, and how much that was."""
 
@@ -141,15 +149,22 @@ class MemberTrash:
     async def make_room(self, refusal: RefusedError) -> bool:
         """Frees what a save lacked, oldest first. Returns whether the save is worth another try.
 
-        If all that may give way would not be enough, it is left as it is.
+        If all that may give way would not be enough, it is left as it is. So it is for a refusal that may rest on a
+        count from before the last room was made.
         """
-        seen, searches = self._rooms_made, self._searches
+        seen, searches, now = self._rooms_made, self._searches, asyncio.get_running_loop().time
+        if now() < self._counted_at + _REFUSAL_ON_ITS_WAY_S and refusal.index not in self._tried_again:
+            self._tried_again.add(refusal.index)
+            await asyncio.sleep(self._counted_at - now())
+            return True
         async with self._making_room:  # Saves that are refused together share a search.
             search, found_bytes = self._too_little.get(refusal.owner, (0, 0))
             if self._rooms_made == seen and (search <= searches or found_bytes >= refusal.short_bytes):
                 self._searches += 1
                 with suppress(TenfoldError):
-                    self._rooms_made += await self._free(refusal)
+                    if await self._free(refusal):
+                        self._rooms_made += 1
+                        self._counted_at, self._tried_again = now() + self._session.quota_lag_s, set()
         return self._rooms_made != seen
 
     async def _free(self, refusal: RefusedError) -> bool:

@@ -1,0 +1,44 @@
+"""The trash gives way on real servers: as far as a save needs it, and in time for that save."""
+
+import asyncio
+
+import pytest
+
+from tests.operations.test_quotas import set_quota
+from tests.simulation.world import simulated
+
+PART = 100_000
+
+
+async def filled(world, parts):
+    """A directory whose trash has that many files, under a quota that leaves no room."""
+
+    async def fill(grid):
+        root = grid.path((await grid.create(directory=True)).cap)
+        for number in range(parts):
+            await (root / str(number)).create(world.random.randbytes(PART), mtime_ns=1)
+            await (root / str(number)).remove()
+        await grid.chores.finished()
+        await asyncio.sleep(5)
+        return root.root, (await grid.usage()).used_bytes
+
+    device = world.device()
+    top, used_bytes = await device.run(fill(device.grid))
+    await set_quota(world, used_bytes)
+    return top
+
+
+@pytest.mark.parametrize("at_once", [1, 3])
+@simulated(servers=30, group_bits=3, converges=False)
+async def test_an_outdated_count_of_a_large_grid_costs_no_more_of_the_trash(world, at_once):
+    async def save(grid):
+        root = grid.path(top)
+        for turn in range(4):
+            paths = [root / f"new {turn} {number}" for number in range(at_once)]
+            await asyncio.gather(*(path.create(world.random.randbytes(3 * PART // at_once)) for path in paths))
+            # The count has the refused version too, on the servers that took it. And an entry goes whole.
+            assert (await grid.usage()).free_bytes < 3 * PART + PART
+        assert len(await root.trash()) < 30
+
+    top, device = await filled(world, 30), world.device(timeout_s=60)
+    await device.run(save(device.grid))
