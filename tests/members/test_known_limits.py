@@ -53,14 +53,6 @@ async def test_a_colleagues_move_that_died_does_not_keep_a_file_from_a_final_rem
             assert await home.shown(await home.session().aliases.get("f")) is None
 
 
-@pytest.mark.xfail(strict=True, reason="the new name does not learn of pointers that a dead move has left as strays")
-async def test_a_move_that_died_keeps_the_cap_that_the_name_gives():
-    first = ["mkdir a", "mkdir b", "put a/f draft", "save a/f text", "alias cap a/f"]
-    async for home in cut_off(first, "mv a/f b/f"):
-        if len(names := [*await home.files()]) == 1:
-            assert await home.cap(names[0]) == await home.session().aliases.get("cap")
-
-
 @pytest.mark.xfail(strict=True, reason="the counts are handed over before the rename is saved")
 async def test_a_rename_that_fails_leaves_no_counts_on_its_source(shared_grid):
     async def fail(rows):

@@ -28,7 +28,7 @@ from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import making
-from tenfold.client.directory.pointers import hand_over, lasting_cap
+from tenfold.client.directory.pointers import hand_over, lasting_cap, may_have_strays, with_strays
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
 from tenfold.client.directory.rows import Arrival, Rows, removal_time_us
@@ -359,6 +359,8 @@ class Directory(Upkeep):
         """The cap to hand out for one of these entries. It will show whatever is saved under that name."""
         assert entry.cap
         self._chores.asides.forget(entry.cap)
+        if may_have_strays(entry) and isinstance(self.cap, WriteCap):
+            entry = await self._take_in_strays(entry)
         if cap := await lasting_cap(self.session, entry):
             return cap
 
@@ -370,7 +372,21 @@ class Directory(Upkeep):
             if not entry.given:
                 with suppress(TenfoldError):  # The mark matters only to later moves.
                     await self.edit(lambda rows: rows.swap(entry.name, given))
+        assert entry.cap
         return entry.cap
+
+    async def _take_in_strays(self, seen: Entry) -> Entry:
+        async def take(rows: Rows) -> Entry:
+            entry = await with_strays(self.session, await rows.found(seen.name, seen))
+            await rows.set(entry.name, entry := entry.but(mover=0) if entry.turning else entry)
+            return entry
+
+        with suppress(TenfoldError):  # The file's own cap works too.
+            await self.session.trash.settle_names(seen)
+            if await with_strays(self.session, seen) != seen:
+                seen = await self.edit(take)
+                await moving.await_pointers(self, seen)
+        return seen
 
     async def has_other_names(self, entry: Entry) -> bool:
         """Whether the entry's file would outlive it. Nothing may be removed from such a directory through this name."""

@@ -13,6 +13,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import MAX_POINTERS, Entry, Kind
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.register import FIRST, Register, has_other_names
+from tenfold.client.directory.removing import strays_of
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.write import once
@@ -52,6 +53,7 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "") -
         and await Register(rows.session, old).unconfirmed()
     ):
         raise Unsettled(old)
+    old = await with_strays(rows.session, old) if ends else old
     replaced_at = _replaced_at(heir) | _replaced_at(old)
     if ends:
         replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir, if_version)
@@ -77,6 +79,30 @@ async def bring_along(rows: Rows, heir: Entry, former: Entry) -> Entry:
     for extra in pointers[MAX_POINTERS:]:
         await _discard(rows, heir.name, extra)
     return heir.but(pointers=pointers[:MAX_POINTERS], turn=max(heir.turn, former.turn) + 1, turning=True)
+
+
+def may_have_strays(entry: Entry) -> bool:
+    """Whether a move has brought it here, and not got as far as to drop its register."""
+    return entry.kind is Kind.FILE and bool(entry.register) and entry.mover == entry.token != FIRST
+
+
+async def with_strays(session: Session, entry: Entry) -> Entry:
+    """The entry with the pointers that a dead move has left of its old name, if the file has no other name now."""
+    if not may_have_strays(entry) or entry.turning or await has_other_names(session, entry):
+        return entry
+    try:
+        strays = await strays_of(session, entry.write_cap)
+    except NotFoundError:
+        return entry
+    if {*strays} <= {*entry.pointers}:
+        return entry
+    pointers = tuple(dict.fromkeys([*entry.pointers, *strays]))[:MAX_POINTERS]
+    turn = max(entry.turn, *strays.values())
+    return (
+        entry.but(pointers=pointers, turn=turn + 1, turning=True)
+        if entry.pointers
+        else entry.but(pointers=pointers, turn=turn)
+    )
 
 
 async def point(session: Session, entry: Entry, rescue: Callable[[int], Callable[[Draft], Awaitable[None]]]) -> None:

@@ -52,6 +52,17 @@ def strays_cap(cap: WriteCap) -> WriteCap:
     return WriteCap(tagged_hash("strays", cap.body), directory=True)
 
 
+async def strays_of(session: Session, cap: WriteCap) -> dict[WriteCap, int]:
+    """Each with its turn. One that leads elsewhere has reached an entry after all. Raises if none was ever listed."""
+    found = {}
+    for stray in (await Table(session, strays_cap(cap)).listing()).entries:
+        with suppress(NotFoundError):
+            header = await session.file(stray.write_cap).own_header()
+            if pointer.successor(header, stray.write_cap) == cap:
+                found[stray.write_cap] = pointer.turn_of(header)
+    return found
+
+
 def change_log_cap(cap: WriteCap) -> WriteCap:
     """The file in which the devices that sync this directory announce changes. It goes when this one does."""
     return WriteCap(tagged_hash("change-log", cap.body))
@@ -183,17 +194,11 @@ class Removal:
             await Table(self._session, strays_cap(row.write_cap)).make_and_edit(add)
 
     async def _delete_strays(self, cap: WriteCap) -> None:
-        """One that leads elsewhere has reached an entry after all."""
         with suppress(NotFoundError):
-            for stray in (await Table(self._session, strays_cap(cap)).listing()).entries:
-                with suppress(NotFoundError):
-                    if (
-                        pointer.successor(await self._session.file(stray.write_cap).own_header(), stray.write_cap)
-                        == cap
-                    ):
-                        await self._delete(stray.write_cap, missing_ok=True)
-                        await self.delete_if_made(lease_cap(stray.write_cap))
-                        await self._delete_strays(stray.write_cap)
+            for stray in await strays_of(self._session, cap):
+                await self._delete(stray, missing_ok=True)
+                await self.delete_if_made(lease_cap(stray))
+                await self._delete_strays(stray)
             await self._delete(strays_cap(cap), missing_ok=True)
 
     async def _leaves_a_ring(self, row: Entry) -> bool:

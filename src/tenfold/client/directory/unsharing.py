@@ -33,6 +33,7 @@ from tenfold.client.directory.filing import file_and_drop, file_rows
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
+from tenfold.client.directory.pointers import with_strays
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import Relinking
 from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
@@ -321,6 +322,7 @@ async def _record(old: Entry, new: WriteCap, rows: Rows) -> Entry:
     entry = await rows.found(old.name, old)
     if entry.next_cap not in (None, new) or entry.register != old.register:
         raise NoSuchEntryError
+    entry = await with_strays(rows.session, entry)
     await rows.set(entry.name, entry := entry.but(next_cap=new, mover=0, state=State.NAMED))
     return entry
 
