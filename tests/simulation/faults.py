@@ -326,12 +326,13 @@ class Faults:
         await endings.defy_a_deletion(self.world, blackout=not self._liars and self.random.random() < 0.5)
 
     async def miss_a_save(self):
-        """Three holders miss a save, and others forget it."""
+        """Three holders miss a save, and others forget it. A reader comes before they forget, and one after."""
         behind = self._pick("leave behind", [s for s in self.holders if s not in self.forgetful], (2, 3, 3, 3))
         disks = {server: self.random.choice(({}, server.snapshot())) for server in self.forgetful}
         await self._save_without(behind)
         # They can still take part in a join, but their repair hears nothing.
         starved = self.world.hold(Look, sources=behind + self.forgetful)
+        await self.probe((3,))  # Those that forget know even less, and would be among the three.
         if self.random.random() < 0.6:
             self.world.network.heal()
         self._just_forgot = self._pick("make forget", self.forgetful, (1, 1, 3))
@@ -341,11 +342,6 @@ class Faults:
         heal = await self.probe()
         starved.release()
         return heal
-
-    async def hear_only_laggards(self):
-        """The three that have missed a save are all that a reader hears. `miss_a_save` seldom comes to that."""
-        await self._save_without(self._pick("leave behind", self.holders, (3,)))
-        return await self.probe((3,))
 
     async def leave_undecided(self):
         """One writer dies in mid-append and another sleeps in mid-save. Readers come before and after it wakes."""

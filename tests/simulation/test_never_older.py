@@ -123,10 +123,10 @@ async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world):
             reader.device.grid.peers.link(server.key).reset()
 
     await reader.device.run(fail_dials())
-    await asyncio.sleep(1)
-    assert not reading.done()
+    with pytest.raises(UnavailableError):  # Only four admit to the save, so it is not known to stay.
+        await reading
     world.calm()
-    assert await reading == b"_A"
+    assert await reader.read() == b"_A"
 
 
 @pytest.mark.parametrize("noticed", [False, True])

@@ -10,7 +10,7 @@ MAX_SEEDS = 150
 # The check, and for bugs that mixed schedules seldom meet, the one fault to use.
 CAUGHT_BY = {
     "quorum-of-six": ("confirmed by too few", None),
-    "read-from-three": ("stale read", "hear_only_laggards"),
+    "read-from-three": ("stale read", "miss_a_save"),
     "read-from-first-four": ("stale read", "outvote"),
     "no-record-of-grants": ("shown and dropped", "leave_undecided"),
     "acknowledge-before-fsync": ("acknowledged but lost", None),
