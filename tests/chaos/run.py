@@ -63,7 +63,8 @@ class Chaos:
         self.found = []
         self.faults = collections.Counter()
         self._device_count = device_count
-        self._disks = collections.Counter()
+        self._lives = [{"disk": 0, "run": 0} for _ in range(grid.count)]
+        """What a server drops it need not sync, so after a restart it may have an older share again."""
         self._snapshots = {}
         self._forgetful = self.random.sample(range(grid.count), 3)
         """The promises assume that at most three of a file's servers have lost what they acknowledged."""
@@ -104,20 +105,20 @@ class Chaos:
 
     async def _look(self, index):
         """Each answering server's state of a file."""
-        disks = self._disks.copy()
+        lives = self._lives.copy()
         asks = [self._links.to(server).ask(Look(0, index), 1.0) for server in self._servers]
         states = {}
         for number, report in enumerate(await asyncio.gather(*asks)):
-            if isinstance(report, Report) and disks[number] == self._disks[number]:
+            if isinstance(report, Report) and lives[number] == self._lives[number]:
                 states[number] = state_in(report)
         return states
 
     async def _observe(self, files):
         while True:
             for file in files:
-                disks = self._disks.copy()
+                lives = self._lives.copy()
                 for number, state in (await self._look(file.cap.index)).items():
-                    holding = holding_of(state, time.monotonic(), f"s{number}", file.cap.index, disk=disks[number])
+                    holding = holding_of(state, time.monotonic(), f"s{number}", file.cap.index, **lives[number])
                     self.history.holdings.append(holding)
             await asyncio.sleep(0.1)
 
@@ -151,9 +152,11 @@ class Chaos:
         if fault != "kill servers":
             victims = range(grid.count) if fault == "kill all" else self._forgetful[: rng.randint(1, 3)]
         grid.kill(*victims)
+        for index in victims:
+            disk, run = self._lives[index].values()
+            self._lives[index] = {"disk": disk + fault.endswith("disk"), "run": run + 1}
         for index in set(victims).intersection(self._forgetful):
             if fault.endswith("disk"):
-                self._disks[index] += 1
                 grid.wipe(index)
                 if fault == "old disk" and index in self._snapshots:
                     grid.restore(index, self._snapshots.pop(index))

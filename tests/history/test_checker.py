@@ -86,6 +86,7 @@ ALLOWED = {
     "a slow read of the version at its start": [read(0.5, 3, b"_"), A],
     "a conflict with a rival": [A, edit("b", 3, 4, b"B", (2, 3)), edit("a", 5, 6, b"C", Outcome.CONFLICT, **IF_A)],
     "an unsynced version lost in a crash": [held(1, 1), held(2, 1, 2, told=False), held(3, 1, run=1)],
+    "a dropped version that is back after a crash": [held(1, 1, 2), held(2, 2), held(3, 1, 2, run=1)],
     "an old disk": [held(1, 2), held(2, 1, disk=1)],
 }
 REFUSED = {
