@@ -36,6 +36,14 @@ def check_size(size: int) -> None:
         raise BadInputError(f"a file holds at most {MAX_FILE_BYTES >> 30} GiB")
 
 
+def can_seek(stream: IO[bytes]) -> bool:
+    """A mapping and a member of a streamed archive cannot say, and are read once, like a pipe."""
+    try:
+        return system.can_seek(stream)
+    except AttributeError:
+        return False
+
+
 def windows_of(start: int, stop: int) -> Iterator[tuple[int, int]]:
     """A range of a file as the offsets and lengths of parts that end on window boundaries."""
     while start < stop:
@@ -68,7 +76,7 @@ class Source:
             raise BadInputError("the data must be bytes, or a file opened in binary mode")
         if id(data) in _spent:
             raise BadInputError("an earlier try has read this stream, and it cannot seek; pass bytes or a file")
-        start = data.tell() if system.can_seek(data) else None
+        start = data.tell() if can_seek(data) else None
         if start is not None and _has_length(data):
             return cls(host, data)
         copy, give_up = scratch_file(scratch), partial(_remember, _spent, data)
@@ -148,7 +156,7 @@ class Source:
 def putting_back(data: Data) -> Iterator[None]:
     """For a call that can still fail after it has saved the data, as when it gives that a name."""
     stream = cast(IO[bytes], data)
-    start = stream.tell() if hasattr(data, "seekable") and system.can_seek(stream) else None
+    start = stream.tell() if can_seek(stream) else None
     _drained.pop(id(data), None)
     try:
         yield

@@ -41,6 +41,12 @@ class Batcher:
         return not (self.line.batches or self.line.queue or self._starting)
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
+        if not edit.progress:
+            return await self._save(edit)
+        async with edit.ended_by_errors_in(edit.progress):
+            return await self._save(edit)
+
+    async def _save(self, edit: Edit) -> tuple[object, Stat]:
         line = self.line
         if (working_for.get() or asyncio.current_task()) in self._tasks.values():
             raise BadInputError("inside an edit, change the draft and not the file")

@@ -2,7 +2,8 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 
 from msgspec import Struct, field
 
@@ -85,6 +86,32 @@ class Edit(Struct, eq=False):
         """Its caller has given up."""
         if self.running and not self.running.expired():
             self.running.reschedule(0)
+
+    @asynccontextmanager
+    async def ended_by_errors_in(self, progress: Progress) -> AsyncIterator[None]:
+        """An upload reports from its shares' tasks. What the callback raises there cancels the block, and is raised."""
+        failure: Exception | None = None
+
+        def report(done: int, total: int) -> None:
+            nonlocal failure
+            if self.progress is report and not failure:
+                try:
+                    progress(done, total)
+                except Exception as error:
+                    failure = error
+                    stop.reschedule(0)
+
+        try:
+            async with asyncio.timeout(None) as stop:
+                self.progress = report
+                yield
+        except TimeoutError:
+            if not failure:
+                raise
+        finally:
+            self.progress = progress
+        if failure:
+            raise failure
 
     def settle(self, outcome: tuple[object, Stat] | BaseException) -> None:
         if not self.done.done():
