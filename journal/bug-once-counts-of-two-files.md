@@ -1,12 +1,19 @@
-# Open: a file with `once` counts of its own does not take over those of the file that it replaces
+# A file with `once` counts of its own did not take over those of the file that it replaced
 
 Found by a reading of the journal.
 
-**How it showed.** After such a rename, a repeat of `till:1` is applied to the new file, and `till:2` is refused.
+**How it showed.** After such a rename, a repeat of `till:1` was applied to the new file, and `till:2` was refused.
 
-**Cause.** Names are hashed with each record's salt, so two records cannot be merged, and a header has room for one.
+**Cause.** Names are hashed with each record's salt, so two records could not be merged.
 
-**Fix.** None yet.
+**Fix.** A record keeps the salts of up to eight replaced files, and their counts, after its own. A name is looked up under each salt, its own
+first, and its next edit moves it among the file's own. A salt is stored as an entry with the number 0, which 0.4.0 carries along.
 
-**Test.** `tests/simulation/test_replaced_files.py`:
-`test_a_file_with_counts_of_its_own_also_takes_over_those_of_the_one_that_it_replaces`, an expected failure.
+**Weighed.** Taking the higher of two counts of one name would call the new file's next edit "repeated", and lose it. Keeping every inherited
+entry would fill the record of a file that is often replaced, and refuse new names. So inherited entries give way.
+
+**Left.** A header is bounded, so a name that makes no edit through nine such renames, or while 62 newer entries come, is forgotten. Its next
+number then gives an error, unless it repeats number 1.
+
+**Test.** `tests/simulation/test_replaced_files.py`: `test_a_file_with_counts_of_its_own_also_takes_over_those_of_the_one_that_it_replaces`,
+until now an expected failure, and the two after it.

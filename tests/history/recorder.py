@@ -67,7 +67,7 @@ class RecordedFile:
         condition, options = {}, {}
         if if_read:
             stat, content = if_read
-            condition = {"if_version": (stat.sequence, stat.version), "if_digest": digest_of(content)}
+            condition = {"if_version": _version_in(stat), "if_digest": digest_of(content)}
             options = {"if_version": stat.version}
         with self._call(kind, offset=offset, data=data, **condition) as call:
             return _note(call, await getattr(self.file, kind)(*args, **options))
@@ -132,8 +132,14 @@ class RecordedFile:
 
 def _note(call, stat):
     saved = stat.saved_in or stat
-    call.version, call.size = (saved.sequence, saved.version), saved.size
+    call.version, call.size = _version_in(saved), saved.size
     return stat
+
+
+def _version_in(stat):
+    """As servers know it. The text of one that only settled a failed edit has just half of its id."""
+    is_half = stat.last_change != stat.version
+    return stat.sequence, Header.parse(stat.header).id.hex() if is_half else stat.version
 
 
 def version_of(version):

@@ -94,7 +94,6 @@ async def test_a_slow_edit_whose_base_a_rival_has_superseded_runs_again(world):
     assert await file.read(50 * CHUNK_BYTES + 1, 4) == b"slow"
 
 
-@pytest.mark.xfail(strict=True, reason="a version that settled a failed edit is forgotten after two more of those")
 @simulated()
 async def test_a_retry_with_the_same_condition_works_after_any_number_of_refusals(world):
     file = await created(world, b"text")
@@ -105,6 +104,8 @@ async def test_a_retry_with_the_same_condition_works_after_any_number_of_refusal
             await file.append(bytes(2 * CHUNK_BYTES), if_version=version)
         version = version or (await file.stat()).version
     await file.write(0, b"T", if_version=version)
+    with pytest.raises(ConflictError):
+        await file.write(0, b"t", if_version=version)
 
 
 @simulated()

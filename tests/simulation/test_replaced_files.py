@@ -5,6 +5,7 @@ import itertools
 
 import pytest
 
+from tenfold.client.write.once import MAX_NAMES
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Write
 from tests.simulation.splicing import opened
@@ -21,8 +22,10 @@ class Log:
         self.cap = await device.run((self.folder / "log").cap())
         return self
 
-    async def rotate(self):
-        await self.device.run((self.folder / "new").create(b""))
+    async def rotate(self, once=None):
+        new = await self.device.run((self.folder / "new").create(b""))
+        if once:
+            await self.device.run(new.append(b"own", once=once))
         await self.device.run((self.folder / "new").rename(self.folder / "log"))
 
 
@@ -70,16 +73,40 @@ async def test_numbered_appends_go_on_through_rotations(world, by_name):
     assert not (await file.device.run(append(number + 1))).repeated
 
 
-@pytest.mark.xfail(strict=True, reason="a header has room for one record, and names are hashed with that record's salt")
 @simulated(converges=False)
 async def test_a_file_with_counts_of_its_own_also_takes_over_those_of_the_one_that_it_replaces(world):
     log = await Log().make(world)
     file = await opened(world, log.cap)
     await file.append(b"a", once="till:1")
-    await log.device.run((log.folder / "new").create(b""))
-    await log.device.run((await log.device.run((log.folder / "new").open())).append(b"b", once="shop:1"))
-    await log.device.run((log.folder / "new").rename(log.folder / "log"))
+    await log.rotate(once="shop:1")
     assert (await file.append(b"a", once="till:1")).repeated
+    assert (await file.append(b"b", once="shop:1")).repeated
+    assert not (await file.append(b"c", once="till:2")).repeated
+    assert (await file.append(b"c", once="till:2")).repeated
+    assert await file.read() == b"ownc"
+
+
+@simulated(converges=False)
+async def test_a_files_own_count_holds_over_that_of_the_one_that_it_replaces(world):
+    log = await Log().make(world)
+    file = await opened(world, log.cap)
+    for number in 1, 2, 3:
+        await file.append(b"a", once=f"editor:{number}")
+    await log.rotate(once="editor:1")
+    assert not (await file.append(b"!", once="editor:2")).repeated
+    assert await file.read() == b"own!"
+
+
+@simulated(converges=False)
+async def test_a_count_in_use_outlasts_many_files_with_counts_of_their_own(world):
+    log = await Log().make(world)
+    file = await opened(world, log.cap)
+    for number in range(1, 13):
+        assert not (await file.append(b"a", once=f"till:{number}")).repeated
+        await log.rotate(once="editor:1")
+        assert (await file.append(b"a", once=f"till:{number}")).repeated
+    for name in range(MAX_NAMES - 1):  # What it has inherited takes no room from new names.
+        await file.append(b"", once=f"{name}:1")
 
 
 @simulated(converges=False)

@@ -522,10 +522,7 @@ def _version_in(text: str) -> str:
 
 def _only_on(wanted: str, apply: Callable[[Draft], Awaitable[object]]) -> Callable[[Draft], Awaitable[object]]:
     def checked(draft: Draft) -> Awaitable[object]:
-        base = draft.base
-        # A version that only settled a failed edit stands for its parent, and for the one that last changed the file.
-        parent = draft.snapshot.header.parent.hex() if draft.snapshot and base.last_change != base.version else ""
-        if wanted not in (base.version, base.last_change, parent):
+        if not (base := draft.base).is_as_at(wanted):
             raise ConflictError(f"the file has changed: it is now at version {base.version}")
         return apply(draft)
 

@@ -8,7 +8,7 @@ import msgspec
 from tenfold.base.waiting import together
 from tenfold.client.cache.contents import Contents
 from tenfold.client.read.finder import absent_error, check_exists
-from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.read.snapshot import Snapshot, version_text
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format import pointer
 from tenfold.format.caps import ReadCap, VerifyCap
@@ -109,7 +109,7 @@ class _Inspection:
         bygone = not chosen.deleted and chosen.sequence < least_sequence(
             groups.view(inquiry.index), inquiry.counted.values()
         )
-        health = Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
+        health = Health(shares, servers, chosen.sequence, version_text(chosen), chosen.deleted, damaged, bygone)
         successor = pointer.successor(chosen, VerifyCap(chosen.index))
         return msgspec.structs.replace(health, successor=successor.index.hex()) if successor else health
 
@@ -166,7 +166,7 @@ class _Inspection:
         newest = [copy for copy in copies[:TOTAL_SHARES] if copy[0].version == copies[0][0].version]
         for header, share in newest:
             if await self._gaps(key, header, share) == [] or offered:
-                return Holding(key.hex(), share, header.sequence, header.id.hex())
+                return Holding(key.hex(), share, header.sequence, version_text(header))
         return None
 
 

@@ -22,6 +22,7 @@ from tenfold.peers.survey import Hint
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Records
 
 _WITH_SECTIONS = bytes([WITH_SECTIONS])
+_HALF_ID = 16
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,9 +56,23 @@ class Stat:
         first = Header.parse(self.header).last_change[0] if self.header[:1] == _WITH_SECTIONS else self.sequence
         return first <= sequence <= self.sequence
 
+    def is_as_at(self, version: str) -> bool:
+        """Whether that is this version, or differs from it only by versions that settled failed edits."""
+        change = self.last_change
+        if version == change or version[2 * _HALF_ID :] == change[: 2 * _HALF_ID]:
+            return True
+        header = Header.parse(self.header) if change != self.version else None
+        return bool(header and version in (header.id.hex(), header.parent.hex()))  # As release 0.4.0 calls them.
+
     @classmethod
     def of(cls, header: Header) -> "Stat":
-        return cls(header.size, header.sequence, header.id.hex(), 1000 * header.modified_us, header.raw)
+        return cls(header.size, header.sequence, version_text(header), 1000 * header.modified_us, header.raw)
+
+
+def version_text(header: Header) -> str:
+    """Its id. One that only settled a failed edit has half of that, and then half the id of the one that it repeats."""
+    _, change = header.last_change
+    return (header.id if change == header.id else header.id[:_HALF_ID] + change[:_HALF_ID]).hex()
 
 
 def check_place(offset: int, length: int | None = None) -> None:

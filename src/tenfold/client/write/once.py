@@ -2,9 +2,10 @@
 
 The program calls itself by a name, and numbers its edits of a file from 1. Each version's header lists the last number
 of every such name, so an edit and the record of it are saved together or not at all. Numbers have no gaps, so the
-last one vouches for all before it, and a file that has lost its record gives an error. No name is ever dropped.
+last one vouches for all before it, and a file that has lost its record gives an error.
 
-Names are hashed with a salt that only readers know. It goes with the record to a file that takes this one's place.
+Names are hashed with a salt that only readers know. It goes with the record to a file that takes this one's place,
+which keeps it beside its own if it has one.
 The former file may confirm edits until it is ended, so the new one names it, and asks it for its counts meanwhile. The
 save that ends it first hands over the last ones.
 """
@@ -12,7 +13,7 @@ save that ends it first hands over the last ones.
 import dataclasses
 import re
 import struct
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -27,10 +28,12 @@ MAX_NAMES = 64
 _NAMES_BESIDE_FORMER = MAX_NAMES - 2
 """With more, a header may have no room to name the former file."""
 _SALT_BYTES = 16
+_MAX_OLDER_SALTS = 8
 _ENTRY = struct.Struct(">8sIq")
 """A salted hash of the name, its last number, and the offset at which that edit appended.
 
-For any other edit the last is -1 less the sequence number of its version. Release 0.4.0 wrote -1."""
+For any other edit the last is -1 less the sequence number of its version. Release 0.4.0 wrote -1.
+An entry with the number 0 holds the salt of a replaced file."""
 _ID = re.compile(r"(.+):([0-9]{1,9})")
 
 Apply = Callable[[Draft], Awaitable[object]]
@@ -57,10 +60,65 @@ class AlreadyApplied(Exception):
         if offset is None:
             is_own = current.unchanged_since(-1 - self._place)
         else:
-            is_own = if_version == Header.parse(current.header).parent.hex()
+            is_own = (if_version or "")[:32] == Header.parse(current.header).parent.hex()[:32]  # See `version_text`.
         if not is_own:
             current = Stat(current.size, current.sequence, NO_ID.hex(), current.modified_ns)
         return dataclasses.replace(current, offset=offset, repeated=True)
+
+
+@dataclasses.dataclass
+class _Record:
+    salt: bytes
+    own: Counts = dataclasses.field(default_factory=dict)
+    older_salts: list[bytes] = dataclasses.field(default_factory=list)
+    older: Counts = dataclasses.field(default_factory=dict)
+    """From replaced files that had other salts. These give way to its own when the record is full."""
+
+    @classmethod
+    def parse(cls, section: bytes, read_key: bytes) -> "_Record":
+        record = cls(_masked(section[:_SALT_BYTES], read_key))
+        for name, last, place in _entries_in(section):
+            if not last:
+                record.older_salts.append(record._hidden(name + place.to_bytes(8, signed=True)))
+            else:
+                (record.older if record.older_salts else record.own)[name] = last, place
+        return record
+
+    def section(self, read_key: bytes) -> bytes:
+        salts = ((salt[:8], (0, int.from_bytes(salt[8:], signed=True))) for salt in map(self._hidden, self.older_salts))
+        older = [*salts, *self.older.items()][: max(0, _NAMES_BESIDE_FORMER - len(self.own))] if self.older else []
+        entries = (_ENTRY.pack(name, *count) for name, count in (*self.own.items(), *older))
+        return _masked(self.salt, read_key) + b"".join(entries)
+
+    def take(self, name: str) -> tuple[bytes, int, int]:
+        """The name's key, last number and place. Its count leaves the record, to be put among its own."""
+        text = name.encode(errors="surrogatepass")
+        keys = [tagged_hash("once-name", salt + text)[:8] for salt in (self.salt, *self.older_salts)]
+        found = [counts.pop(key) for key in keys for counts in (self.own, self.older) if key in counts]
+        return keys[0], *(found[0] if found else (0, -1))
+
+    def raise_to(self, counts: Counts, *, as_own: bool) -> None:
+        """Take the higher counts of another file, whose sequence numbers mean nothing here."""
+        for name, (last, place) in counts.items():
+            is_own = name in self.own or (as_own and name not in self.older and len(self.own) < MAX_NAMES)
+            names = self.own if is_own else self.older
+            if last > names.get(name, (0, 0))[0]:
+                names[name] = last, max(place, -1)
+
+    def inherit(self, former: "_Record") -> None:
+        salts = dict.fromkeys((*self.older_salts, former.salt, *former.older_salts))
+        self.older_salts = [salt for salt in salts if salt != self.salt][:_MAX_OLDER_SALTS]
+        self.raise_to(former.own, as_own=former.salt == self.salt)
+        self.raise_to(former.older, as_own=False)
+
+    def keep_in(self, draft: Draft) -> None:
+        draft.sections[Tag.ONCE] = self.section(draft.spool.key)
+        if len(self.own) > _NAMES_BESIDE_FORMER:
+            draft.sections.pop(Tag.FORMER, None)
+
+    def _hidden(self, older_salt: bytes) -> bytes:
+        """Its own inverse."""
+        return xor(older_salt, tagged_hash("once-older", self.salt)[:_SALT_BYTES])
 
 
 def _masked(salt: bytes, read_key: bytes) -> bytes:
@@ -70,19 +128,22 @@ def _masked(salt: bytes, read_key: bytes) -> bytes:
 
 def rekeyed(section: bytes, old_key: bytes, new_key: bytes) -> bytes:
     """A file's record, for a file with another read key."""
-    return section and _record(_masked(_masked(section[:_SALT_BYTES], old_key), new_key), _merged({}, section))
+    old = _Record.parse(section, old_key)
+    new = _Record(old.salt)
+    new.inherit(old)
+    return section and new.section(new_key)
 
 
 def inherit(draft: Draft, former: Header, former_key: bytes, *, is_ending: bool) -> bool:
-    """Whether the draft has gained counts of the file whose place it takes. A record of its own takes none."""
-    record = rekeyed(former.section(Tag.ONCE), former_key, draft.spool.key)
-    own = draft.sections.get(Tag.ONCE) or record[:_SALT_BYTES]
-    if not record or own[:_SALT_BYTES] != record[:_SALT_BYTES]:
+    """Whether the draft has gained counts of the file whose place it takes. Where both count a name, its own holds."""
+    if not (section := former.section(Tag.ONCE)):
         return False
-    before = draft.sections.copy()
+    before, theirs = draft.sections.copy(), _Record.parse(section, former_key)
+    record = _Record.parse(own, draft.spool.key) if (own := before.get(Tag.ONCE)) else _Record(theirs.salt)
     if not is_ending:
         draft.sections[Tag.FORMER] = former.index
-    _keep(draft, own[:_SALT_BYTES], _merged(_counts_in(own), record))
+    record.inherit(theirs)
+    record.keep_in(draft)
     return draft.sections != before
 
 
@@ -93,53 +154,33 @@ def only_once(edit_id: str, apply: Apply, find: FindHeader) -> Apply:
     name = found[1]
 
     async def checked(draft: Draft) -> object:
-        section = draft.sections.get(Tag.ONCE, b"").ljust(_SALT_BYTES, b"\0")
-        salt, names = section[:_SALT_BYTES], _merged(_counts_in(section), await _former_record(draft, find))
-        key = tagged_hash("once-name", _masked(salt, draft.spool.key) + name.encode(errors="surrogatepass"))[:8]
-        last, place = names.get(key, (0, -1))
+        record = _Record.parse(draft.sections.get(Tag.ONCE, b""), draft.spool.key)
+        record.raise_to(await _former_counts(draft, find), as_own=not record.older_salts)
+        key, last, place = record.take(name)
         if number <= last:
             raise AlreadyApplied(draft.base, place if number == last else -1)
         if number > last + 1:
             raise ConflictError(f"the file has no record of {name}:{last + 1}, which must come before {edit_id}")
-        if not last and len(names) >= MAX_NAMES:
+        if len(record.own) >= MAX_NAMES:
             raise RefusedError(f"the file already keeps count for {MAX_NAMES} names; go on with one of those")
         result = await apply(draft)
-        names[key] = number, result.offset if isinstance(result, Landed) else -1 - draft.sequence
-        _keep(draft, salt, names)
+        record.own[key] = number, result.offset if isinstance(result, Landed) else -1 - draft.sequence
+        record.keep_in(draft)
         return result
 
     return checked
 
 
-async def _former_record(draft: Draft, find: FindHeader) -> bytes:
+async def _former_counts(draft: Draft, find: FindHeader) -> Counts:
     """Once the former file has ended, a base that lacks its last counts is out of date, and cannot be saved on."""
     if index := draft.sections.get(Tag.FORMER):
         with suppress(NotFoundError, BygoneError):
-            if record := (await find(index)).section(Tag.ONCE):
-                return record
+            if section := (await find(index)).section(Tag.ONCE):
+                return {name: (last, place) for name, last, place in _entries_in(section) if last}
         del draft.sections[Tag.FORMER]
-    return b""
+    return {}
 
 
-def _counts_in(section: bytes) -> Counts:
+def _entries_in(section: bytes) -> Iterator[tuple[bytes, int, int]]:
     entries = section[_SALT_BYTES:]
-    whole = entries[: len(entries) - len(entries) % _ENTRY.size]
-    return {name: (last, place) for name, last, place in _ENTRY.iter_unpack(whole)}
-
-
-def _merged(names: Counts, record: bytes) -> Counts:
-    """With the counts of another file, whose sequence numbers mean nothing here."""
-    for name, (last, place) in _counts_in(record).items():
-        if last > names.get(name, (0, 0))[0] and (name in names or len(names) < MAX_NAMES):
-            names[name] = last, max(place, -1)
-    return names
-
-
-def _record(salt: bytes, names: Counts) -> bytes:
-    return salt + b"".join(_ENTRY.pack(name, *count) for name, count in names.items())
-
-
-def _keep(draft: Draft, salt: bytes, names: Counts) -> None:
-    draft.sections[Tag.ONCE] = _record(salt, names)
-    if len(names) > _NAMES_BESIDE_FORMER:
-        draft.sections.pop(Tag.FORMER, None)
+    return _ENTRY.iter_unpack(entries[: len(entries) - len(entries) % _ENTRY.size])
