@@ -13,6 +13,6 @@ a thread has read and not yet used counts too, since queries may overlap.
 second.
 
 A second tester found that a finished query then failed later reads for good. A footer is now forgotten once it has
-failed a read, when the program replaces the file, and after ten minutes.
+failed a read, and when the program replaces the file.
 
 **Test.** `tests/members/test_fsspec_changing_files.py`.

@@ -1,7 +1,9 @@
 """While a colleague saves a file, fsspec shows its old or its new content, and a query reads one version or fails."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
+from types import SimpleNamespace
 
 import duckdb
 import pandas
@@ -111,8 +113,7 @@ def test_a_query_does_not_go_by_the_footer_that_a_later_one_has_read(fs, top):  
 
 
 @pytest.mark.parametrize("content", [b'{"amount": 1}', b"plain text", b"[12:00] started"])
-def test_only_json_is_held_to_the_size_that_an_open_file_was_measured_at(fs, top, monkeypatch, content):  # noqa: F811
-    monkeypatch.setattr(queries, "_SCANNING_S", 600)
+def test_only_json_is_held_to_the_size_that_an_open_file_was_measured_at(fs, top, content):  # noqa: F811
     fs.pipe(path := f"{top}/export", b"{}")
     with fs.open(path):
         fs.size(path)
@@ -154,7 +155,6 @@ def test_a_query_reads_one_version_or_fails(fs, top, monkeypatch, reader, ending
         plain_open(*arguments)
 
     monkeypatch.setattr(queries, "_SAME_QUERY_S", 600)
-    monkeypatch.setattr(queries, "_SCANNING_S", 600)
     monkeypatch.setattr(VersionReader, "__init__", change_and_open)
     for earlier in range(3):
         fs.pipe(path, table(rows[0], ending))
@@ -164,3 +164,45 @@ def test_a_query_reads_one_version_or_fails(fs, top, monkeypatch, reader, ending
         except (tenfold.ConflictError, duckdb.Error) as error:
             assert "run the query again" in str(error) or "bytes outside file" in str(error)
             assert total() == totals[1]
+
+
+@pytest.fixture
+def pause(monkeypatch):
+    """Lets a day go by, as far as the checks on queries can tell."""
+    return lambda: monkeypatch.setattr(queries, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 86_400))
+
+
+@pytest.mark.parametrize(("reader", "ending"), [("pandas", "parquet"), ("duckdb", "parquet"), ("duckdb", "json")])
+def test_a_query_that_pauses_while_the_file_changes_fails(fs, top, pause, reader, ending):  # noqa: F811
+    """The pause comes before the first read that goes by what an earlier reader has found."""
+    fs.pipe(path := f"{top}/ledger.{ending}", table(20_000, ending))
+    with fs.open(path) as first:
+        if reader == "duckdb":
+            fs.size(path)
+        if ending == "parquet":
+            first.seek(-100, 2)
+            first.read(100)
+        fs.grid.path(path).put(table(23_000, ending))
+        pause()
+        with fs.open(path) as second, pytest.raises(tenfold.ConflictError):
+            second.seek(4)
+            second.read(10)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing says which query a reader belongs to")
+def test_a_query_that_pauses_while_another_reads_the_new_footer_fails(fs, top, pause):  # noqa: F811
+    """These are pyarrow's steps."""
+
+    def read(offset):
+        with fs.open(path) as file:
+            file.seek(offset % file.size)
+            file.read(100)
+
+    fs.pipe(path := f"{top}/ledger.parquet", table(5, "parquet"))
+    read(-100)
+    fs.grid.path(path).put(table(9, "parquet"))
+    pause()
+    with ThreadPoolExecutor(1) as later:
+        later.submit(read, -100).result()
+    with pytest.raises(tenfold.ConflictError):
+        read(4)

@@ -19,8 +19,8 @@ class Positioned(io.RawIOBase):
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
         position = offset + (self.size if whence == io.SEEK_END else self._position if whence == io.SEEK_CUR else 0)
-        if position < 0:
-            raise ValueError("cannot seek before the start of the file")
+        if position < 0:  # `zipfile` tries this, and expects an `OSError`. This one is a `ValueError` too.
+            raise io.UnsupportedOperation("cannot seek before the start of the file")
         self._position = position
         return position
 

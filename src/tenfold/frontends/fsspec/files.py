@@ -1,32 +1,19 @@
-"""The file objects for reading, and closing all file objects when the program ends."""
+"""The file objects for reading."""
 
-import atexit
-import gc
 import io
-import os
 import re
 import threading
-from collections.abc import Callable
-from contextlib import ExitStack
-from typing import Any, NamedTuple, SupportsIndex
-from weakref import WeakSet
+from typing import Any, SupportsIndex
 
-from fsspec.compression import compr, register_compression
 from fsspec.spec import AbstractBufferedFile
 
 from tenfold.client.api.blocking import GridPath
 from tenfold.errors import ConflictError
 from tenfold.frontends.fsspec.queries import Queries
-from tenfold.frontends.fsspec.writing import Compressing
-from tenfold.frontends.streams import Reader, Replacement, reader_at
+from tenfold.frontends.streams import Reader, reader_at
 
 READ_BUFFER_BYTES = 4096
 _JSON_START = re.compile(rb'\s*(\[\s*)?\{\s*["}]')
-_WRITING = ("w", "x", "a")
-
-_open_streams: WeakSet[io.BufferedIOBase] = WeakSet()
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_open_streams.clear)
 
 
 class CachedReader(AbstractBufferedFile):  # type: ignore[misc]
@@ -171,47 +158,3 @@ def _reopen(system: Any, path: str, version: str, position: int, caching: dict[s
         raise ConflictError("the file has changed since it was opened and pickled")
     file.seek(position)
     return file
-
-
-def closed_at_exit(stream: io.BufferedIOBase) -> io.BufferedIOBase:
-    _open_streams.add(stream)
-    # Exit handlers run last to first, and this one needs every connection that has been made so far.
-    atexit.unregister(_close_all)
-    atexit.register(_close_all)
-    return stream
-
-
-class _Compression(NamedTuple):
-    plain: Callable[..., Any]
-
-    def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
-        compressor = self.plain(file, *arguments, **options)
-        is_ours = isinstance(file, io.BufferedIOBase) and file in _open_streams
-        return (
-            closed_at_exit(Compressing(compressor, file)) if is_ours and options.get("mode") in _WRITING else compressor
-        )
-
-
-def close_through_compressors() -> None:
-    """fsspec adds a compressor in several places, and all take it from its table. Other files get what they did."""
-    for name, plain in list(compr.items()):
-        if name and not isinstance(plain, _Compression):
-            register_compression(name, _Compression(plain), [], force=True)
-
-
-def _close_all() -> None:
-    """A wrapper may still hold the end of a whole new content, so that must not replace the old.
-
-    Text wrappers and then compressors come first, since they write their last bytes to other streams.
-    """
-    with ExitStack() as closing:  # One that fails does not keep the others from being saved.
-        for stream in sorted(_open_streams, key=lambda stream: isinstance(stream, Compressing)):
-            closing.callback(stream.abandon if isinstance(stream, Replacement | Compressing) else stream.close)
-        for wrapper in gc.get_referrers(*filter(_saves_in_place, _open_streams)):
-            if isinstance(wrapper, io.TextIOWrapper):
-                closing.callback(wrapper.close)
-
-
-def _saves_in_place(stream: io.BufferedIOBase) -> bool:
-    stream = stream.stream if isinstance(stream, Compressing) else stream
-    return not (stream.closed or isinstance(stream, Replacement | VersionReader))

@@ -7,6 +7,7 @@ object store, writing a file makes the directories above it.
 import asyncio
 import functools
 import os
+import re
 import threading
 import time
 from collections.abc import Callable, Coroutine
@@ -34,9 +35,11 @@ from tenfold.client.local.source import Data, Progress
 from tenfold.errors import BadInputError, ConflictError, NotFoundError
 from tenfold.format.caps import Cap
 from tenfold.frontends.fsspec import moving, patterns
+from tenfold.frontends.fsspec.adapting import adapt_classes, close_through_compressors
 from tenfold.frontends.fsspec.addresses import check_apart, place_of
+from tenfold.frontends.fsspec.closing import closed_at_exit
 from tenfold.frontends.fsspec.connections import shared_grid
-from tenfold.frontends.fsspec.files import CachedReader, VersionReader, close_through_compressors, closed_at_exit
+from tenfold.frontends.fsspec.files import CachedReader, VersionReader
 from tenfold.frontends.fsspec.patterns import Paths
 from tenfold.frontends.fsspec.queries import Queries
 from tenfold.frontends.fsspec.writing import WholeFiles, open_stream
@@ -81,6 +84,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     transaction_type = WholeFiles
 
     def __init__(self, home: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S, **options: Any) -> None:
+        adapt_classes()
         self.grid = shared_grid(home, timeout_s)
         self.queries = Queries()
         self._opened: WeakValueDictionary[int, VersionReader] = WeakValueDictionary()
@@ -199,7 +203,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         self, path: str, value: Data, mode: str = "overwrite", progress: Progress | None = None, **_: Any
     ) -> None:
         place = await self._with_parents(path)
-        await (place.create if mode == "create" else place.put)(value, progress=progress)
+        await (place.create if mode == "create" else place.put)(_as_data(value), progress=progress)
         self.queries.note_saved(self._strip_protocol(path))
 
     @_operation
@@ -237,7 +241,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         await (by_name(place.open, to_object) if outfile else by_name(place.file, to_disk))
 
     @_operation
-    async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
+    async def _cp_file(self, path1: str, path2: str, missing_ok: bool = False, **_: Any) -> None:
         async def copy(entry: Entry) -> None:
             if entry.cap is None:
                 await (await self._with_parents(path2)).symlink(entry.target, replace=True)
@@ -249,7 +253,11 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
                         await self._pipe_file(path2, data)
 
         place, trash = await self._at(path1), self.grid.twin.trash  # A source there must not give way to its own copy.
-        await by_name(place.entry, copy)
+        try:
+            await by_name(place.entry, copy)
+        except (FileNotFoundError, NotFoundError):
+            if not missing_ok or await self._exists(path1):
+                raise
 
     def touch(self, path: str, truncate: bool = True, **_: Any) -> None:
         if truncate or not self.exists(path):
@@ -271,7 +279,9 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         sources, targets = await patterns.plan_copy(self, path1, self, path2, recursive, maxdepth)
         patterns.check_independent(zip(sources, targets, strict=True))
         await self._check_apart(targets, sources)
-        await super()._copy(sources, targets, recursive, on_error, **options)
+        # fsspec would pass over a missing target as it does over a source that has vanished.
+        missing_ok = on_error == "ignore" if on_error else recursive
+        await super()._copy(sources, targets, recursive, "raise", missing_ok=missing_ok, **options)
 
     async def _put(
         self,
@@ -378,6 +388,15 @@ async def _describe(name: str, place: GridPath, entry: Entry) -> dict[str, Any]:
     size = 0 if entry.kind is Kind.DIRECTORY else info.size
     fields = {"name": name, "size": size, "type": TYPES[entry.kind], "mode": entry.mode, "mtime": info.mtime_ns / 1e9}
     return fields | ({"version": info.version} if entry.cap else {"destination": entry.target})
+
+
+def _as_data(value: Any) -> Data:
+    """As a local file's `write` does, this takes the bytes of an array. Anything else is refused by the save."""
+    if not hasattr(value, "read"):
+        with suppress(TypeError, ValueError):
+            if "O" not in re.sub(":[^:]*:", "", (view := memoryview(value)).format):  # Objects would give addresses.
+                return value if isinstance(value, bytes) else view
+    return cast(Data, value)
 
 
 def _progress(callback: Any) -> Progress:

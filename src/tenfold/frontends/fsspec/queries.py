@@ -11,7 +11,7 @@ import threading
 import time
 from collections import OrderedDict
 from typing import NamedTuple, Protocol
-from weakref import WeakKeyDictionary
+from weakref import WeakSet
 
 from tenfold.errors import ConflictError
 
@@ -19,9 +19,8 @@ _REMEMBERED = 16_384
 _FOOTER_END = b"PAR1"
 _TAIL_BYTES = 8
 """The footer's length, and that mark."""
-_SCANNING_S = 10.0
 _SAME_QUERY_S = 2.0
-_FORGOTTEN_S = 600.0
+"""A thread may have read a footer for its schema alone, so it is not held to that for long."""
 _CHANGED = "the file has changed since this query began to read it; run the query again"
 
 
@@ -60,24 +59,21 @@ class Queries:
         """By path, the one that was read last."""
         self._unused: dict[int, _Footer] = {}
         """By thread, a footer that it has read, until it reads rows. Another's query may read a newer one meanwhile."""
-        self._measured: WeakKeyDictionary[Part, float] = WeakKeyDictionary()
-        """Each with when it was measured, or its content last read."""
+        self._measured: WeakSet[Part] = WeakSet()
+        """DuckDB keeps these open for as long as their queries last."""
 
     def note_measured(self, part: Part) -> None:
         with self._lock:
-            self._measured[part] = time.monotonic()
+            self._measured.add(part)
 
     def note_read(self, part: Part, end: int, data: bytes | memoryview) -> None:
         now, ends_well = time.monotonic(), end == part.size and data[-len(_FOOTER_END) :] == _FOOTER_END
         with self._lock:
-            for one in self._readers_of(part):
-                self._measured[one] = now if one.content == part.content else self._measured[one]
             if ends_well or (part.path in self._footers and data and end - len(data) >= part.size - _TAIL_BYTES):
                 self._footers.pop(part.path, None)
                 self._footers[part.path] = footer = _Footer(part.path, part.content, part.size, id(part), now)
                 if len(self._footers) > _REMEMBERED:
                     self._footers.popitem(last=False)
-                self._unused = {key: one for key, one in self._unused.items() if now - one.read_at < _FORGOTTEN_S}
                 self._unused[threading.get_ident()] = footer
             elif self._unused:
                 self._unused = {key: one for key, one in self._unused.items() if one.reader != id(part)}
@@ -103,18 +99,15 @@ class Queries:
     def check_first_read(self, part: Part, start: int, length: int | None) -> None:
         """What has failed one query is forgotten, since the reader may have been no part of any."""
         with self._lock:
-            now, measured = time.monotonic(), self._readers_of(part)
+            measured = self._readers_of(part)
             seeks_rows = 0 < start < part.size - _TAIL_BYTES and length is not None and start + length != part.size
             if seeks_rows and self._footers_for(part, measured) - {part.content}:
                 self._footers.pop(part.path, None)
                 raise ConflictError(_CHANGED)
-            earlier = [
-                one for one in measured if one.content != part.content and now - self._measured[one] < _SCANNING_S
-            ]
+            earlier = [one for one in measured if one.content != part.content]
         if earlier and part not in measured and part.is_json:
             with self._lock:
-                for one in earlier:
-                    self._measured.pop(one, None)
+                self._measured.difference_update(earlier)
             raise ConflictError(_CHANGED)
 
     def _readers_of(self, part: Part) -> list[Part]:
@@ -126,6 +119,5 @@ class Queries:
         own = self._unused.pop(part.opener or 0, None)
         if own and time.monotonic() - own.read_at < _SAME_QUERY_S:
             footers.append(own)
-        if (last := self._footers.get(part.path)) and time.monotonic() - last.read_at < _FORGOTTEN_S:
-            footers.append(last)
+        footers.append(self._footers.get(part.path))
         return {footer.content for footer in footers if footer and footer.path == part.path}

@@ -1,0 +1,16 @@
+# A query that paused could mix two versions
+
+Found by a developer, by reading the check on queries.
+
+**Cause.** The check forgot a Parquet footer after ten minutes, and a JSON scan after ten idle seconds.
+
+**Fix.** Neither is forgotten by time. DuckDB 2.0 was seen to close the reader that it measures as its query ends, also for views, prepared statements and
+streamed results, so an open one means a query under way.
+
+**Cost.** A program that reads into the middle of a Parquet file which has changed since it read the footer gets one `ConflictError`, however long ago that was.
+
+**Still open.** A query can pause for over 2 s between a footer and its rows, while the file changes and another query of the same process reads the new footer.
+Its next calls are then the same as those of the second query's worker on a reused thread, so failing one would fail the other in plain use.
+
+**Tests.** `tests/members/test_fsspec_changing_files.py`: `test_a_query_that_pauses_while_the_file_changes_fails`, and
+`test_a_query_that_pauses_while_another_reads_the_new_footer_fails`, which is expected to fail.

@@ -1,0 +1,59 @@
+"""Wrapping the parts of fsspec that would leave a change unsaved, or its failure unheard.
+
+They are not a file system's to override. Each does for other file systems what it did.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from fsspec.compression import compr, register_compression
+from fsspec.implementations.zip import ZipFileSystem
+from fsspec.mapping import FSMap
+
+from tenfold.frontends.fsspec.closing import closed_at_exit, has_opened_ours, is_ours
+from tenfold.frontends.fsspec.writing import Compressing
+
+_WRITING = ("w", "x", "a")
+
+
+class _Compression(NamedTuple):
+    plain: Callable[..., Any]
+
+    def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
+        compressor = self.plain(file, *arguments, **options)
+        writes = is_ours(file) and options.get("mode") in _WRITING
+        return closed_at_exit(Compressing(compressor, file)) if writes else compressor
+
+
+def close_through_compressors() -> None:
+    """fsspec adds a compressor in several places, and all take it from its table."""
+    for name, plain in list(compr.items()):
+        if name and not isinstance(plain, _Compression):
+            register_compression(name, _Compression(plain), [], force=True)
+
+
+@functools.cache
+def adapt_classes() -> None:
+    plain_close, plain_clear = ZipFileSystem.close, FSMap.clear
+
+    @functools.wraps(plain_close)
+    def close(archive: ZipFileSystem) -> None:
+        """fsspec leaves the file that it has opened to the garbage collector."""
+        plain_close(archive)
+        if has_opened_ours(archive):
+            archive.of.close()
+
+    @functools.wraps(plain_clear)
+    def clear(mapping: FSMap) -> None:
+        """fsspec removes the directory and makes it again, which an alias does not allow, and ignores any failure."""
+        system, top = mapping.fs, mapping.root
+        if system.protocol != "tenfold":
+            plain_clear(mapping)
+        elif "/" not in top:
+            system.rm(system.ls(top, detail=False), recursive=True)
+        elif system.exists(top):
+            system.rm(top, recursive=True)
+            system.mkdir(top)
+
+    ZipFileSystem.close, FSMap.clear = close, clear

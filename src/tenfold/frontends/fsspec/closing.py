@@ -1,0 +1,70 @@
+"""Closing all file objects when the program ends."""
+
+import atexit
+import gc
+import io
+import os
+import sys
+from contextlib import ExitStack
+from weakref import WeakSet
+
+from fsspec.core import OpenFile
+from fsspec.implementations.zip import ZipFileSystem
+
+from tenfold.frontends.fsspec.writing import Compressing
+from tenfold.frontends.streams import Replacement
+
+_open_streams: WeakSet[io.BufferedIOBase] = WeakSet()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_open_streams.clear)
+
+
+def closed_at_exit(stream: io.BufferedIOBase) -> io.BufferedIOBase:
+    _open_streams.add(stream)
+    # Exit handlers run last to first, and this one needs every connection that has been made so far.
+    atexit.unregister(_close_all)
+    atexit.register(_close_all)
+    return stream
+
+
+def is_ours(file: object) -> bool:
+    return isinstance(file, io.BufferedIOBase) and file in _open_streams
+
+
+def has_opened_ours(archive: ZipFileSystem) -> bool:
+    """Whether it was given a file's address, perhaps behind a cache, and not an open file."""
+    system = archive.of.fs if isinstance(archive.of, OpenFile) else None
+    while system and system.protocol != "tenfold":
+        system = getattr(system, "fs", None)
+    return bool(system)
+
+
+def _close_all() -> None:
+    """A wrapper may still hold the end of a whole new content, so that must not replace the old.
+
+    Archives, text wrappers and then compressors come first, since they write their last bytes to other streams.
+    """
+    writing = [stream for stream in _open_streams if not stream.closed and stream.writable()]
+    with ExitStack() as closing:  # One that fails does not keep the others from being saved.
+        for stream in sorted(_open_streams, key=lambda stream: isinstance(stream, Compressing)):
+            closing.callback(stream.abandon if isinstance(stream, Replacement | Compressing) else stream.close)
+        for wrapper in gc.get_referrers(*filter(_saves_in_place, writing)):
+            if isinstance(wrapper, io.TextIOWrapper):
+                closing.callback(wrapper.close)
+        for archive in filter(_is_due, gc.get_objects() if writing else ()):
+            closing.callback(archive.close)
+
+
+def _saves_in_place(stream: io.BufferedIOBase) -> bool:
+    return not isinstance(stream.stream if isinstance(stream, Compressing) else stream, Replacement)
+
+
+def _is_due(archive: ZipFileSystem) -> bool:
+    """Whether this is an archive that fsspec would finish later, when nothing can be saved any more.
+
+    A program that writes to `zip://name::tenfold://...` has no archive to close. One that has crashed keeps the old
+    file, unless it was adding to that, which is unreadable until it is finished.
+    """
+    if not (issubclass(type(archive), ZipFileSystem) and hasattr(archive, "zip") and has_opened_ours(archive)):
+        return False
+    return archive.mode == "a" or not hasattr(sys, "last_value")

@@ -1,0 +1,90 @@
+"""What fsspec builds on a file system saves its changes, or says why it has not."""
+
+import subprocess
+import sys
+
+import fsspec
+import numpy
+import pytest
+from fsspec.implementations.zip import ZipFileSystem
+
+import tenfold
+from tenfold.client.directory.path import GridPath
+from tests.members.test_fsspec import filesystem, top  # noqa: F401
+from tests.members.test_fsspec_saving import fs, path, refuse  # noqa: F401
+
+
+@pytest.fixture
+def archive(shared_grid):
+    def archive(place, mode, cache=""):
+        options = {"home": str(shared_grid.home)}
+        return ZipFileSystem(
+            f"{cache}tenfold://{place}", mode, target_options={"tenfold": options} if cache else options
+        )
+
+    return archive
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_closing_an_archive_saves_it(archive, path, cache):  # noqa: F811
+    (written := archive(path, "w", cache)).pipe("note", b"new")
+    written.close()
+    assert archive(path, "r").cat("note") == b"new"
+
+
+def test_adding_to_an_archive_that_does_not_exist_makes_it(archive, top):  # noqa: F811
+    for name in "ab":
+        (written := archive(f"{top}/all.zip", "a")).pipe(name, b"x")
+        written.close()
+    assert archive(f"{top}/all.zip", "r").ls("", detail=False) == ["a", "b"]
+
+
+def test_closing_an_archive_that_cannot_be_saved_says_so(archive, path, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(GridPath, "put", refuse)
+    with pytest.raises(tenfold.UnavailableError):
+        archive(path, "w").close()
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_an_archive_that_only_fsspec_holds_is_saved_at_exit_unless_the_program_crashed(fs, path, shared_grid, crashes):  # noqa: F811
+    program = "import fsspec, sys; options = {'zip': {'mode': 'w'}, 'tenfold': {'home': sys.argv[1]}}\n"
+    program += "opener = fsspec.open('zip://note::tenfold://' + sys.argv[2], 'wb', **options)\n"
+    program += f"with opener as file: file.write(b'new'); assert not {crashes}"
+    done = subprocess.run([sys.executable, "-c", program, shared_grid.home, path], capture_output=True)
+    assert done.returncode == crashes
+    assert fs.cat(path) == b"old" if crashes else fs.cat(path).startswith(b"PK")
+
+
+@pytest.mark.parametrize("place", ["mapped:", "mapped:inner"])
+def test_clearing_a_mapping_removes_every_key(fs, shared_grid, cli, top, place):  # noqa: F811
+    alias = f"mapped{len(place)}"
+    cli("alias", "add", alias, top)
+    mapping = fsspec.get_mapper("tenfold://" + place.replace("mapped", alias), home=str(shared_grid.home))
+    mapping.update({"a": b"1", "deep/b[1]": b"2"})
+    for _ in range(2):
+        mapping.clear()
+        assert list(mapping) == []
+
+
+def test_a_mapping_that_cannot_be_cleared_says_so(fs, top, path, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(GridPath, "remove", refuse)
+    with pytest.raises(tenfold.UnavailableError):
+        fs.get_mapper(top).clear()
+
+
+def test_an_array_is_saved_as_its_bytes(fs, path):  # noqa: F811
+    table = numpy.arange(6).reshape(2, 3)
+    for array in (table, table.T, table[:0], numpy.ones(2, [("Odd", "i4")])):
+        fs.pipe(path, array)
+        assert fs.cat(path) == array.tobytes()
+    for wrong in (numpy.array([{}]), "text", 5):
+        with pytest.raises(tenfold.BadInputError):
+            fs.pipe(path, wrong)
+    assert fs.cat(path) == array.tobytes()
+
+
+def test_a_recursive_copy_passes_over_a_missing_source_but_not_a_missing_target(fs, grid, top, path):  # noqa: F811
+    fs.copy([f"{top}/vanished", path], [f"{top}/a", f"{top}/b"], recursive=True)
+    assert (fs.exists(f"{top}/a"), fs.cat(f"{top}/b")) == (False, b"old")
+    with pytest.raises(FileNotFoundError):
+        fs.copy(path, "nowhere:copy", recursive=True)
