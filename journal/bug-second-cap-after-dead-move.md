@@ -6,7 +6,7 @@
 name did not list.
 
 **Fix:** A name that a move left unfinished takes in the strays before it gives a cap, is replaced or is unshared, if the file has no
-other name.
+other name. `cap` also finishes a rename whose pointers have not been moved yet.
 
 **Cost:** That first `cap` reads the member's directories, to find the old name's row. If the row is in a directory that the member
 cannot reach, `cap` gives the file's own cap until someone has used that directory. Both caps work.

@@ -359,8 +359,9 @@ class Directory(Upkeep):
         """The cap to hand out for one of these entries. It will show whatever is saved under that name."""
         assert entry.cap
         self._chores.asides.forget(entry.cap)
-        if may_have_strays(entry) and isinstance(self.cap, WriteCap):
-            entry = await self._take_in_strays(entry)
+        if isinstance(self.cap, WriteCap) and (entry.turning or may_have_strays(entry)):
+            with suppress(TenfoldError):  # The file's own cap works too.
+                entry = await self._with_its_pointers(entry)
         if cap := await lasting_cap(self.session, entry):
             return cap
 
@@ -375,17 +376,20 @@ class Directory(Upkeep):
         assert entry.cap
         return entry.cap
 
-    async def _take_in_strays(self, seen: Entry) -> Entry:
+    async def _with_its_pointers(self, seen: Entry) -> Entry:
+        """Finishes what a rename that died has left undone of them."""
+
         async def take(rows: Rows) -> Entry:
             entry = await with_strays(self.session, await rows.found(seen.name, seen))
-            await rows.set(entry.name, entry := entry.but(mover=0) if entry.turning else entry)
+            await rows.set(entry.name, entry)
             return entry
 
-        with suppress(TenfoldError):  # The file's own cap works too.
+        if may_have_strays(seen):
             await self.session.trash.settle_names(seen)
             if await with_strays(self.session, seen) != seen:
                 seen = await self.edit(take)
-                await moving.await_pointers(self, seen)
+        if seen.turning:
+            await self._take_over_pointing(seen)
         return seen
 
     async def has_other_names(self, entry: Entry) -> bool:

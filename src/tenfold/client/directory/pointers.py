@@ -88,7 +88,7 @@ def may_have_strays(entry: Entry) -> bool:
 
 async def with_strays(session: Session, entry: Entry) -> Entry:
     """The entry with the pointers that a dead move has left of its old name, if the file has no other name now."""
-    if not may_have_strays(entry) or entry.turning or await has_other_names(session, entry):
+    if not may_have_strays(entry) or await has_other_names(session, entry):
         return entry
     try:
         strays = await strays_of(session, entry.write_cap)
