@@ -1,5 +1,6 @@
 """WebDAV overwrites a colleague's save only for a client that has set no condition and holds no lock."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -117,3 +118,35 @@ def test_a_file_that_keeps_being_replaced_is_always_there(server, root):
 
 def test_a_path_that_leads_out_gets_a_whole_answer(server):
     assert server("GET", "../x").status == 400
+
+
+@pytest.mark.parametrize(
+    "extra",
+    [{"If": ' (["other"])'}, {"If": ' (Not ["other"])'}, {"If-Unmodified-Since": "Fri, 01 Jan 2100 00:00:00 GMT"}],
+)
+def test_a_further_condition_does_not_take_the_place_of_a_locks_check(server, root, extra):
+    stored = (root / "doc").create(b"old")
+    held = lock(server, "doc")
+    stored.replace(b"theirs")
+    headers = held | {name: held.get(name, "") + value for name, value in extra.items()}
+    assert (server("PUT", "doc", b"mine", **headers).status, stored.read()) == (412, b"theirs")
+    current = server("HEAD", "doc").headers["ETag"]
+    assert (server("PUT", "doc", b"merged", If_Match=current, **held).status, stored.read()) == (204, b"merged")
+
+
+@pytest.mark.parametrize("method", ["PUT", "COPY"])
+def test_a_name_whose_file_was_deleted_by_its_cap_can_be_written_anew(server, root, method):
+    (root / "source").create(b"new")
+    (root / "doc").create(b"old").delete()
+    if method == "PUT":
+        assert server("PUT", "doc", b"new").status == 204
+    else:
+        assert server("COPY", "source", Destination=f"{server.url}doc").status == 204
+    assert (root / "doc").open().read() == b"new"
+
+
+def test_the_name_under_which_wsgidav_keeps_its_styles_can_be_used(server, root):
+    assert server("PUT", ":dir_browser", b"mine").status == 201
+    assert server("GET", ":dir_browser").body == (root / ":dir_browser").open().read() == b"mine"
+    (styles,) = re.findall(r'href="/([^"]*\.css)"', server("GET", "").body.decode())
+    assert server("GET", styles).status == 200

@@ -4,7 +4,7 @@ from http import HTTPStatus
 from urllib.parse import quote, unquote, urlsplit
 from wsgiref.types import WSGIEnvironment
 
-from wsgidav.util import parse_if_header_dict
+from wsgidav.util import parse_if_header_dict, parse_if_match_header
 
 from tenfold.frontends.webdav.errors import failure
 from tenfold.frontends.webdav.resource import Served
@@ -30,6 +30,14 @@ def check_if_header(provider: Served, environ: WSGIEnvironment) -> None:
         true |= {("entity", found.get_etag())} if found else set()
         if not any(all(((kind, value) in true) == wanted for wanted, kind, value in choice) for choice in choices):
             raise failure(HTTPStatus.PRECONDITION_FAILED, "the condition in the If header does not hold")
+
+
+def etags_named(environ: WSGIEnvironment) -> set[str]:
+    """Those that the request says that something has, in `If-Match` or in any list of `If`."""
+    lists: dict[str, list[list[Condition]]] = environ["wsgidav.conditions.if"] or {}
+    conditions = (condition for choices in lists.values() for choice in choices for condition in choice)
+    named = {value for wanted, kind, value in conditions if wanted and kind == "entity"}
+    return (named | set(parse_if_match_header(environ.get("HTTP_IF_MATCH", "")))) - {""}
 
 
 def _path_of(url: str) -> str:

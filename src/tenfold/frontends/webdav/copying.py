@@ -8,7 +8,7 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
-from tenfold.errors import ConflictError
+from tenfold.errors import ConflictError, DeletedError
 from tenfold.format.caps import Cap
 from tenfold.frontends.replaced import by_name
 
@@ -40,7 +40,7 @@ async def copy(trail: list[Entry], target: GridPath, terms: Terms, *, deep: bool
             raise PathError(f"{entry.name!r} is no longer a file")
         mtime_ns = (await grid.path(entry.cap).info(entry)).mtime_ns
         async with grid.path(entry.cap).downloaded() as data:
-            if old and old.kind is Kind.FILE and not await (await target.holder()).has_other_names(old):
+            if old and await _can_edit(target, old, conditional=versions is not None):
                 file = await target.open()
                 version = None if versions is None else (await file.stat()).last_change
                 if versions is not None and version not in versions:
@@ -71,3 +71,16 @@ async def copy(trail: list[Entry], target: GridPath, terms: Terms, *, deep: bool
         copied = {fold(child.name) for child in children}
         extra = [there for there in await inside.entries() if fold(there.name) not in copied]
         await each(extra, lambda there: (inside / there.name).remove(recursive=True))
+
+
+async def _can_edit(target: GridPath, old: Entry, *, conditional: bool) -> bool:
+    """A name whose file was deleted by its cap gets a new one, unless the request is about a version of the old."""
+    try:
+        if old.kind is not Kind.FILE or await (await target.holder()).has_other_names(old):
+            return False
+        await (await target.open()).stat()
+    except DeletedError:
+        if conditional:
+            raise
+        return False
+    return True

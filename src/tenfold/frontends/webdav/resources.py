@@ -20,12 +20,12 @@ from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.path import Info
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import ConflictError, TenfoldError
+from tenfold.errors import ConflictError, DeletedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.replaced import by_name
 from tenfold.frontends.streams import Reader, reader_at
 from tenfold.frontends.webdav.arranging import CREATED, DESTINATION, MOVED, Arrangeable
-from tenfold.frontends.webdav.conditions import check_if_header
+from tenfold.frontends.webdav.conditions import check_if_header, etags_named
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import CLEANUP, MTIME_NS, reveal
 from tenfold.frontends.webdav.locking import Versions
@@ -207,24 +207,34 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
         if with_errors:
             return
         mtime_ns = self.environ[MTIME_NS]
+        stat = None
         if self.entry.cap:
-            bound = self._names_a_version() or self.check_seen()
-            expected = self.info.version if bound else ""
+            # A client that names the current version has seen it. Any other condition may hold for one that has not.
+            seen = self.info.version in etags_named(self.environ) or self.check_seen()
+            expected = self.info.version if seen or self._names_a_version() else ""
             stat = self.provider.grid.thread.run(lambda: self._replace(expected))
-            if mtime_ns is not None:
+            if stat and mtime_ns is not None:
                 self.set_time(mtime_ns)
-        else:
+        if not stat:
             file = self.provider.grid.open(self.provider.grid.thread.run(self._create))
             self.provider.note_made(self.path, file.cap)
             stat = file.twin.last_seen or file.stat()
         self.info = Info(self.entry, stat.size, stat.modified_ns, stat.last_change)
 
-    async def _replace(self, expected: str) -> Stat:
+    async def _replace(self, expected: str) -> Stat | None:
+        """None if the name's file has been deleted by its cap."""
+
         async def replace(file: File) -> Stat:
             self.environ[_CONTENT].seek(0)
             return await file.replace(self.environ[_CONTENT], if_version=expected or None)
 
-        return await by_name(self.place.twin.open, replace, self.provider.grid.twin.file(self.cap))
+        try:
+            return await by_name(self.place.twin.open, replace, self.provider.grid.twin.file(self.cap))
+        except DeletedError:
+            if expected:
+                raise
+        self.environ[_CONTENT].seek(0)
+        return None
 
     async def _create(self) -> Cap:
         locked = self.provider.locked.concerns(key_of(self.path), self.environ)

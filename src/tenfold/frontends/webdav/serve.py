@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
-from wsgidav.dir_browser import WsgiDavDirBrowser
+from wsgidav.dir_browser import WsgiDavDirBrowser, _dir_browser
 from wsgidav.error_printer import ErrorPrinter
 from wsgidav.http_authenticator import HTTPAuthenticator
 from wsgidav.request_resolver import RequestResolver
@@ -28,6 +28,8 @@ from tenfold.frontends.webdav.resources import Provider
 from tenfold.net.names import split_address
 
 GRACE_S = 3
+_ASSETS = "/:pages-5d1c0b7e94a2f386"
+"""Where the styles of the pages are served. It hides any file of that name."""
 
 
 def read_password(path: Path, *, make: bool) -> str:
@@ -86,6 +88,7 @@ class _Pages(WsgiDavDirBrowser):  # type: ignore[misc]
 
 def _application(grid: Grid, cap: Cap, password: str) -> object:
     logging.getLogger("wsgidav").setLevel(logging.CRITICAL)  # It would log a password that was typed as the user name.
+    _dir_browser.ASSET_SHARE = _ASSETS
     schemes = {"accept_basic": True, "accept_digest": False, "default_to_digest": False}
     extras = ("davmount", "ms_sharepoint_support", "libre_office_support", "response_trailer")
     return WsgiDAVApp(
