@@ -10,8 +10,7 @@ import tenfold
 from tenfold.client.api.file import File
 from tenfold.client.directory.removing import lease_cap
 from tenfold.frontends.sync.content import ChangedError
-from tenfold.frontends.sync.patience import Patience
-from tenfold.frontends.sync.planner import Do, Step
+from tenfold.frontends.sync.planner import Do
 from tests.sync.test_databases import make
 from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import Killed, planned
@@ -124,14 +123,6 @@ async def test_an_interrupted_upload_of_a_new_file_is_resumed(a, monkeypatch):
     monkeypatch.setattr("tenfold.frontends.sync.changes.ChangeLogs.start", lambda logs: asyncio.sleep(0))
     await a.once_in_process(), await a.once_in_process()
     assert len(caps) == 1
-
-
-@known("a pause with nothing to see cannot be told from the end of a deletion")
-def test_a_folder_that_is_emptied_with_long_pauses_deletes_nothing():
-    patience = Patience()
-    patience.note_scan([], 100, 0, 0)
-    patience.note_scan(["first"], 99, 1, 1)  # `mv * /mnt/stick` then takes ten minutes over the second file.
-    assert patience.due_at(Step(Do.REMOVE_REMOTE, "first")) > 600
 
 
 @known("it cannot be told from a new file that has got its inode number at the next mount")

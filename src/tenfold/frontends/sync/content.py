@@ -32,6 +32,11 @@ def modified_ns(stamp: str) -> int:
     return int(stamp.split(":")[1])
 
 
+def has_set_time(stamp: str) -> bool:
+    """Whether it has been given its time, or has not been written since it was renamed, some seconds later."""
+    return abs(int(stamp.split(":")[2]) - modified_ns(stamp)) > 2 * 10**9
+
+
 def open_file(place: str, buffering: int = -1) -> IO[bytes]:
     """For reading. Raises `ChangedError` if something else has taken its name, such as a pipe, which would block."""
     try:
@@ -49,6 +54,11 @@ def digest_of(path: str, size: int) -> bytes:
     with open_file(path) as file:
         blocks = (file.read(min(BLOCK_BYTES, size - at)) for at in range(0, size, BLOCK_BYTES))
         return b"".join(hashlib.sha256(block).digest() for block in blocks)
+
+
+def shares_block(digest: bytes, other: bytes) -> bool:
+    places = range(0, min(len(digest), len(other)), _HASH_BYTES)
+    return any(digest[at : at + _HASH_BYTES] == other[at : at + _HASH_BYTES] for at in places)
 
 
 class Checked(io.RawIOBase):

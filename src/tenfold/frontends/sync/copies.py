@@ -10,6 +10,7 @@ arrived. Such paths are forgotten, so that the two sides are compared, and nothi
 """
 
 import hashlib
+import math
 import os
 import sys
 import time
@@ -20,17 +21,19 @@ from pathlib import Path
 import msgspec
 
 from tenfold.base import system
+from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.content import modified_ns
 from tenfold.frontends.sync.exclusions import Spare
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.planner import has_changed
+from tenfold.frontends.sync.recent import PAUSE_S, Recent
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.system import identity_of, write_in_place
-from tenfold.frontends.sync.trees import TOP, Local
+from tenfold.frontends.sync.trees import TOP, Local, Synced
 
-MISSING_S, OLDER_S = 10.0, 600.0
-"""A restore may still be under way. For so long after its last sign, files that go or get an old time are its doing."""
+MISSING_S = 10.0
+"""For so long after the last sign of a restore, any file that goes is its doing. See `Origin._restored_since`."""
 _MARK_BYTES, _TURN_BYTES = 256, 20
 
 
@@ -88,8 +91,12 @@ class Origin:
         mark = _read(self._mark) if self._mark else _Mark()
         is_behind = mark.lock == self._identities[1] and mark.turn > self._turn
         self._is_copy = is_behind or bool(differ & {"folder", "database"} and not self._is_renumbered)
+        self._restored_turn = self._turn
         self._turn = max(self._turn, mark.turn) if is_behind else self._turn
-        self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -OLDER_S
+        self._backed_up: set[str] = set()
+        """The identities on the grid of what a restored record had."""
+        self.recent = Recent(self._mark.with_suffix(".recent") if self._mark else None)
+        self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -math.inf
         self.spare = Spare(self._mark.with_suffix(".left-out"), self._is_copy) if self._mark else None
         self.directory = mark.directory
         """The index of the directory that this device last synced at this path."""
@@ -103,6 +110,9 @@ class Origin:
                 self.spare.file.unlink()
         self.directory = directory
         self._write_mark(self._turn)
+
+    def note_trashing(self, key: str, *, is_version: bool = False) -> None:
+        self.recent.note(key, self._turn, is_version=is_version)
 
     def check(self) -> None:
         """Raises if the record has been replaced since it was opened."""
@@ -122,18 +132,18 @@ class Origin:
             self._may_be_copy = False
             self._record.put({path: None for path in self._differing(local) if self._may_be_older(path, local[path])})
         if self._last_sign_at is None:
-            self._last_sign_at = system.now() if synced else -OLDER_S
+            self._last_sign_at = system.now() if synced else -math.inf
+            self._backed_up = {was.remote.identity for was in synced.values()}
+            if synced:
+                self.recent.note_restored(self._restored_turn, synced.items())
             self._record.put(dict.fromkeys([*self._record.attempts, *self._differing(local)]))
             self._record.forget_missing(local)
         elif self._is_renumbered and notes.get("folder") != self._notes["folder"]:
             self._record.forget_missing(local)
-        elif self._is_copy and (since_s := system.now() - self._last_sign_at) < OLDER_S:
-            differing = (path for path in self._differing(local) if path not in busy and local[path].stamp)
-            older = [path for path in differing if modified_ns(local[path].stamp) < self._opened_ns]
-            if older:
-                self._last_sign_at = system.now()
-            missing = [at for at in synced if at not in local and at not in busy and (older or since_s < MISSING_S)]
-            self._record.put(dict.fromkeys(older + missing))
+        elif self._is_copy and (since_s := system.now() - self._last_sign_at) < PAUSE_S:
+            self._record.put(dict.fromkeys(self._restored_since(local, busy, is_fresh=since_s < MISSING_S)))
+        if not synced and not any(node.kind is Kind.FILE for node in local.values()):
+            self.recent.note_emptied()  # With its record.
         for key, value in self._notes.items():
             if notes.get(key) != value:
                 self._record.note(key, value)
@@ -146,6 +156,34 @@ class Origin:
             self._record.flush()
             self._turn += 1
             self._show_turn()
+
+    def _restored_since(self, local: Mapping[str, Local], busy: Container[str], *, is_fresh: bool) -> list[str]:
+        """What a restore may have done after it put the record back.
+
+        It brings old contents, and deletes the files that were made after its backup. Each of those is spared once.
+        """
+        synced = self._record.synced
+        gone = {at: synced[at] for at in synced.keys() - local.keys() if at not in busy}
+        renamed = {was.local.identity for was in gone.values()}  # As when a conflict copy is chosen.
+        differing = (at for at in self._differing(local) if at not in busy and local[at].identity not in renamed)
+        older = [at for at in differing if local[at].stamp and self._is_old(local[at], synced[at])]
+        present = {node.identity for node in local.values()} if gone else set()
+        missing = [
+            at
+            for at, was in gone.items()
+            if was.local.identity not in present and (older or is_fresh or self._is_after_backup(was))
+        ]
+        if older or (missing and not is_fresh):
+            self._last_sign_at = system.now()
+        self._backed_up.update(gone[at].remote.identity for at in missing)
+        return older + missing
+
+    def _is_old(self, node: Local, was: Synced) -> bool:
+        return modified_ns(node.stamp) < self._opened_ns or self._record.has_had(was.remote.identity, node.content)
+
+    def _is_after_backup(self, was: Synced) -> bool:
+        is_older = bool(was.local.stamp) and modified_ns(was.local.stamp) < self._opened_ns
+        return is_older and was.remote.identity not in self._backed_up
 
     def _may_be_older(self, path: str, node: Local) -> bool:
         """On FAT a copy looks like the same folder, mounted again. Only a later time shows that a file was edited."""

@@ -14,6 +14,8 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, DeletedError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap
+from tenfold.frontends.sync import undoing
+from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.health import LOOKING, Pulse
 from tenfold.frontends.sync.lists_first import hold_for_lists, needs_lists
@@ -30,7 +32,7 @@ from tenfold.frontends.sync.sweep import Sweep
 from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.trees import LEFT_OUT, LINKED, TOP, Synced
 from tenfold.frontends.sync.watching import TRUSTED_S, Watcher
-from tenfold.frontends.sync.workers import Workers, paths_of
+from tenfold.frontends.sync.workers import PASSING_PAUSE_S, Workers, paths_of
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +71,8 @@ class Engine:
         self._began_s, self._planning_since = time.time(), -math.inf
         self._unrecorded = self._unshown = ""
         """Why the last pass could not be recorded, or its status be written."""
-        self._worked_at = -math.inf
+        self._unrestored: Exception | None = None
+        self._worked_at = self._bring_back_at = -math.inf
         self._tries: Counter[str] | None = None
 
     async def once(self) -> tuple[Status, int]:
@@ -130,6 +133,7 @@ class Engine:
             self._show(steps)
             await asyncio.sleep(min(time.process_time() - began_s, RETRY_S) / 2)  # Planning must not crowd out work.
             times = [
+                self._bring_back_at,
                 *map(self._patience.due_at, steps),
                 *(failure.until_s for failure in self._workers.failures.values()),
             ]
@@ -165,6 +169,7 @@ class Engine:
             self._record.put({step.path: _agreement(step) for step in self._workers.free(notes)})
             steps = self._steps()
         self._folder.origin.flush()
+        await self._bring_back()
         steps = [step for step in steps if step.do not in _NOTES]
         self._workers.keep_failures_of(steps)
         return steps
@@ -177,9 +182,28 @@ class Engine:
         arrivals |= {step.path for step in self._workers.running if step.do is Do.FETCH and not step.local}
         steps = plan(local, self.remote.nodes, record.synced, record.attempts, arrivals)
         if steps and steps[0].do is Do.REFILL:  # At once, since a fetch that ends would hide that.
+            self._folder.origin.recent.note_emptied()
             self._refilling.begin(local, busy)
             return self._steps()
         return steps
+
+    async def _bring_back(self) -> None:
+        """What went to the trash before the folder was seen to be emptied or restored. See `recent.py`."""
+        recent, remote = self._folder.origin.recent, self.remote
+        if not (keys := recent.owed) or system.now() < self._bring_back_at or TOP not in remote.entries:
+            return
+        self._workers.give([])
+        if any(step.do is Do.REMOVE_REMOTE for step in self._workers.running):
+            return
+        log.warning("the folder was emptied or restored, so what that has sent to the trash is brought back")
+        try:
+            await remote.check_shared(TOP, remote.entries[TOP])
+            await undoing.bring_back(remote, keys)
+        except (TenfoldError, ChangedError) as error:
+            self._unrestored, self._bring_back_at = error, system.now() + PASSING_PAUSE_S
+        else:
+            self._unrestored = None
+            recent.note_brought_back(keys)
 
     async def _be_patient(self, steps: list[Step]) -> None:
         self._patience.note_plan(steps, now := system.now())
@@ -211,6 +235,8 @@ class Engine:
             waits.setdefault(TOP, CHECKING)
         for path, failure in self._workers.failures.items():
             (waits if failure.is_overtaken else problems)[path] = failure.reason
+        if self._unrestored:
+            problems.setdefault(TOP, f"what was sent to the trash by mistake is not back yet: {self._unrestored}")
         status = describe(self.local, self.remote.nodes, self._record.synced, waits, problems)
         status.warnings += filter(None, [self._watcher.doubt, *self.remote.warnings, *links])
         if self._status.files < 0 and identity_of(self.remote.top) not in self.remote.failures:

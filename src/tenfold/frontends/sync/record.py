@@ -5,6 +5,7 @@ That is safe, as is losing the whole database: what both sides seem to have chan
 But any change may reach the disk at once, so the files that it describes must be there first.
 """
 
+import hashlib
 import os
 import sqlite3
 from collections.abc import Container, Iterator, Mapping, Sequence
@@ -21,12 +22,16 @@ from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, is_unkn
 
 FORMAT = 1
 RECORD_FILE = "synced.db"
+MOST_PAST = 200_000
+"""So many contents that files have had are remembered at a start, each by a short hash."""
 _TABLES = f"""
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS synced (path TEXT PRIMARY KEY, node BLOB) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS attempts (path TEXT, attempt BLOB, PRIMARY KEY (path, attempt));
 CREATE TABLE IF NOT EXISTS notes (key TEXT PRIMARY KEY, value BLOB);
+CREATE TABLE IF NOT EXISTS past (content BLOB UNIQUE);
+DELETE FROM past WHERE rowid <= (SELECT max(rowid) FROM past) - {MOST_PAST};
 PRAGMA user_version = {FORMAT};
 """
 _WITHIN = "path = ?1 OR (path >= ?1 || '/' AND path < ?1 || '0')"
@@ -50,6 +55,10 @@ def _encode_attempt(attempt: Attempt) -> bytes:
 def _decode_attempt(raw: bytes) -> Attempt:
     sent, to, executable, agreed = msgspec.msgpack.decode(raw)
     return Attempt(sent and Local(Kind(sent[0]), *sent[1:]), to, executable, agreed and _decode(agreed))
+
+
+def _past(identity: str, digest: bytes) -> bytes:
+    return hashlib.sha256(identity.encode() + digest).digest()[:8]
 
 
 def _update(table: dict[str, _T], changes: Mapping[str, _T | None]) -> None:
@@ -101,6 +110,11 @@ class Record:
     def is_flushed(self) -> bool:
         return self._flushed == self._connection.total_changes
 
+    def has_had(self, identity: str, digest: bytes) -> bool:
+        """Whether the grid's file with this identity was synced with that content before its present one."""
+        with self._explaining():
+            return bool(self._run("SELECT 1 FROM past WHERE content = ?", (_past(identity, digest),)).fetchone())
+
     def put(self, nodes: Mapping[str, Synced | None]) -> None:
         """All of these or none. None forgets a path.
 
@@ -147,6 +161,9 @@ class Record:
         with self._explaining(), self._connection:
             self._run("BEGIN")
             for path, node in nodes.items():
+                was = self.synced.get(path)
+                if was and was.local.size and not (node and node.local.content == was.local.content):
+                    self._run("REPLACE INTO past VALUES (?)", (_past(was.remote.identity, was.local.content),))
                 if node:
                     self._run("REPLACE INTO synced VALUES (?, ?)", (path, _encode(node)))
                 else:

@@ -31,16 +31,18 @@ from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.sections import Tag
-from tenfold.frontends.sync import databases
+from tenfold.frontends.sync import databases, undoing
 from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, Step, after_comparing, has_changed, is_recreated, is_revived
+from tenfold.frontends.sync.recent import key_of
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, parent_of
+from tenfold.frontends.sync.undoing import Suspicions
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
 
 log = logging.getLogger(__name__)
@@ -57,6 +59,7 @@ class Steps:
         self._folder, self._local, self._remote = folder, local, remote
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
+        self._suspicions = Suspicions(self._record)
         self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
             Do.SEND: self._send,
             Do.CONFIRM: self._confirm,
@@ -91,18 +94,36 @@ class Steps:
             self._check.still_allowed(step.path)
 
         assert step.local and step.remote
-        entry = self._remote.entry(step.path, step.remote)
+        entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
         with ExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
-            if databases.may_be_database(databases.start_of(self._local.on_disk(step.path))):
+            if databases.may_be_database(databases.start_of(place)):
                 await self._check.idle_on_grid(step.path, entry)
+            if self._suspicions.may_be_restore(step, place, is_open=(is_open := self._may_be_open(place))):
+                await self._keep_replaced(step, entry)
+            elif not is_open:
+                self._note_work(step)
             await self._remote.check_shared(step.path, entry)
             with self._sending(step.path, step.local), self._remote.doubting(step.remote.identity):
                 version = step.remote.content.decode()
                 saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=after_upload)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
+        self._suspicions.note_sent(step.remote.identity, saved.last_change.encode(), is_open=is_open)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
+
+    async def _keep_replaced(self, step: Step, entry: Entry) -> None:
+        async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
+            if not step.remote or remote.content != step.remote.content:
+                raise ChangedError
+            key = await undoing.keep(self._remote.holder(step.path), entry, incoming)
+        self._folder.origin.note_trashing(key, is_version=True)
+        self._suspicions.note_kept(step)
+        self._check.place(step)
+
+    def _note_work(self, step: Step) -> None:
+        if undoing.is_work(step):
+            self._folder.origin.recent.note_work()
 
     async def _agree_on_save(self, step: Step, entry: Entry, sent: Local, saved: Remote) -> None:
         self._remote.announce(saved.identity)
@@ -128,6 +149,8 @@ class Steps:
             await check_holder()
             self._check.place(step)
             self._check.wanted(step.path)
+            if step.local.kind is Kind.FILE and not self._may_be_open(place):
+                self._note_work(step)
             stack.enter_context(self._remote.changing(holder))
             self._begin_sending(step.path, step.local)
             if step.local.kind is Kind.SYMLINK:
@@ -154,6 +177,7 @@ class Steps:
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
                 raise ChangedError
             self._check.place(step)
+            self._folder.origin.note_trashing(key_of(step.path, step.remote))
             with suppress(FileNotFoundError):  # Another device has removed it too.
                 if entry.kind is Kind.FILE and entry.counted:  # A link's file lives on elsewhere, with any edit.
                     await remove_unless_changed(holder, entry, step.remote.content.decode())
@@ -181,6 +205,7 @@ class Steps:
                 if new and has_both:
                     await mark_unfinished(target, new)
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
+        self._note_work(step)
         self._remote.note_move(step.path, step.to, step.remote.identity)
         self._record.move(step.path, step.to)
 

@@ -1,0 +1,24 @@
+# A slow restore or emptying of a running folder overwrote and deleted files everywhere
+
+**Found by:** reading the fix for a fast restore, which waits a minute at most.
+
+**How it showed:** An older file was put back, or a file was moved to a slow disk, and nothing followed for a while. The
+save replaced a colleague's newer version for good, and the deletion reached every device.
+
+**Cause:** Until `.tenfold-sync` is put back or the last file goes, the folder sees exactly what it sees when the member
+runs `cp -p old f` or `rm f`. Those must be followed, so no wait is long enough.
+
+**Fix:** Both are followed, and undone once the folder knows. Before a save that may be a restore's, the grid's version is
+copied into the trash. The device's folder notes those copies and the deletions, and they are brought back when the
+folder turns out to be emptied or restored. After a restore has shown, old files and the deletion of files that are
+newer than the backup are not followed for an hour.
+
+Making such a save a conflict at once was rejected: choosing a conflict copy by renaming it over the original usually
+goes back in time too, and would never end. Giving the name back to the newer version was rejected, since the older may
+have been meant, and would then be the one that is lost.
+
+**Cost:** Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on
+purpose and emptying the folder within the hour, with no edit between, cannot be told from a slow emptying, so that file
+comes back too. A restore that gives new times is missed for a file of over 1 MiB that the same process saved last.
+
+**Test:** `tests/sync/test_undoing.py`.

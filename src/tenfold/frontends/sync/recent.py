@@ -1,0 +1,110 @@
+"""What the folder has lately sent to the trash, in case that turns out not to have been the member's wish.
+
+The start of a slow emptying or restore looks just like the member's own work, and is followed. So each deletion and
+each version that is kept (see `undoing.py`) is noted first. Those with no long pause between them are one *run*. If the
+folder then turns out to be emptied or restored, the run is *owed*, and is brought back.
+
+The notes are in the device's own folder, which a restore does not reach. They have no names, and a power cut may lose
+the last. The trash then still has what they stood for.
+"""
+
+import hashlib
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from tenfold.base import system
+from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.names import fold
+from tenfold.frontends.sync.trees import Remote, Synced, name_of
+
+PAUSE_S = 3600.0
+"""The longest pause within one emptying or restore."""
+
+
+class _Note(msgspec.Struct, array_like=True):
+    key: str
+    time_s: float
+    turn: int
+    """The record's. See `copies.py`."""
+    is_version: bool = False
+    is_owed: bool = False
+
+
+def key_of(path: str, node: Remote) -> str:
+    """By which it is known in the trash."""
+    if node.kind is Kind.DIRECTORY:  # It loses its identity there.
+        return hashlib.sha256(fold(path).encode()).hexdigest()[:24]
+    return hashlib.sha256(f"/{fold(name_of(path))}/{node.identity}".encode() + _target(node)).hexdigest()[:24]
+
+
+def _target(node: Remote) -> bytes:
+    return b"" if node.identity else node.content
+
+
+class Recent:
+    def __init__(self, file: Path | None) -> None:
+        self._file = file
+        self._run: list[_Note] = []
+        self._owed: list[_Note] = []
+        with suppress(OSError, msgspec.DecodeError):
+            for line in file.read_bytes().splitlines() if file else ():
+                note = msgspec.json.decode(line, type=_Note)
+                (self._owed if note.is_owed else self._run).append(note)
+        self._save()  # The last line may be unfinished.
+
+    @property
+    def owed(self) -> set[str]:
+        return {note.key for note in self._owed}
+
+    def note(self, key: str, turn: int, *, is_version: bool = False) -> None:
+        self._end_after_pause()
+        self._run.append(note := _Note(key, time.time(), turn, is_version))
+        if self._file:
+            with suppress(OSError), open(self._file, "ab") as out:  # A device's folder may be read-only.
+                out.write(msgspec.json.encode(note) + b"\n")
+
+    def note_work(self) -> None:
+        """The member is using the folder, and so has meant the deletions so far."""
+        self._keep([note for note in self._run if note.is_version])
+
+    def note_emptied(self) -> None:
+        self._owe(note for note in self._run if not note.is_version)
+
+    def note_restored(self, turn: int, backed_up: Iterable[tuple[str, Synced]]) -> None:
+        """A restore did nothing before its backup was taken, and deletes nothing that this has."""
+        had = {key_of(path, was.remote) for path, was in backed_up} if self._run else set()
+        self._owe(note for note in self._run if note.turn >= turn and note.key not in had)
+
+    def note_brought_back(self, keys: set[str]) -> None:
+        self._owed = [note for note in self._owed if note.key not in keys]
+        self._save()
+
+    def _owe(self, notes: Iterable[_Note]) -> None:
+        if not self._end_after_pause():
+            for note in notes:
+                note.is_owed = True
+                self._owed.append(note)
+            self._keep([note for note in self._run if not note.is_owed])
+
+    def _end_after_pause(self) -> bool:
+        if has_ended := bool(self._run) and time.time() > self._run[-1].time_s + PAUSE_S:
+            self._keep([])
+        return has_ended
+
+    def _keep(self, run: list[_Note]) -> None:
+        if len(run) < len(self._run):
+            self._run = run
+            self._save()
+
+    def _save(self) -> None:
+        if self._file:
+            with suppress(OSError):
+                if notes := self._owed + self._run:
+                    (new := self._file.with_suffix(".new")).write_bytes(msgspec.json.Encoder().encode_lines(notes))
+                    system.replace(new, self._file)
+                else:
+                    self._file.unlink()

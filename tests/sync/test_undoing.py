@@ -1,0 +1,162 @@
+"""An emptying or a restore whose first changes have been sent already is undone once it shows."""
+
+import os
+import shutil
+from contextlib import closing
+
+import pytest
+
+import tenfold
+from tenfold.frontends.sync import copies, recent, steps, undoing
+from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.trees import Remote, Synced
+from tests.live_grid import wait_for
+from tests.sync.test_copies import NEW, OLD, backup, restore
+
+__all__ = ["backup"]
+
+FILES = {"d/e/x": b"x", "d/y": b"y", "z": b"z", "last": b"last"}
+
+
+def trashed(root):
+    return [one.path for one in root.trash()]
+
+
+@pytest.fixture
+def half_emptied(a, on_grid):
+    a.write(FILES)
+    a.shell("mkdir -m 700 empty && ln -s z link")
+    a.once()
+    for command in "rm -r d empty link", "rm z":
+        a.shell(command)
+        a.once()
+    assert on_grid() == {"last": b"last"}
+
+
+@pytest.mark.parametrize("end", ["rm last", "rm -r last .tenfold-sync/*"])
+def test_a_folder_that_is_emptied_with_long_pauses_deletes_nothing(a, root, on_grid, half_emptied, end):
+    a.shell(end)
+    a.once()
+    assert a.files() == on_grid() == FILES
+    assert os.readlink(a / "link") == "z" and (root / "empty").entry().mode == 0o700
+
+
+def test_a_running_folder_brings_them_back_for_its_colleagues_too(a, b):
+    a.write(FILES)
+    a.start(), b.start()
+    b.wait_until_it_has(FILES)
+    shutil.rmtree(a / "d")
+    wait_for(lambda: not (b / "d").exists())
+    a.shell("rm z last")
+    a.wait_until_it_has(FILES), b.wait_until_it_has(FILES)
+
+
+def test_what_was_deleted_before_other_work_stays_deleted(a, on_grid, half_emptied):
+    a.write({"last": b"edited"})
+    a.once()
+    a.shell("rm last")
+    a.once()
+    assert a.files() == on_grid() == {"last": b"edited"}
+
+
+async def test_what_was_deleted_long_before_stays_deleted(a, on_grid, half_emptied, monkeypatch):
+    monkeypatch.setattr(recent, "PAUSE_S", 0)
+    a.shell("rm last")
+    await a.once_in_process()
+    assert a.files() == on_grid() == {"last": b"last"}
+
+
+def test_what_a_colleague_has_deleted_meanwhile_stays_deleted(a, root, on_grid):
+    a.write(FILES)
+    a.once()
+    (root / "d/y").remove()
+    for command in "rm -r d", "rm z last":
+        a.shell(command)
+        a.once()
+    assert a.files() == on_grid() == {"d/e/x": b"x", "z": b"z", "last": b"last"}
+
+
+async def test_an_outage_only_delays_it(a, on_grid, half_emptied, monkeypatch):
+    async def failing(*arguments):
+        raise tenfold.UnavailableError("too few servers answered")
+
+    a.shell("rm last")
+    monkeypatch.setattr(undoing, "bring_back", failing)
+    assert "not back yet" in (await a.once_in_process()).problems[""]
+    a.write({"last": b"edited"})
+    a.once()
+    assert a.files() == on_grid() == FILES | {"last": b"edited"}
+
+
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["with its times", "without"])
+def test_a_restore_that_reaches_the_record_late_loses_nothing(a, on_grid, backup, copy):
+    a.once()
+    copy(backup / "plan", a / "plan"), (a / "new").unlink()
+    a.once()
+    assert on_grid() == OLD
+    restore(backup / ".tenfold-sync", a / ".tenfold-sync", "by renaming")
+    a.once()
+    assert a.files() == on_grid() and set(on_grid().values()) == {*OLD.values(), *NEW.values()}
+
+
+async def test_nor_does_one_that_pauses_halfway_through_a_file(a, on_grid, backup, monkeypatch):
+    monkeypatch.setattr(steps, "WRITER_S", 0)
+    a.once()
+    with (a / "plan").open("wb", buffering=0) as file:
+        file.write(b"Mon")
+        await a.once_in_process()
+    restore(backup, a.top, "by renaming")
+    a.once()
+    assert NEW["plan"] in a.files().values()
+
+
+def test_a_restore_brings_back_nothing_that_its_backup_has(a, on_grid, backup):
+    a.shell("rm other")
+    a.once()
+    restore(backup, a.top, "by renaming")
+    a.once()
+    assert "other" not in on_grid()
+
+
+def test_a_copy_of_the_folder_as_it_is_brings_back_nothing(a, on_grid, half_emptied):
+    shutil.copytree(old := a.top.rename(a.top.with_name("old")), a.top)
+    a.once()
+    assert on_grid() == {"last": b"last"} and old.exists()
+
+
+def test_an_older_file_that_the_member_puts_back_is_sent_and_the_newer_goes_to_the_trash(a, root, on_grid, backup):
+    a.once()
+    cap = (root / "plan").cap()
+    shutil.copy2(backup / "plan", a / "plan")
+    a.once()
+    assert a.files() == on_grid() == NEW | OLD and (root / "plan").cap() == cap
+    (name,) = trashed(root)
+    (root / name).restore()
+    assert on_grid()[name] == NEW["plan"]
+
+
+async def test_edits_and_growing_logs_put_nothing_in_the_trash(a, root, monkeypatch):
+    monkeypatch.setattr(steps, "WRITER_S", 0)
+    with (a / "log").open("ab", buffering=0) as log:
+        for number in range(3):
+            log.write(b"line\n"), a.write({"f": b"%d" % number})
+            await a.once_in_process()
+    assert not trashed(root)
+
+
+async def test_a_restore_that_goes_on_long_after_the_record_deletes_nothing(a, backup, monkeypatch):
+    a.once()
+    monkeypatch.setattr(copies, "MISSING_S", 0)
+    shutil.copytree(a.top, backup, dirs_exist_ok=True)
+    a.write({"later": b"later"})
+    a.once()
+    restore(backup / ".tenfold-sync", a / ".tenfold-sync", "by renaming")
+    with closing(Folder(a.top, a.home)) as folder:
+        (local := LocalTree(a.top, folder.record.synced)).scan([""])
+        folder.origin.forget_doubtful(local.nodes, ())
+        folder.record.put({"later": Synced(local.nodes["later"], Remote(tenfold.Kind.FILE, b"version", "identity"))})
+        a.shell("rm later other")
+        local.scan([""])
+        folder.origin.forget_doubtful(local.nodes, ())
+        assert folder.record.synced.keys() == {"", *NEW}  # So only the deletion of what the backup has is followed.
