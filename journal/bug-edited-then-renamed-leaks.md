@@ -6,9 +6,13 @@
 
 **Cause:** Both its path and its identity had changed.
 
-**Fix:** A new file stays out if its name contains that of a left-out file that has just vanished beside it. One that
-gets a wholly different name still counts as a copy, and is sent.
+**Fix:** A new file stays out if its name contains that of a left-out file that has just vanished beside it. That missed a
+wholly different name. So a running folder now follows the system's notices of renames, and any folder also knows a left-out
+file by hashes of its first lines.
 
-**Cost:** Such a file may need `--release`.
+With `sync` stopped, a file that gets a new inode, a new name and new lines is sent. The disk then shows the same as after
+deleting it and writing another, and keeping every new file out after each `make clean` would be worse.
 
-**Test:** `tests/sync/test_staying_out.py`, `test_a_file_that_is_saved_and_then_given_a_longer_name_stays_out`.
+**Cost:** Such a file may need `--release`. The first 4 KiB of each left-out file are read at a start, and when it changes.
+
+**Test:** `tests/sync/test_staying_out.py`, `test_a_file_that_is_saved_and_then_given_a_longer_name_stays_out` and the two on `any_name`.

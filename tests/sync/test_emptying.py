@@ -17,7 +17,7 @@ from tenfold.frontends.sync.planner import Do, Step, plan
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.steps import Steps
 from tenfold.frontends.sync.trees import LEFT_OUT, Attempt, Local, Remote, Synced
-from tests.sync.test_left_out import LIST
+from tests.sync.test_left_out import LIST, save
 
 FILES = {"d/x": b"x", "d/y": b"y", "z": b"z"}
 
@@ -249,3 +249,36 @@ async def test_a_move_is_found_on_a_disk_whose_listings_have_no_inode_numbers(a,
         patch.setattr(os, "scandir", without_inodes)
         await a.once_in_process()
     assert on_grid() == FILES
+
+
+def test_a_file_that_is_moved_to_a_left_out_directory_and_saved_there_at_once_is_not_deleted(a, on_grid):
+    a.write({"f": b"f", "other": b"other"})
+    a.once()
+    a.shell("mkdir old.tmp && mv f old.tmp/ && sed -i s/f/F/ old.tmp/f")
+    assert "was moved to 'old.tmp/f'" in a.once(code=1)
+    assert "f" in on_grid()
+    a.shell("rm old.tmp/f")
+    a.once()
+    assert "f" not in on_grid()
+
+
+def test_a_watched_folder_finds_it_there_too(tmp_path):
+    (tmp_path / ".tenfold-sync").mkdir(), (tmp_path / "old.tmp").mkdir(), (tmp_path / "f").write_bytes(b"f")
+    (local := LocalTree(tmp_path, synced := {})).scan([""])
+    synced["f"] = Synced(local.nodes["f"], Remote(Kind.FILE))
+    save((tmp_path / "f").rename(tmp_path / "old.tmp/f"), b"edited")
+    local.scan(["f"])
+    assert local.displaced.found == {"old.tmp/f"}
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [({"old.tmp/f": b"f"}, {}), ({}, {"old.tmp/1/f": b"1", "old.tmp/2/f": b"2"}), ({}, {"old.tmp/f": bytes(9999)})],
+    ids=["there before", "one of many", "of another size"],
+)
+def test_another_file_with_its_name_there_holds_up_no_deletion(a, on_grid, before, after):
+    a.write(before | {"f": b"f", "other": b"other"})
+    a.once()
+    (a / "f").unlink(), a.write(after)
+    a.once()
+    assert "f" not in on_grid()

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 
 import pytest
 
@@ -13,8 +12,7 @@ from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.planner import Do
 from tests.sync.test_databases import make
 from tests.sync.test_left_out import LIST, SECRET
-from tests.sync.test_races import Killed, planned
-from tests.sync.test_staying_out import rotated_while_stopped
+from tests.sync.test_races import planned
 
 
 def known(reason):
@@ -38,17 +36,6 @@ async def test_a_move_out_after_the_last_check_stops_the_save(a, root, monkeypat
     assert (root / "private").open().read() == b"old"
 
 
-@known("only what a line has already left out is remembered")
-def test_a_colleague_who_removes_a_line_gets_no_file_that_is_made_later(a, root, on_grid):
-    a.write({LIST: b"*.key"})
-    a.once()
-    (root / LIST).put(b"")
-    a.once()
-    a.write({"new.key": SECRET})
-    a.once()
-    assert SECRET not in on_grid().values()
-
-
 @known("what is inside a left-out directory is not noted")
 def test_a_file_that_is_moved_out_of_a_left_out_directory_stays_out(a, on_grid):
     a.write({LIST: b"/private", "private/diary": SECRET})
@@ -68,23 +55,6 @@ def test_a_folder_with_a_read_cap_waits_for_a_database_that_a_mount_has_locked(a
     assert not (b / "db").exists()
 
 
-@known("the note of an attempt is not put on disk before the save")
-async def test_a_file_that_is_deleted_after_a_power_cut_during_its_save_stays_deleted(a, on_grid, tmp_path):
-    def cut(*arguments):
-        shutil.copy(a / ".tenfold-sync/synced.db", tmp_path / "on disk")  # Its log has not been synced.
-        raise Killed
-
-    a.write({"f": b"old", "other": b"other"})
-    a.once()
-    a.write({"f": b"new"})
-    async with planned(a, Do.SEND) as folder:
-        folder.record.put = cut
-    shutil.copy(tmp_path / "on disk", a / ".tenfold-sync/synced.db")
-    (a / "f").unlink()
-    a.once()
-    assert on_grid() == {"other": b"other"}
-
-
 @known("a directory's time is not synced")
 def test_a_directory_keeps_its_time(a, b):
     a.write({"d/x": b"x"})
@@ -102,15 +72,6 @@ def test_a_change_of_a_files_time_alone_is_synced(a, b):
     assert (b / "f").stat().st_mtime == 10**9
 
 
-@known("a save by renaming gives it a new identity, and left-out directories are not watched")
-def test_a_file_that_is_moved_to_a_left_out_directory_and_saved_there_at_once_is_not_deleted(a, on_grid):
-    a.write({"f": b"f", "other": b"other"})
-    a.once()
-    a.shell("mkdir old.tmp && mv f old.tmp/ && sed -i s/f/F/ old.tmp/f")
-    a.once(code=None)
-    assert "f" in on_grid()
-
-
 @known("each attempt to add a file draws a new key")
 async def test_an_interrupted_upload_of_a_new_file_is_resumed(a, monkeypatch):
     async def cut_off(file, *arguments, **options):
@@ -123,8 +84,3 @@ async def test_an_interrupted_upload_of_a_new_file_is_resumed(a, monkeypatch):
     monkeypatch.setattr("tenfold.frontends.sync.changes.ChangeLogs.start", lambda logs: asyncio.sleep(0))
     await a.once_in_process(), await a.once_in_process()
     assert len(caps) == 1
-
-
-@known("it cannot be told from a new file that has got its inode number at the next mount")
-def test_a_left_out_file_on_fat_that_is_written_to_and_rotated_to_any_name_stays_out(tmp_path, monkeypatch):
-    assert not rotated_while_stopped(tmp_path, monkeypatch, "yesterday", "written to")

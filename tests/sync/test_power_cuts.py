@@ -1,13 +1,16 @@
 """The record never says more than the disk would show after a power cut."""
 
 import os
+import shutil
 from contextlib import closing
 
 import pytest
 
 from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.planner import Do
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.scanning import LocalTree
+from tests.sync.test_races import Killed, planned
 
 FILES = {"d/f": b"old", "e/g": b"g", "other": b"other"}
 
@@ -74,3 +77,19 @@ def test_a_replaced_file_whose_note_was_lost_is_not_taken_for_new_work(a, root, 
             folder.record.note(key, None)
     a.once()
     assert a.files() == on_grid() == {"e/g": b"g", "other": b"other"}
+
+
+async def test_a_file_that_is_deleted_after_a_power_cut_during_its_save_stays_deleted(a, on_grid, tmp_path):
+    def cut(*arguments):
+        shutil.copy(a / ".tenfold-sync/synced.db", tmp_path / "on disk")  # Its log has not been synced.
+        raise Killed
+
+    a.write({"f": b"old", "other": b"other"})
+    a.once()
+    a.write({"f": b"new"})
+    async with planned(a, Do.SEND) as folder:
+        folder.record.put = cut
+    shutil.copy(tmp_path / "on disk", a / ".tenfold-sync/synced.db")
+    (a / "f").unlink()
+    a.once()
+    assert on_grid() == {"other": b"other"}

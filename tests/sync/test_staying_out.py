@@ -7,12 +7,14 @@ from contextlib import closing
 
 import pytest
 
-from tenfold.frontends.sync import system
+from tenfold.frontends.sync import exclusions, system
 from tenfold.frontends.sync.content import Checked
+from tenfold.frontends.sync.notifiers import Inotify, WholeTree
 from tenfold.frontends.sync.scanning import LocalTree
 from tests.live_grid import wait_for
 from tests.sync.test_copies import restore
 from tests.sync.test_left_out import LIST, SECRET, Scanned, save
+from tests.sync.test_watching import until, watched
 
 
 def test_a_list_that_has_changed_since_the_last_run_comes_first(a, root, on_grid):
@@ -251,6 +253,8 @@ def rotated_while_stopped(top, monkeypatch, name, how):
         log.write_bytes(b"a new secret")
     else:
         shutil.copy2(log.rename(top / ".tenfold-sync/holds the old number"), log)
+    if how.startswith("appended to"):
+        log.write_bytes(SECRET + b"\nand more")
     log.rename(top / name), log.write_bytes(b"the next")
     folder.restart()
     return folder.offered()
@@ -259,3 +263,43 @@ def rotated_while_stopped(top, monkeypatch, name, how):
 @pytest.mark.parametrize(("name", "how"), [("app.old", "written to"), ("yesterday", "mounted again")])
 def test_a_file_that_is_rotated_between_two_runs_stays_out(tmp_path, monkeypatch, name, how):
     assert not rotated_while_stopped(tmp_path, monkeypatch, name, how)
+
+
+def test_a_file_on_fat_that_is_rewritten_and_rotated_to_any_name_stays_out_within_one_mount(tmp_path, monkeypatch):
+    monkeypatch.setattr(exclusions, "mount_of", lambda place: "the same")
+    assert not rotated_while_stopped(tmp_path, monkeypatch, "yesterday", "written to")
+
+
+def test_and_one_that_is_appended_to_stays_out_after_a_new_mount(tmp_path, monkeypatch):
+    assert not rotated_while_stopped(tmp_path, monkeypatch, "yesterday", "appended to and mounted again")
+
+
+@pytest.mark.parametrize("made_anew", [False, True])
+def test_a_file_that_is_edited_and_given_any_name_between_two_runs_stays_out(tmp_path, made_anew):
+    (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(b"user=sam\nkey=1\n")
+    (folder := Scanned(tmp_path)).offered()
+    save(tmp_path / ".env", b"user=sam\nkey=2\n")
+    (tmp_path / "d").mkdir(), (tmp_path / ".env").rename(tmp_path / "d/settings")
+    (tmp_path / "other").write_bytes(b"user=\nkey=\n")
+    if made_anew:
+        (tmp_path / ".env").write_bytes(b"the next")
+    folder.restart()
+    assert folder.offered() == {b"user=\nkey=\n"}
+
+
+def test_a_copy_of_a_left_out_file_is_sent(tmp_path):
+    (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(SECRET)
+    (folder := Scanned(tmp_path)).offered()
+    shutil.copy(tmp_path / ".env", tmp_path / "copy")
+    assert folder.offered() == {SECRET}
+
+
+@pytest.mark.parametrize("kind", [Inotify, WholeTree])
+async def test_a_watched_file_that_is_replaced_and_given_any_name_between_two_scans_stays_out(tmp_path, kind):
+    (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(SECRET)
+    async with watched(tmp_path, kind) as (tree, _):
+        save(tmp_path / ".env", b"nothing like it")
+        (tmp_path / ".env").rename(tmp_path / "first").rename(tmp_path / "second")
+        (tmp_path / "new.tmp").write_bytes(b"new"), (tmp_path / "new.tmp").rename(tmp_path / "other")
+        await until(lambda: "other" in tree.nodes and "second" in tree.nodes and tree.nodes["second"].skip)
+        assert not tree.nodes["other"].skip

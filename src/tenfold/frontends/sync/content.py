@@ -56,6 +56,10 @@ def digest_of(path: str, size: int) -> bytes:
         return b"".join(hashlib.sha256(block).digest() for block in blocks)
 
 
+def digest_of_bytes(data: bytes) -> bytes:
+    return b"".join(hashlib.sha256(data[at : at + BLOCK_BYTES]).digest() for at in range(0, len(data), BLOCK_BYTES))
+
+
 def shares_block(digest: bytes, other: bytes) -> bool:
     places = range(0, min(len(digest), len(other)), _HASH_BYTES)
     return any(digest[at : at + _HASH_BYTES] == other[at : at + _HASH_BYTES] for at in places)

@@ -2,10 +2,12 @@
 
 The planner holds both ends of a move that leads to a skipped node. One that leads into a skipped directory would
 never be seen, since no scan enters those. So they are searched when something has gone. Where it was found is
-remembered, since a program that saves it there gives it another identity.
+remembered, since a program that saves it there gives it another identity. If that has happened already, it is taken to
+be the one file there that has its name and about its size, and was made after it went.
 """
 
 import os
+import stat
 import time
 from collections import deque
 from collections.abc import Callable, Container, Iterator, Mapping
@@ -17,7 +19,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.names import fold
 from tenfold.frontends.sync.ignoring import OWN_FOLDER, is_for_deleted
 from tenfold.frontends.sync.record import RECORD_FILE
-from tenfold.frontends.sync.system import identity_of
+from tenfold.frontends.sync.system import identity_at, identity_of
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     OTHER_DISK,
@@ -25,6 +27,7 @@ from tenfold.frontends.sync.trees import (
     Local,
     Remote,
     Synced,
+    birth_of,
     child_of,
     footing_of,
     is_within,
@@ -33,6 +36,7 @@ from tenfold.frontends.sync.trees import (
 )
 
 STIRRING_NS = 15 * 10**8
+_EDIT_BYTES = 1024
 _LAG_NS = 5 * 10**9
 """A move may be this much older than the last change of the record, and not be in it."""
 
@@ -55,6 +59,7 @@ class Displaced:
     ) -> None:
         self._synced, self._nodes, self._on_disk, self._private = synced, nodes, on_disk, private
         self._not_found: set[str] = set()
+        self._has_looked = False
         self._covered: dict[str, Local] = {}
         self.found: set[str] = set()
         """The paths that no scan has seen."""
@@ -67,7 +72,7 @@ class Displaced:
 
     def show(self, known: Mapping[str, Hideout], *, afresh: bool) -> dict[str, Hideout]:
         """Takes and returns where things are, by the identities with which they were synced."""
-        nodes = self._nodes
+        nodes, is_first, self._has_looked = self._nodes, not self._has_looked, True
         missing = {path: was.local for path in self._synced.keys() - nodes.keys() if (was := self._synced.get(path))}
         if not missing:
             self._not_found = set()
@@ -82,7 +87,7 @@ class Displaced:
         sought = {one for one, path in gone.items() if one not in seen and not is_within(path, held)}
         if sought and (afresh or sought - self._not_found):
             aliases = {known[one].identity: one for one in sought & known.keys()} | {one: one for one in sought}
-            places |= dict(self._search(aliases, gone))
+            places |= dict(self._search(aliases, gone, is_first=is_first))
         self._not_found, held = sought - places.keys(), {gone[one] for one in places}
         places = {one: at for one, at in places.items() if not is_within(parent_of(gone[one]), held)}
         for one, at in places.items():
@@ -91,7 +96,7 @@ class Displaced:
             else:
                 self.found.add(at)
             nodes[at] = Local(missing[gone[one]].kind, identity=one, skip=nodes[at].skip if at in nodes else LEFT_OUT)
-        return {one: Hideout(os.fsencode(at), _identity_at(self._on_disk(at)) or one) for one, at in places.items()}
+        return {one: Hideout(os.fsencode(at), identity_at(self._on_disk(at)) or one) for one, at in places.items()}
 
     def survey(self) -> tuple[int, bool]:
         """How many names there are in directories that are not watched, and whether any have just come or gone."""
@@ -103,24 +108,46 @@ class Displaced:
                     is_stirring = abs(time.time_ns() - entry.stat().st_mtime_ns) < STIRRING_NS
         return names, is_stirring
 
-    def _search(self, aliases: Mapping[str, str], gone: Mapping[str, str]) -> Iterator[tuple[str, str]]:
+    def _search(
+        self, aliases: Mapping[str, str], gone: Mapping[str, str], *, is_first: bool
+    ) -> Iterator[tuple[str, str]]:
         """What is nowhere else is taken to be in a directory that cannot be listed, if that may have received it."""
         inodes, left, closed = {footing_of(alias)[0] for alias in aliases}, set(aliases.values()), ""
         lists_inodes: dict[str, bool] = {}  # By directory. Many FUSE disks do not.
+        namesakes: dict[str, list[str]] = {name_of(gone[one]): [] for one in left}
         for path, entry in self._walk():
             if not entry:
                 closed = closed or (path if self._may_have_received(self._on_disk(path)) else "")
                 continue
+            namesakes.get(fold(entry.name), []).append(path)
             if (directory := parent_of(path)) not in lists_inodes:
-                lists_inodes[directory] = footing_of(_identity_at(entry.path))[0] == str(entry.inode())
+                lists_inodes[directory] = footing_of(identity_at(entry.path))[0] == str(entry.inode())
             if (not lists_inodes[directory] or str(entry.inode()) in inodes) and (
-                one := aliases.get(_identity_at(entry.path), "")
+                one := aliases.get(identity_at(entry.path), "")
             ) in left:
                 left.remove(one)
                 yield one, path
                 if not left:
                     return
-        yield from ((one, child_of(closed, gone[one])) for one in left if closed)
+        for one in left:
+            saved = [at for at in namesakes[name_of(gone[one])] if self._may_be_saved(gone[one], at, is_first=is_first)]
+            if len(saved) == 1 or closed:  # More than one are a build's, or a package manager's.
+                yield one, saved[0] if len(saved) == 1 else child_of(closed, gone[one])
+
+    def _may_be_saved(self, path: str, at: str, *, is_first: bool) -> bool:
+        """While the folder is watched, the move is about the last change to its directory."""
+        was, holder = self._synced.get(path), self._nodes.get(parent_of(path))
+        if not (was and holder and was.local.kind is Kind.FILE):
+            return False
+        with suppress(OSError):
+            found = os.lstat(place := self._on_disk(at))
+            if is_first:
+                since_ns = os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns
+            else:
+                since_ns = os.lstat(self._on_disk(parent_of(path))).st_mtime_ns - STIRRING_NS
+            is_like = abs(found.st_size - was.local.size) <= _EDIT_BYTES + was.local.size // 2
+            return stat.S_ISREG(found.st_mode) and is_like and birth_of(identity_of(place, found)) >= since_ns
+        return False
 
     def _may_have_received(self, place: str) -> bool:
         with suppress(OSError):
@@ -163,9 +190,3 @@ def _may_exist(place: str) -> bool:
     except OSError as error:
         return not isinstance(error, FileNotFoundError | NotADirectoryError)
     return True
-
-
-def _identity_at(place: str) -> str:
-    with suppress(OSError):
-        return identity_of(place, os.lstat(place))
-    return ""

@@ -170,7 +170,8 @@ class Engine:
             steps = self._steps()
         self._folder.origin.flush()
         await self._bring_back()
-        steps = [step for step in steps if step.do not in _NOTES]
+        busy = self._workers.busy
+        steps = [step for step in steps if step.do not in _NOTES and not self._is_withdrawn(step, busy)]
         self._workers.keep_failures_of(steps)
         return steps
 
@@ -186,6 +187,13 @@ class Engine:
             self._refilling.begin(local, busy)
             return self._steps()
         return steps
+
+    def _is_withdrawn(self, step: Step, busy: set[str]) -> bool:
+        """Only here is it known that a new thing is the member's, and has not just been fetched."""
+        is_new = step.do is Do.ADD_REMOTE and step.path not in busy
+        if is_kept := is_new and self.local.exclusions.keep_if_withdrawn(step.path, self.local.nodes):
+            self._on_local([step.path])
+        return is_kept
 
     async def _bring_back(self) -> None:
         """What went to the trash before the folder was seen to be emptied or restored. See `recent.py`."""

@@ -7,15 +7,17 @@ back. So each thing that a list leaves out is noted in a file, before any step i
 - by its identity, wherever it is moved, unless it takes a synced file's name, which is how programs save. The
   identity is remembered even when another thing has taken its path, as after `sed -i.bak`;
 - by the path that it had before a directory above it was renamed;
+- by the names that the watcher has seen it go through;
 - by a likeness, where its identity has not lasted (`likeness.py`).
 
 What no scan has seen yet is judged also by the list and the path that it had until this scan. That alone covers what
 has a temporary name, such as `*.tmp`, which is never noted while it is listed, since it is meant to get another.
+What is made later is also judged by the lines that others have taken out (`withdrawn.py`).
 """
 
 import os
 import time
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -27,10 +29,11 @@ from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.displaced import Hideout
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, is_temporary, read_lists
-from tenfold.frontends.sync.likeness import Likeness
+from tenfold.frontends.sync.likeness import Likeness, marks_of
 from tenfold.frontends.sync.record import UnwritableError
-from tenfold.frontends.sync.system import keeps_births, mount_above
+from tenfold.frontends.sync.system import keeps_births, mount_above, mount_of
 from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, birth_of, child_of, is_within, name_of, parent_of
+from tenfold.frontends.sync.withdrawn import EarlierList, Withdrawn
 
 MOST_GONE = 10_000
 """Of the things that are no longer there and that the list still names, so many are remembered.
@@ -48,6 +51,8 @@ class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_directory: bool
     rule: str
     """The last that left it out."""
+    marks: tuple[int, ...] = ()
+    """See `likeness.py`."""
 
 
 class _Stored(msgspec.Struct):
@@ -57,6 +62,8 @@ class _Stored(msgspec.Struct):
     hideouts: dict[str, Hideout] = {}
     inode: str = ""
     """Of the folder's own directory. If that has another, so has everything."""
+    mount: str = ""
+    earlier_lists: list[EarlierList] = []
 
 
 class Spare(NamedTuple):
@@ -97,8 +104,14 @@ class Exclusions:
             ) from None
         self.rules = Rules({os.fsdecode(name): data for name, data in stored.lists.items()} if stored else {})
         self._noted = {os.fsdecode(path): one for path, one in stored.exclusions.items()} if stored else {}
+        earlier = stored.earlier_lists if stored else []
         if is_merged := bool(spare and (spare.is_needed or not stored)):
-            self._noted |= self._read_spare()
+            second = self._read_spare()
+            self._noted |= {os.fsdecode(path): one for path, one in second.exclusions.items()}
+            earlier += second.earlier_lists
+        self._withdrawn = Withdrawn(earlier)
+        self._marked: dict[str, tuple[str, int]] = {}
+        """By path, the identity and time of change with which a file's marks were read."""
         self._by_identity = {one.identity: path for path, one in self._noted.items() if one.identity}
         self._strays = stored.strays if stored else {}
         """By identity, the rules of things that have lost their paths, and may yet be found under others."""
@@ -115,17 +128,16 @@ class Exclusions:
         self._requests: list[Path] = []
         self.hideouts = stored.hideouts if stored else {}
         """For `displaced.py`. They are only stored here."""
-        self._inode = stored.inode if stored else ""
+        self._inode, self._mount = (stored.inode, stored.mount) if stored else ("", "")
         self._likeness: Likeness | None = None
         self._has_scanned = False
         self._unsaved = is_merged or not stored or bool(spare and not spare.file.exists())
         self._outdated = True
 
-    def _read_spare(self) -> dict[str, Exclusion]:
+    def _read_spare(self) -> _Stored:
         with suppress(FileNotFoundError, msgspec.DecodeError):
-            stored = msgspec.msgpack.decode(self._spare.file.read_bytes() if self._spare else b"", type=_Stored)
-            return {os.fsdecode(path): one for path, one in stored.exclusions.items()}
-        return {}
+            return msgspec.msgpack.decode(self._spare.file.read_bytes() if self._spare else b"", type=_Stored)
+        return _Stored()
 
     def requests(self) -> list[Path]:
         return list(self._file.parent.glob(_RELEASES))
@@ -141,9 +153,12 @@ class Exclusions:
         for request in requests:
             self._released.add(path := os.fsdecode(request.read_bytes()))
             self._note(path, None)
+            self._withdrawn.release(path, (self._top / path).is_dir())
             self._requests.append(request)
+            self._unsaved = True
         if (lists := read_lists(self._top)) == self.rules.lists:
             return bool(requests)
+        self._withdrawn.note_change(self.rules.lists, lists, self._synced)
         self._former = self._former or (self.rules if self._has_former else None)
         self.rules, self._changed_ns = Rules(lists), time.time_ns()
         with suppress(OSError):
@@ -153,7 +168,9 @@ class Exclusions:
 
     def _likeness_if_needed(self) -> Likeness | None:
         inode, old = str(self._file.parent.stat().st_ino), self._inode
-        self._inode, self._unsaved = inode, self._unsaved or inode != old
+        mount, old_mount = mount_of(self._file.parent), self._mount
+        self._unsaved |= (inode, mount) != (old, old_mount)
+        self._inode, self._mount = inode, mount
         noted = {path: (one.identity, one.is_directory) for path, one in self._noted.items() if one.identity}
         if not noted:
             return None
@@ -163,7 +180,9 @@ class Exclusions:
             mounted = birth_of(root) if (root := mount_above(self._file.parent)) else 0
             fickle = {path for path in noted if birth_of(noted[path][0]) < mounted}
         others = [was.local.identity for was in list(self._synced.values())]
-        return Likeness(self._top, noted, fickle, others, same_inodes=self._has_scanned)
+        marks = {path: self._noted[path].marks for path in noted if self._noted[path].marks}
+        same_inodes = self._has_scanned or bool(mount and (inode, mount) == (old, old_mount))
+        return Likeness(self._top, noted, marks, fickle, others, same_inodes=same_inodes)
 
     def keep_hideouts(self, hideouts: dict[str, Hideout]) -> None:
         self.hideouts, self._unsaved = hideouts, self._unsaved or hideouts != self.hideouts
@@ -173,11 +192,28 @@ class Exclusions:
         self._elsewhere.update({self._by_identity.get(identity, path)} - {path})
         self._note(path, Exclusion(identity, nodes[parent_of(path)].identity, True, PRIVATE))
 
-    def judge(self, path: str, is_directory: bool, identity: str, changed_ns: int, nodes: Mapping[str, Local]) -> bool:
+    def keep_if_withdrawn(self, path: str, nodes: Mapping[str, Local]) -> bool:
+        """Between scans, for what is about to be added to the grid. If so, it must be scanned again."""
+        is_directory = nodes[path].kind is Kind.DIRECTORY
+        if rule := "" if path in self._released or is_list(path) else self._withdrawn.rule_for(path, is_directory):
+            self._note(path, Exclusion(nodes[path].identity, nodes[parent_of(path)].identity, is_directory, rule))
+        return bool(rule)
+
+    def judge(
+        self,
+        path: str,
+        is_directory: bool,
+        identity: str,
+        changed_ns: int,
+        nodes: Mapping[str, Local],
+        former_paths: Iterable[str],
+    ) -> bool:
         """Whether it is left out. `nodes` has its directory, and what the last scan made of it."""
         parent, known = parent_of(path), self._by_identity.get(identity, path)
         before = child_of(self._moved[parent], name_of(path)) if parent in self._moved else path
         stray = self._strays.get(identity, "")
+        if known == path:
+            known = next((at for at in former_paths if at in self._noted and self._noted[at].identity), path)
         if rule := self.rules.rule_for(path, is_directory):
             self._released.discard(path)
             if known == path and not stray and path not in self._noted and is_temporary(path, is_directory):
@@ -197,12 +233,19 @@ class Exclusions:
             self._unsaved = True
         self._elsewhere.update({known} - {path})
         if rule:
-            self._note(path, Exclusion(identity, nodes[parent].identity, is_directory, rule))
+            marks = () if is_directory else self._marks(path, identity, changed_ns)
+            self._note(path, Exclusion(identity, nodes[parent].identity, is_directory, rule, marks))
         elif is_directory:
             if (before := self._places.get(identity, before)) != path:
                 self._moved[path] = before
             self._places[identity] = path
         return bool(rule)
+
+    def _marks(self, path: str, identity: str, changed_ns: int) -> tuple[int, ...]:
+        if path in self._noted and self._marked.get(path) == (identity, changed_ns):
+            return self._noted[path].marks
+        self._marked[path] = identity, changed_ns
+        return marks_of(str(self._top / path))
 
     def _rule_until_now(self, path: str, before: str, is_directory: bool, was_there: bool) -> str:
         if path in self._synced or before in self._synced or (before == path and not self._former):
@@ -234,11 +277,14 @@ class Exclusions:
             if self._unsaved:
                 lists = {os.fsencode(name): data for name, data in self.rules.lists.items() if isinstance(data, bytes)}
                 noted = {os.fsencode(path): one for path, one in self._noted.items()}
-                stored = _Stored(lists, noted, self._strays, self.hideouts, self._inode)
-                _write(self._file, data := msgspec.msgpack.encode(stored))
+                stored = _Stored(lists, noted, self._strays, self.hideouts, self._inode, self._mount)
+                stored.earlier_lists = self._withdrawn.lists
+                _write(self._file, msgspec.msgpack.encode(stored))
                 if self._spare:
+                    # Marks would let a reader of the device's folder test guesses at a secret.
+                    stored.exclusions = {path: msgspec.structs.replace(one, marks=()) for path, one in noted.items()}
                     with suppress(OSError):  # A device's folder may be read-only.
-                        _write(self._spare.file, data)
+                        _write(self._spare.file, msgspec.msgpack.encode(stored))
                 self._unsaved = False
             while self._requests:
                 self._requests.pop().unlink(missing_ok=True)
@@ -249,6 +295,8 @@ class Exclusions:
         if (old := self._noted.get(path)) == new:
             return
         self._noted.pop(path, None)
+        if not new:
+            self._marked.pop(path, None)
         if old and self._by_identity.get(old.identity) == path:
             del self._by_identity[old.identity]
             if new and new.identity not in ("", old.identity):

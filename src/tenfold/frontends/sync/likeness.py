@@ -1,7 +1,8 @@
 """Knowing a left-out thing again when both its name and its identity have changed between two scans.
 
 A save by renaming changes a file's identity. So when one vanishes, a new file beside it that has its name within its
-own stays out, such as `.env.old`.
+own stays out, such as `.env.old`. So does one anywhere that starts with much the same lines, even if the old name is in
+use again.
 
 Other identities are *fickle*. On a disk with no time of birth, such as exFAT, each write changes them. So does a copy,
 FAT's next mount, or overlayfs as it copies something up from a lower layer. There much less of a likeness is enough.
@@ -9,25 +10,41 @@ FAT's next mount, or overlayfs as it copies something up from a lower layer. The
 
 import os
 import re
+import zlib
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
+from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 
-from tenfold.frontends.sync.system import identity_of
+from tenfold.frontends.sync.content import open_file
+from tenfold.frontends.sync.system import identity_at
 from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, name_of, parent_of
 
+MOST_MARKS, MARKED_BYTES = 16, 4096
 _Trait = tuple[str, object, bool]
+
+
+def marks_of(place: str) -> tuple[int, ...]:
+    """Short hashes of a file's first lines. Of a symlink or an unreadable file, none."""
+    with suppress(OSError), open_file(place, buffering=0) as file:
+        lines = filter(None, map(bytes.strip, file.read(MARKED_BYTES).splitlines()))
+        return tuple(dict.fromkeys(map(zlib.crc32, lines)))[:MOST_MARKS]
+    return ()
 
 
 class Likeness:
     """For one scan. `noted` has the identity of each left-out path, and whether it is a directory.
 
-    `others` are the identities of what is synced. `same_inodes` says that the disk has not been mounted anew since.
+    `marks` are those of the files among them, and `others` the identities of what is synced.
+    `same_inodes` says that the disk has not been mounted anew since.
     """
 
     def __init__(
         self,
         top: Path,
         noted: Mapping[str, tuple[str, bool]],
+        marks: Mapping[str, tuple[int, ...]],
         fickle: Container[str],
         others: Iterable[str],
         *,
@@ -35,6 +52,7 @@ class Likeness:
     ) -> None:
         self._top, self._noted, self._same_inodes = top, noted, same_inodes
         self._others = set(filter(None, others))
+        self._marks = marks
         self._by_trait: dict[_Trait, list[str]] = {}
         for path, (identity, is_directory) in noted.items():
             for trait in _traits(path, identity, is_directory):
@@ -51,15 +69,29 @@ class Likeness:
                     continue
                 if self._has_left(former, path, before, trait[0]) and not self._is_other(trait):
                     return former
-        return ""
+        return "" if is_directory else self._former_by_lines(path)
+
+    def _former_by_lines(self, path: str) -> str:
+        """Half of a left-out file's marks are enough, since it has been edited."""
+        marks = marks_of(str(self._top / path)) if self._replaced else ()
+        shared = Counter(former for mark in marks for former in self._replaced.get(mark, ()))
+        return next((at for at, count in shared.most_common() if 2 * count >= len(self._marks[at])), "")
+
+    @cached_property
+    def _replaced(self) -> dict[int, list[str]]:
+        """By each mark, the left-out files that are no longer at their paths."""
+        by_mark: dict[int, list[str]] = {}
+        for path, marks in self._marks.items():
+            if identity_at(str(self._top / path)) != self._noted[path][0]:
+                for mark in marks:
+                    by_mark.setdefault(mark, []).append(path)
+        return by_mark
 
     def _has_left(self, former: str, path: str, before: str, trait: str) -> bool:
         """If its name is in use, it may only have been written to. Then only its inode or its time is a likeness."""
         (was, is_directory), name = self._noted[former], name_of(former)
         place = str(self._top / (child_of(parent_of(path), name) if parent_of(former) == parent_of(before) else former))
-        try:
-            now = identity_of(place, os.lstat(place))
-        except OSError:
+        if not (now := identity_at(place)):
             return True
         if trait not in ("inode", "time") or footing_of(now) == footing_of(was):
             return False

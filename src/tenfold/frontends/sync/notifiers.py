@@ -23,7 +23,7 @@ class Notifier(Protocol):
     doubt: str
     """Why it may miss changes without knowing, if it may."""
 
-    def __init__(self, top: Path, on_change: Callable[[str], None]) -> None: ...
+    def __init__(self, top: Path, on_change: Callable[[str], None], on_rename: Callable[[str, str], None]) -> None: ...
 
     def enter(self, path: str, place: str) -> None:
         """This directory is synced, and is about to be listed. Raises OSError if it cannot be watched."""
@@ -38,14 +38,16 @@ class Notifier(Protocol):
 class Inotify:
     """For Linux, where each directory takes a watch, and a user has only so many."""
 
-    def __init__(self, top: Path, on_change: Callable[[str], None]) -> None:
+    def __init__(self, top: Path, on_change: Callable[[str], None], on_rename: Callable[[str, str], None]) -> None:
         from inotify_simple import INotify, flags
 
         self.doubt = "this disk may be changed from elsewhere, without notice" if _is_shared(top) else ""
         self._mask = flags.CREATE | flags.DELETE | flags.MOVED_FROM | flags.MOVED_TO | flags.MOVE_SELF | flags.ATTRIB
         self._mask |= flags.MODIFY | flags.CLOSE_WRITE | flags.DONT_FOLLOW | flags.ONLYDIR | flags.EXCL_UNLINK
         self._overflow, self._removed = flags.Q_OVERFLOW, flags.IGNORED
-        self._inotify, self._on_change = INotify(), on_change
+        self._inotify, self._on_change, self._on_rename = INotify(), on_change, on_rename
+        self._moving = 0, ""
+        """The cookie and the old path of the last rename."""
         self._paths: dict[int, str] = {}
         self._watches: dict[str, int] = {}
         asyncio.get_running_loop().add_reader(self._inotify.fileno(), self._read)
@@ -75,13 +77,18 @@ class Inotify:
             if event.mask & self._overflow:
                 self._on_change(TOP)
             elif not event.mask & self._removed and (path := self._paths.get(event.wd)) is not None:
-                self._on_change(child_of(path, fold(event.name)) if event.name else path)
+                path = child_of(path, fold(event.name)) if event.name else path
+                if event.cookie and event.cookie == self._moving[0]:
+                    self._on_rename(self._moving[1], path)
+                elif event.cookie:
+                    self._moving = event.cookie, path
+                self._on_change(path)
 
 
 class WholeTree:
     """For Windows and macOS, where one watch covers a tree, and costs the same whatever that holds."""
 
-    def __init__(self, top: Path, on_change: Callable[[str], None]) -> None:
+    def __init__(self, top: Path, on_change: Callable[[str], None], on_rename: Callable[[str, str], None]) -> None:
         from watchdog import events
         from watchdog.observers import Observer
 
@@ -90,9 +97,12 @@ class WholeTree:
 
         class Handler(events.FileSystemEventHandler):
             def on_any_event(self, event: events.FileSystemEvent) -> None:
-                for place in map(os.fsdecode, filter(None, (event.src_path, event.dest_path))):
-                    path = place[len(start) :].replace(os.sep, "/") if place.startswith(start) else TOP
-                    loop.call_soon_threadsafe(on_change, fold(path))
+                places = map(os.fsdecode, filter(None, (event.src_path, event.dest_path)))
+                paths = [fold(at[len(start) :].replace(os.sep, "/")) if at.startswith(start) else TOP for at in places]
+                if len(paths) == 2:
+                    loop.call_soon_threadsafe(on_rename, paths[0], paths[1])
+                for path in paths:
+                    loop.call_soon_threadsafe(on_change, path)
 
         wanted: list[type[events.FileSystemEvent]] = [events.EventsLostEvent, events.FileSystemMovedEvent]
         wanted += events.FileCreatedEvent, events.FileDeletedEvent, events.FileModifiedEvent, events.FileAttribEvent

@@ -44,11 +44,14 @@ class Patterns:
 
     def __init__(self, data: bytes) -> None:
         self.faults: list[str] = []
+        self.lines: list[str] = []
+        """Without comments."""
         on_names: list[tuple[Rule, bytes]] = []
         on_paths: list[tuple[Rule, bytes]] = []
         for number, line in enumerate(self._lines(data), 1):
             if not line or line.startswith("#"):
                 continue
+            self.lines.append(line)
             whole = line.removeprefix("!").encode()
             pattern = whole.removesuffix(b"/")
             try:

@@ -129,6 +129,9 @@ class LocalTree:
         except OSError as error:
             self._skip(TOP, _unreadable(error))
         self.exclusions.end(self.nodes)
+        for path in list(self._watcher.renames):
+            if is_within(path, wanted) and not os.path.lexists(self.on_disk(path)):
+                self._watcher.renames.pop(path, None)
         self.exclusions.keep_hideouts(self.displaced.show(self.exclusions.hideouts, afresh=TOP in wanted))
         if TOP in wanted:
             self.scanned_s = began_s
@@ -204,7 +207,8 @@ class LocalTree:
             is_same = known and known.settled and known.stamp == stamp_of(found) and path not in self._written
             known = known if is_same else None
             identity = known.identity if known else identity_of(place, found)
-            if self.exclusions.judge(path, kind is Kind.DIRECTORY, identity, found.st_ctime_ns, self.nodes):
+            former = self._watcher.renames.pop(path, ())
+            if self.exclusions.judge(path, kind is Kind.DIRECTORY, identity, found.st_ctime_ns, self.nodes, former):
                 return Local(kind, identity=identity, skip=LEFT_OUT)
             if self.rules.fault and path not in self._synced and not is_list(path):
                 raise BadInputError(f"it is new, and waits until {IGNORE_FILE} can be used")

@@ -104,10 +104,12 @@ class Steps:
                 await self._keep_replaced(step, entry)
             elif not is_open:
                 self._note_work(step)
-            await self._remote.check_shared(step.path, entry)
-            with self._sending(step.path, step.local), self._remote.doubting(step.remote.identity):
-                version = step.remote.content.decode()
-                saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=after_upload)
+            with self._sending(step.path, step.local):
+                await self._flush()
+                await self._remote.check_shared(step.path, entry)
+                with self._remote.doubting(step.remote.identity):
+                    version = step.remote.content.decode()
+                    saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=after_upload)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         self._suspicions.note_sent(step.remote.identity, saved.last_change.encode(), is_open=is_open)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
@@ -153,6 +155,7 @@ class Steps:
                 self._note_work(step)
             stack.enter_context(self._remote.changing(holder))
             self._begin_sending(step.path, step.local)
+            await self._flush()
             if step.local.kind is Kind.SYMLINK:
                 entry = await holder.symlink(name, os.fsdecode(step.local.content))
             elif step.local.kind is Kind.DIRECTORY:
@@ -198,6 +201,7 @@ class Steps:
             if not (old and old.names_same(entry)):
                 raise ChangedError
             self._record.begin(step.path, Attempt(to=step.to))
+            await self._flush()
             has_both = new and new.names_same(entry)  # As after a move that was cut off before its last step.
             if has_both and source.cap == target.cap:
                 await source.remove(entry.name, seen=old, recursive=True)
@@ -214,11 +218,17 @@ class Steps:
         entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
         await self._remote.check_shared(step.path, entry)
         self._record.begin(step.path, Attempt(executable=step.local.executable))
+        await self._flush()
         with self._remote.changing(holder):
             await holder.set_attributes(
                 entry.name, mode=_with_execute(entry.mode, step.local.executable), same_as=entry
             )
         self._record.put({step.path: Synced(step.local, replace(step.remote, executable=step.local.executable))})
+
+    async def _flush(self) -> None:
+        """Puts an attempt on disk before it can take effect. Steps that get here together share that."""
+        await asyncio.sleep(0)
+        self._folder.origin.flush()
 
     def _begin_sending(self, path: str, local: Local) -> None:
         self._record.begin(path, Attempt(sent=replace(local, stamp="", settled=False)))

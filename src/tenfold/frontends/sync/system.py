@@ -24,6 +24,8 @@ _UNSUPPORTED = {errno.EINVAL, errno.ENOSYS, errno.ENOTSUP, errno.ENOLCK, errno.E
 _NOT_POSSIBLE = {*_NO_FILE, *_UNSUPPORTED, errno.EACCES, errno.EPERM}
 _STATX = struct.Struct("=I4xQ64xqI164x")
 """Which fields are filled in, the attributes, and the time of birth. See statx(2)."""
+_MOUNT_ID, _STATX_MOUNT = 0x4000, struct.Struct("=I140xQ")
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _FLOCK = struct.Struct("hhqqi0q" if sys.platform == "linux" else "qqihh")
 """Linux has the type first, and the BSDs have the range first. See fcntl(2)."""
 
@@ -37,6 +39,13 @@ def identity_of(path: str, found: os.stat_result) -> str:
     return f"{found.st_ino}:{found.st_mtime_ns if born is None else born}{MOUNTED if attributes & _MOUNT_ROOT else ''}"
 
 
+def identity_at(place: str) -> str:
+    """Empty if there is nothing."""
+    with suppress(OSError):
+        return identity_of(place, os.lstat(place))
+    return ""
+
+
 def keeps_births(path: str) -> bool:
     return _birth(path, os.lstat(path))[0] is not None
 
@@ -45,6 +54,16 @@ def mount_above(place: Path) -> str:
     """The identity of the root of the mount that has this place, if the system tells."""
     identities = (identity_of(str(at), at.lstat()) for at in place.parents)
     return next((identity for identity in identities if identity.endswith(MOUNTED)), "")
+
+
+def mount_of(place: Path) -> str:
+    """What no other mount has had or will have, even of the same disk. Only Linux 6.8 and later tell."""
+    answer = ctypes.create_string_buffer(_STATX.size)
+    if (statx := getattr(_LIBC, "statx", None)) and not statx(_HERE, os.fsencode(place), 0, _MOUNT_ID, answer):
+        filled, number = _STATX_MOUNT.unpack_from(answer.raw)
+        with suppress(OSError):
+            return f"{_BOOT_ID.read_text().strip()}:{number}" if filled & _MOUNT_ID else ""
+    return ""
 
 
 def _birth(path: str, found: os.stat_result) -> tuple[float | None, int]:

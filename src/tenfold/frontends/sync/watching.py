@@ -21,6 +21,7 @@ QUIET_S, LONGEST_S = 0.1, 1.0
 """Changes are passed on after this much quiet, by when an editor has done its renaming, or else after this long."""
 TRUSTED_S, DOUBTED_S, FAILED_S = 300.0, 30.0, 10.0
 """From one full scan's end to the next. No system reports every change, such as those made through a memory map."""
+MOST_RENAMES = 16
 _LIMITS: dict[int | None, str] = {
     errno.ENOSPC: "the system has run out of watches; raise fs.inotify.max_user_watches",
     errno.EMFILE: "the system has run out of watchers; raise fs.inotify.max_user_instances",
@@ -43,6 +44,8 @@ class Watcher:
         self._polled: dict[str, tuple[str, str]] = {}
         """By path, the place and stamp of each file that may change without a notice."""
         self._polled_at = system.now()
+        self.renames: dict[str, tuple[str, ...]] = {}
+        """The paths that things have had, by the one that each has now. The scan takes them out."""
 
     @property
     def fault(self) -> str:
@@ -85,7 +88,7 @@ class Watcher:
     async def run(self, on_changes: Callable[[Iterable[str]], None]) -> None:
         while True:
             try:
-                notifier = self._kind(self._top, self._on_change)
+                notifier = self._kind(self._top, self._on_change, self._on_rename)
             except OSError as error:
                 self._failures = {TOP: _explain(error)}
             else:
@@ -123,6 +126,11 @@ class Watcher:
     def _is_scan_due(self) -> bool:
         pause_s = FAILED_S if self._failures else DOUBTED_S if self.doubt else TRUSTED_S
         return self._scanned_at is not None and system.now() > self._scanned_at + pause_s
+
+    def _on_rename(self, old: str, new: str) -> None:
+        earlier = self.renames.pop(old, ())
+        if OWN_FOLDER not in (old.partition("/")[0], new.partition("/")[0]):
+            self.renames[new] = old, *earlier[:MOST_RENAMES]
 
     def _on_change(self, path: str) -> None:
         if path.partition("/")[0] != OWN_FOLDER:

@@ -1,0 +1,14 @@
+# A colleague who removed a line from the list got the member's new files
+
+**Found by:** a review of the threat model.
+
+**How it showed:** A colleague emptied `.tenfoldignore`. The member then made `new.key`, and it was sent.
+
+**Cause:** Only what a line had already left out was remembered.
+
+**Fix:** A device keeps each list that a fetch or a colleague's deletion has weakened. A new file that such a list names is
+kept out just before it would be added, so the colleague's own files still arrive. Releasing one ends that line.
+
+**Cost:** After a line is removed on purpose, each other device must release one file for it.
+
+**Test:** `tests/sync/test_withdrawn_lines.py`.

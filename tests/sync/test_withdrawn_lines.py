@@ -1,0 +1,53 @@
+"""A line that someone else takes out of the list still holds for this device's new files."""
+
+import pytest
+
+from tests.live_grid import tenfold as run
+from tests.sync.test_left_out import LIST, SECRET
+
+
+@pytest.fixture(autouse=True)
+def listed(a):
+    a.write({LIST: b"*.key\n!public.key\n/private\n", "x": b"x"})
+    a.once()
+
+
+@pytest.mark.parametrize("change", [b"", b"*.key\n!public.key\n/private\n!*\n", None])
+def test_a_colleague_who_removes_a_line_gets_no_file_that_is_made_later(a, root, on_grid, change):
+    (root / LIST).remove() if change is None else (root / LIST).put(change)
+    a.once()
+    a.write({"new.key": SECRET, "private/diary": SECRET, "public.key": b"public"})
+    a.once()
+    assert on_grid().keys() - {LIST} == {"x", "public.key"}
+    assert a.status()["kept_out"] == {"new.key": f"{LIST}, line 1: *.key", "private": f"{LIST}, line 3: /private"}
+
+
+def test_the_colleagues_own_files_arrive_and_can_be_edited(a, root, on_grid):
+    (root / LIST).put(b""), (root / "private").mkdir(), (root / "private/theirs").create(b"theirs")
+    a.once()
+    a.write({"private/theirs": b"edited", "private/diary": SECRET})
+    a.once()
+    assert on_grid() == {LIST: b"", "x": b"x", "private/theirs": b"edited"}
+
+
+def test_releasing_one_file_ends_its_line_and_no_other(a, root, on_grid):
+    (root / LIST).put(b"")
+    a.once()
+    a.write({"first.key": b"1"})
+    a.once()
+    run("sync", "--release", a / "first.key")
+    a.once()
+    a.write({"second.key": b"2", "private/diary": SECRET})
+    a.once()
+    assert on_grid().keys() == {LIST, "x", "first.key", "second.key"}
+
+
+@pytest.mark.parametrize("command", [f"echo /private > {LIST}", f"rm {LIST}"])
+def test_a_line_that_the_member_removes_ends_at_once(a, root, on_grid, command):
+    (root / LIST).open().append(b"*.log\n")
+    a.once()
+    a.shell(command)
+    a.once()
+    a.write({"new.key": b"new"})
+    a.once()
+    assert "new.key" in on_grid()
