@@ -55,23 +55,6 @@ def test_a_folder_with_a_read_cap_waits_for_a_database_that_a_mount_has_locked(a
     assert not (b / "db").exists()
 
 
-@known("a directory's time is not synced")
-def test_a_directory_keeps_its_time(a, b):
-    a.write({"d/x": b"x"})
-    os.utime(a / "d", (10**9, 10**9))
-    a.once(), b.once()
-    assert (b / "d").stat().st_mtime == 10**9
-
-
-@known("a file's time travels only with its content")
-def test_a_change_of_a_files_time_alone_is_synced(a, b):
-    a.write({"f": b"f"})
-    a.once(), b.once()
-    os.utime(a / "f", (10**9, 10**9))
-    a.once(), b.once()
-    assert (b / "f").stat().st_mtime == 10**9
-
-
 @known("each attempt to add a file draws a new key")
 async def test_an_interrupted_upload_of_a_new_file_is_resumed(a, monkeypatch):
     async def cut_off(file, *arguments, **options):

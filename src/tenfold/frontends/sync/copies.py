@@ -128,6 +128,8 @@ class Origin:
         if local[TOP].skip:
             return
         synced, notes = self._record.synced, self._record.notes
+        if self._last_sign_at is None or notes.get("folder") != self._notes["folder"]:
+            self._record.put_times(dict.fromkeys(self._record.times))  # A copy, or FAT's next mount, may shift them.
         if self._may_be_copy:
             self._may_be_copy = False
             self._record.put({path: None for path in self._differing(local) if self._may_be_older(path, local[path])})

@@ -30,6 +30,7 @@ from tenfold.frontends.sync.status import CHECKING, Status, describe, warnings_o
 from tenfold.frontends.sync.steps import Steps
 from tenfold.frontends.sync.sweep import Sweep
 from tenfold.frontends.sync.system import make_durable
+from tenfold.frontends.sync.times import Timekeeper
 from tenfold.frontends.sync.trees import LEFT_OUT, LINKED, TOP, Synced
 from tenfold.frontends.sync.watching import TRUSTED_S, Watcher
 from tenfold.frontends.sync.workers import PASSING_PAUSE_S, Workers, paths_of
@@ -61,6 +62,7 @@ class Engine:
         )
         self.remote = RemoteTree(grid, trail, self._record.synced, self._record.attempts, place)
         self._workers = Workers(Steps(folder, self.local, self.remote).run, self._on_ended, self.local.open_files)
+        self._timekeeper = Timekeeper(self._record, self.local, self.remote, keeps_ctime=folder.keeps_ctime)
         self._patience = Patience()
         self._refilling = Refilling(self._record)
         self._dirty = {TOP}
@@ -168,10 +170,11 @@ class Engine:
             await self._make_durable(notes)
             self._record.put({step.path: _agreement(step) for step in self._workers.free(notes)})
             steps = self._steps()
+        busy = self._workers.busy
+        steps += self._timekeeper.steps(steps, busy)
+        steps = [step for step in steps if step.do not in _NOTES and not self._is_withdrawn(step, busy)]
         self._folder.origin.flush()
         await self._bring_back()
-        busy = self._workers.busy
-        steps = [step for step in steps if step.do not in _NOTES and not self._is_withdrawn(step, busy)]
         self._workers.keep_failures_of(steps)
         return steps
 

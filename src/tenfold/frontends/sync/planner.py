@@ -1,4 +1,4 @@
-"""What to do next, as a pure function of the three trees. Every rule of a synced folder is here.
+"""What to do next, as a pure function of the three trees. Every rule of a synced folder is here, but for `times.py`.
 
 A side has *changed* a path if its node differs from the one that it had when the sides last agreed.
 
@@ -73,6 +73,8 @@ class Do(enum.Enum):
     MOVE_ASIDE = "give it a conflict name, because both sides have renamed it"
     MODE_REMOTE = "set the mode on the grid"
     MODE_LOCAL = "set the mode in the folder"
+    TIME_REMOTE = "set the time on the grid"
+    TIME_LOCAL = "set the time in the folder"
     SET_ASIDE = "give it a conflict name"
 
 

@@ -18,7 +18,7 @@ from msgspec.structs import astuple
 
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, is_unknown, is_within
+from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, Times, is_unknown, is_within
 
 FORMAT = 1
 RECORD_FILE = "synced.db"
@@ -30,6 +30,8 @@ PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS synced (path TEXT PRIMARY KEY, node BLOB) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS attempts (path TEXT, attempt BLOB, PRIMARY KEY (path, attempt));
 CREATE TABLE IF NOT EXISTS notes (key TEXT PRIMARY KEY, value BLOB);
+CREATE TABLE IF NOT EXISTS times (path TEXT PRIMARY KEY, times BLOB) WITHOUT ROWID;
+DELETE FROM times WHERE path NOT IN (SELECT path FROM synced);
 CREATE TABLE IF NOT EXISTS past (content BLOB UNIQUE);
 DELETE FROM past WHERE rowid <= (SELECT max(rowid) FROM past) - {MOST_PAST};
 PRAGMA user_version = {FORMAT};
@@ -96,6 +98,7 @@ class Record:
         with self._explaining():
             self._connection.executescript(_TABLES)
             self.synced = {path: _decode(node) for path, node in self._run("SELECT * FROM synced")}
+            self.times = {path: Times(*msgspec.json.decode(raw)) for path, raw in self._run("SELECT * FROM times")}
             self.notes: dict[str, bytes] = dict(self._run("SELECT * FROM notes"))
             self.attempts: dict[str, list[Attempt]] = {}
             for path, raw in self._run("SELECT * FROM attempts ORDER BY rowid"):
@@ -137,8 +140,25 @@ class Record:
             nodes |= {to + path[len(top) :]: node for path, node in old.items()}
             carried = {to + at[len(top) :]: [one for one in self.attempts[at] if not one.to] for at in attempts}
             attempts |= {path: [] for path in nodes if path in self.attempts} | carried
+        times = {to + path[len(top) :]: self.times[path] for path in old.keys() & self.times.keys()} if to else {}
         self._write(nodes, attempts | {top: list(begun)} if begun else attempts)
+        self.put_times(times)
         return old
+
+    def put_times(self, times: Mapping[str, Times | None]) -> None:
+        """They go when their paths are forgotten."""
+        if times:
+            with self._explaining(), self._connection:
+                self._run("BEGIN")
+                self._write_times(times)
+            _update(self.times, times)
+
+    def _write_times(self, times: Mapping[str, Times | None]) -> None:
+        for path, one in times.items():
+            if one:  # As text, since SQLite's numbers end in the year 2262.
+                self._run("REPLACE INTO times VALUES (?, ?)", (path, msgspec.json.encode(one)))
+            else:
+                self._run("DELETE FROM times WHERE path = ?", (path,))
 
     def forget_missing(self, present: Container[str]) -> None:
         """So that what the folder lacks is fetched, and not taken for deleted."""
@@ -158,8 +178,10 @@ class Record:
         self._run("REPLACE INTO attempts VALUES (?, ?)", (path, _encode_attempt(attempt)))
 
     def _write(self, nodes: Mapping[str, Synced | None], attempts: Mapping[str, list[Attempt]]) -> None:
+        timeless = dict.fromkeys(path for path, node in nodes.items() if not node and path in self.times)
         with self._explaining(), self._connection:
             self._run("BEGIN")
+            self._write_times(timeless)
             for path, node in nodes.items():
                 was = self.synced.get(path)
                 if was and was.local.size and not (node and node.local.content == was.local.content):
@@ -173,6 +195,7 @@ class Record:
                 for attempt in left:
                     self._add_attempt(path, attempt)
         _update(self.synced, nodes)
+        _update(self.times, timeless)
         _update(self.attempts, attempts)
 
     def note(self, key: str, value: bytes | None) -> None:

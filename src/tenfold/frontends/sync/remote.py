@@ -190,6 +190,13 @@ class RemoteTree:
         self.suspect(identity_of(directory.cap))
         self.announce(identity_of(directory.cap))
 
+    def time_of(self, path: str) -> int | None:
+        """None until it has been read."""
+        stat = self.stats.get((node := self.nodes[path]).identity)
+        if not (stat and stat.header) or (node.kind is Kind.FILE and stat.last_change != node.content.decode()):
+            return None
+        return self.entries[path].modified_ns(stat)
+
     def spelling(self, path: str) -> str:
         return self.entries[path].name if path in self.entries else name_of(path)
 

@@ -73,6 +73,8 @@ class LocalTree:
         self.displaced = Displaced(synced, self.nodes, self.on_disk, self._private)
         self.open_files: set[str] = set()
         """The paths of those that were open for writing, or may have been, when they were last read."""
+        self.directory_times: dict[str, tuple[int, int]] = {}
+        """The mtime and ctime of each directory, when it was last listed."""
         self._trusts_record = trusts_record
         self._written: Container[str] = ()
         self._names: dict[str, dict[str, str]] = {}
@@ -163,10 +165,11 @@ class LocalTree:
             directory, only = waiting.pop()
             self._watcher.enter(directory, place := self.on_disk(directory))
             try:
-                listed = os.listdir(place)
+                listed, found = os.listdir(place), os.lstat(place)
             except OSError as error:
                 self._skip(directory, _unreadable(error))
                 continue
+            self.directory_times[directory] = found.st_mtime_ns, found.st_ctime_ns
             names, twins = {}, set()
             for spelling in listed:
                 if (name := fold(spelling)) in names:
@@ -275,6 +278,7 @@ class LocalTree:
             self.nodes.pop(path := waiting.pop(), None)
             self.open_files.discard(path)
             if path in self._names:
+                self.directory_times.pop(path, None)
                 self._watcher.leave(path)
             waiting += (child_of(path, name) for name in self._names.pop(path, ()))
 

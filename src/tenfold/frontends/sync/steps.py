@@ -41,7 +41,8 @@ from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
-from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, parent_of
+from tenfold.frontends.sync.times import LATEST_NS, of_directory
+from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, parent_of
 from tenfold.frontends.sync.undoing import Suspicions
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
 
@@ -74,6 +75,8 @@ class Steps:
             Do.MOVE_ASIDE: self._move_aside,
             Do.MODE_REMOTE: self._mode_remote,
             Do.MODE_LOCAL: self._mode_local,
+            Do.TIME_REMOTE: self._time_remote,
+            Do.TIME_LOCAL: self._time_local,
             Do.SET_ASIDE: self._set_aside,
             Do.MERGE: self._merge,
         }
@@ -113,6 +116,7 @@ class Steps:
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         self._suspicions.note_sent(step.remote.identity, saved.last_change.encode(), is_open=is_open)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
+        self._record.put_times({step.path: Times(mtime_ns, saved.modified_ns)})
 
     async def _keep_replaced(self, step: Step, entry: Entry) -> None:
         async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
@@ -168,6 +172,7 @@ class Steps:
                     version = saved.last_change
         await check_holder()
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
+        self._record.put_times({step.path: Times(mtime_ns if step.local.kind is Kind.FILE else None, mtime_ns)})
 
     async def _remove_remote(self, step: Step) -> None:
         assert step.remote
@@ -224,6 +229,36 @@ class Steps:
                 entry.name, mode=_with_execute(entry.mode, step.local.executable), same_as=entry
             )
         self._record.put({step.path: Synced(step.local, replace(step.remote, executable=step.local.executable))})
+
+    async def _time_remote(self, step: Step) -> None:
+        assert step.remote
+        entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        await self._remote.check_shared(step.path, entry)
+        if not (seen := self._remote.stats.get(step.remote.identity)):
+            raise ChangedError
+        mtime_ns = (found := self._as_planned(step)).st_mtime_ns
+        with self._remote.changing(holder):
+            held_ns = max(-LATEST_NS, min(mtime_ns, LATEST_NS))
+            entry = await holder.set_attributes(entry.name, mtime_ns=held_ns, stat=seen, same_as=entry)
+        self._note_times(step, found, entry, held_ns)
+
+    def _as_planned(self, step: Step) -> os.stat_result:
+        assert step.local
+        self._check.place(step)
+        found = os.lstat(self._local.on_disk(step.path))
+        if step.local.kind is Kind.FILE:
+            is_same = stamp_of(found) == step.local.stamp
+        else:
+            is_same = (found.st_mtime_ns, found.st_ctime_ns) == self._local.directory_times.get(step.path)
+        if not is_same:
+            raise ChangedError
+        return found
+
+    def _note_times(self, step: Step, found: os.stat_result, entry: Entry, remote_ns: int) -> None:
+        times = Times(found.st_mtime_ns, remote_ns)
+        if entry.kind is Kind.DIRECTORY:
+            times = of_directory(found.st_mtime_ns, found.st_ctime_ns, entry, keeps_ctime=self._folder.keeps_ctime)
+        self._record.put_times({step.path: times})
 
     async def _flush(self) -> None:
         """Puts an attempt on disk before it can take effect. Steps that get here together share that."""
@@ -302,7 +337,10 @@ class Steps:
             else:
                 attributes.inherit(incoming, os.path.dirname(place), entry.mode & 0o777 | 0o600)
             theirs = replace(theirs, executable=bool(os.lstat(incoming).st_mode & stat.S_IXUSR))
+            mtime_ns = os.lstat(incoming).st_mtime_ns
             await self._install(step, place, incoming, theirs, remote)
+            if not os.path.lexists(incoming):  # It has been put in place.
+                self._record.put_times({step.path: Times(mtime_ns, mtime_ns)})
 
     @asynccontextmanager
     async def _fetched(self, path: str, entry: Entry, like: str | None) -> AsyncIterator[tuple[str, Local, Remote]]:
@@ -377,6 +415,7 @@ class Steps:
         local = Local(entry.kind, step.remote.content, local_identity_of(place, os.lstat(place)))
         await _make_durable(place)
         self._record.put({step.path: Synced(local, step.remote)})
+        self._record.put_times({step.path: Times(0, None)})
 
     async def _remove_local(self, step: Step) -> None:
         assert step.local
@@ -416,6 +455,19 @@ class Steps:
         executable = _set_execute(place, step.remote.executable)
         await _make_durable(place)
         self._record.put({step.path: Synced(replace(step.local, executable=executable, settled=False), step.remote)})
+
+    async def _time_local(self, step: Step) -> None:
+        assert step.remote
+        await self._check.around(step, step.path)
+        entry = self._remote.entry(step.path, step.remote)
+        if (mtime_ns := self._remote.time_of(step.path)) is None:
+            raise ChangedError
+        found, place = self._as_planned(step), self._local.on_disk(step.path)
+        with suppress(PermissionError, OverflowError):  # Only its owner may, and not every disk holds every time.
+            os.utime(place, ns=(found.st_atime_ns, mtime_ns))
+        found = os.lstat(place)
+        await _make_durable(place)
+        self._note_times(step, found, entry, mtime_ns)
 
     async def _set_aside(self, step: Step) -> None:
         assert step.local

@@ -4,6 +4,7 @@ A tree maps paths to nodes. A path is names in Unicode's form NFC, joined by sla
 """
 
 from collections.abc import Container, Iterator
+from typing import NamedTuple
 
 import msgspec
 
@@ -56,6 +57,13 @@ class Synced(msgspec.Struct, frozen=True, gc=False):
 
     local: Local
     remote: Remote
+
+
+class Times(NamedTuple):
+    """Of one path, in ns. None marks the side on which a directory is new, and whose time the other is to get."""
+
+    local: int | None
+    remote: int | None
 
 
 class Attempt(msgspec.Struct, frozen=True, gc=False):
