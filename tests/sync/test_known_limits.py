@@ -5,12 +5,9 @@ import os
 
 import pytest
 
-import tenfold
 from tenfold.client.api.file import File
-from tenfold.client.directory.removing import lease_cap
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.planner import Do
-from tests.sync.test_databases import make
 from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
 
@@ -43,16 +40,6 @@ def test_a_file_that_is_moved_out_of_a_left_out_directory_stays_out(a, on_grid):
     (a / "private/diary").rename(a / "diary")
     a.once()
     assert SECRET not in on_grid().values()
-
-
-@known("a read cap does not lead to the lease of a mount")
-def test_a_folder_with_a_read_cap_waits_for_a_database_that_a_mount_has_locked(a, b, root, live):
-    make(a, "MEMORY")
-    with tenfold.connect_blocking(live.home) as grid:
-        grid.create(b"locked", cap=lease_cap((root / "db").cap()))
-    b.cap = str(root.cap().read_cap())
-    b.once(code=None)
-    assert not (b / "db").exists()
 
 
 @known("each attempt to add a file draws a new key")

@@ -303,3 +303,10 @@ async def test_a_watched_file_that_is_replaced_and_given_any_name_between_two_sc
         (tmp_path / "new.tmp").write_bytes(b"new"), (tmp_path / "new.tmp").rename(tmp_path / "other")
         await until(lambda: "other" in tree.nodes and "second" in tree.nodes and tree.nodes["second"].skip)
         assert not tree.nodes["other"].skip
+
+
+@pytest.mark.parametrize("name", [".tenfold-0123456789ab", ".payroll.db.a8Xk2p", ".env.a8Xk2p"])
+def test_an_unfinished_copy_of_a_left_out_file_stays_out(tmp_path, name):
+    (tmp_path / LIST).write_text("payroll.db\n.env\nenv"), (tmp_path / name).write_bytes(SECRET)
+    (tmp_path / ".env.sample").write_bytes(b"sample"), (tmp_path / ".notes.backup").write_bytes(b"notes")
+    assert Scanned(tmp_path).offered() == {b"sample", b"notes"}

@@ -30,6 +30,7 @@ class Tag(IntEnum):
     ANCESTORS = 134
     FORMER = 136
     TRASH = 140
+    LEASE = 150
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

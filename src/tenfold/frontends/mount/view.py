@@ -19,6 +19,7 @@ from tenfold.errors import ConflictError, NotFoundError, UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.frontends.masked_caps import lease_section
 from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
 from tenfold.frontends.mount.pinning import pinned_through_sleep
@@ -238,8 +239,14 @@ class View:
         def unchanged(draft: Draft) -> bool:
             return bool(draft.snapshot and self.shows(draft.snapshot))
 
+        def show_lease(draft: Draft) -> None:
+            """A synced folder with only a read cap then sees that this version may be in mid-transaction."""
+            if locked:
+                draft.sections[Tag.LEASE] = lease_section(self.file.content_cap)
+
         async def append(draft: Draft) -> None:
             nonlocal overtaken
+            show_lease(draft)
             overtaken |= not unchanged(draft)
             if locked and draft.snapshot and draft.snapshot.header.index != self.index:
                 raise ConflictError("another device has replaced the file since it was locked here")
@@ -248,6 +255,7 @@ class View:
             await changes.write_to(draft, self._saved_size, draft.size - self._saved_size)
 
         async def change(draft: Draft) -> None:
+            show_lease(draft)
             if not unchanged(draft):
                 raise ConflictError("another device has changed the file since it was opened here")
             if draft.size and not changes.kept and (content := changes.whole_content()):

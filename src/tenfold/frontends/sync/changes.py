@@ -22,8 +22,8 @@ from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, ReadCap, WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.format.crypto import tagged_hash, xor
 from tenfold.format.sections import Tag
+from tenfold.frontends.masked_caps import CHANGE_LOG, masked, revealed
 
 HINT_DIGITS = 16
 RETRY_S, REFUSED_S = 3.0, 30.0
@@ -35,7 +35,7 @@ KEPT_RECORDS = (CHUNK_BYTES - _COUNT.size) // _RECORD.size
 def log_of(directory: File) -> ReadCap | None:
     """As of the directory's version that was last read."""
     section = directory.latest.header.section(Tag.CHANGE_LOG) if directory.latest else b""
-    return ReadCap(_masked(section, directory.cap)) if len(section) == ReadCap.body_bytes else None
+    return revealed(CHANGE_LOG, section, directory.cap)
 
 
 class ChangeLogs:
@@ -110,7 +110,7 @@ class ChangeLogs:
 
     async def _make(self, cap: WriteCap) -> None:
         async def point(draft: Draft) -> None:
-            draft.sections[Tag.CHANGE_LOG] = _masked(cap.read_cap().body, self._top.cap)
+            draft.sections[Tag.CHANGE_LOG] = masked(CHANGE_LOG, cap.read_cap().body, self._top.cap)
             draft.modified_us = draft.base.modified_ns // 1000
 
         await self._grid.create(_COUNT.pack(0), cap=cap)
@@ -123,12 +123,6 @@ class ChangeLogs:
             on_hints(None)
         elif hints := {hint.hex() for writer, hint in records[len(records) - new :] if writer != self._writer}:
             on_hints(hints)
-
-
-def _masked(cap: bytes, directory: Cap) -> bytes:
-    """Hides or reveals it. A directory only ever has one log, so no mask is used for two."""
-    key = directory.read_cap().read_key
-    return xor(cap, tagged_hash("change-log-mask", key + b"\0") + tagged_hash("change-log-mask", key + b"\1"))
 
 
 def _parse(raw: bytes) -> tuple[int, list[tuple[bytes, bytes]]]:

@@ -7,13 +7,17 @@ device: beside another device's copy, they would be played into it. See https://
 import os
 from contextlib import suppress
 
+from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.removing import lease_cap
 from tenfold.errors import NotFoundError
-from tenfold.format.caps import WriteCap
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+from tenfold.frontends.masked_caps import LEASE, revealed
 from tenfold.frontends.sync.content import open_file
 from tenfold.frontends.sync.system import is_locked
 
@@ -118,11 +122,19 @@ async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
 
 
 async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry) -> bool:
-    if isinstance(entry.cap, WriteCap):
-        with suppress(NotFoundError):
-            lease = await grid.file(lease_cap(entry.cap)).stat()
+    with suppress(NotFoundError):
+        if entry.cap and (cap := await _lease_of(grid.file(entry.cap))):
+            lease = await grid.file(cap).stat()
             if lease.size and grid.peers.host.wall_us() / 1e6 - lease.modified_ns / 1e9 < ABANDONED_S:
                 return True
     logs = await holder.get_each([entry.name + ending for ending in _LOGS])
     starts = [await start_on_grid(grid, log) or b"" for log in logs]
     return any(map(bytes.startswith, starts, _LOGS.values()))
+
+
+async def _lease_of(file: File) -> Cap | None:
+    """A link may lead through a pointer, and the lease belongs to the file that has the content."""
+    stat = file.last_seen or await file.stat()
+    if isinstance(cap := file.content_cap, WriteCap):
+        return lease_cap(cap)
+    return revealed(LEASE, Header.parse(stat.header).section(Tag.LEASE), cap)

@@ -14,13 +14,16 @@ from contextlib import suppress
 from pathlib import Path
 
 from tenfold.frontends.sync.patterns import Patterns
-from tenfold.frontends.sync.trees import name_of
+from tenfold.frontends.sync.trees import child_of, name_of, parent_of
 
 OWN_FOLDER = ".tenfold-sync"
 IGNORE_FILE = ".tenfoldignore"
 MAX_LIST_BYTES = 250_000
 DEFAULT = "a default rule"
 CONFLICT = re.compile(r" \(conflict (from [^/]* \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)(?=[^/]*$)")
+
+_BY_RSYNC = re.compile(r"\.(.+)\.(?![a-z]+$)[0-9A-Za-z]{6}")
+"""What rsync calls a file while it writes it. A plain word at the end, as in `.env.sample`, is hardly ever random."""
 
 _DEFAULTS = rb"""
 *~
@@ -47,6 +50,8 @@ desktop.ini
 .fuse_hidden*
 .nfs????????*
 .tenfold-sync
+.tenfold-????????????
+.tenfold-????????/
 /.Trash-*/
 /lost+found/
 /$RECYCLE.BIN/
@@ -132,5 +137,9 @@ class Rules:
             if (rule := patterns.match(path, is_directory)) and rule.leaves_out:
                 return f"{name}, line {rule.number}: {rule.line[:200]}"
             taken_in |= bool(rule)
+        if not (taken_in or is_directory) and (written := _BY_RSYNC.fullmatch(name_of(path))):
+            names = (child_of(parent_of(path), name) for name in (written[1], f".{written[1]}"))
+            if reason := next(filter(None, (self._rule_for(name, False) for name in names)), ""):
+                return reason
         rule = None if taken_in else _DEFAULT_PATTERNS.match(path, is_directory)
         return f"{DEFAULT}: {rule.line}" if rule and rule.leaves_out else ""

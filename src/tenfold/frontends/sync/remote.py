@@ -190,6 +190,17 @@ class RemoteTree:
         self.suspect(identity_of(directory.cap))
         self.announce(identity_of(directory.cap))
 
+    def is_hard_linked(self, entry: Entry) -> bool:
+        """Whether the tree has this file under another name too. A mere link is meant to follow its edits."""
+        if not (entry.register and entry.cap):
+            return False
+        identity = identity_of(entry.cap)
+        paths = (at for at, node in self.nodes.items() if node.identity == identity)
+        names = {
+            (self.nodes[parent_of(at)].identity, name_of(at)) for at in paths if self.entries.get(at, entry).counted
+        }
+        return len(names) > 1  # A directory that has two names shows each of its own twice.
+
     def time_of(self, path: str) -> int | None:
         """None until it has been read."""
         stat = self.stats.get((node := self.nodes[path]).identity)

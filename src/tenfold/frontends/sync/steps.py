@@ -25,6 +25,7 @@ from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.moving import mark_unfinished
+from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.trash import remove_unless_changed
 from tenfold.client.local.source import Data
 from tenfold.client.read.reuse import stream_like
@@ -44,6 +45,7 @@ from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.times import LATEST_NS, of_directory
 from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, parent_of
 from tenfold.frontends.sync.undoing import Suspicions
+from tenfold.frontends.sync.uploading import upload
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
 
 log = logging.getLogger(__name__)
@@ -103,6 +105,8 @@ class Steps:
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
             if databases.may_be_database(databases.start_of(place)):
                 await self._check.idle_on_grid(step.path, entry)
+            if self._remote.is_hard_linked(entry):
+                return await self._send_apart(step, entry, data, mtime_ns)
             if self._suspicions.may_be_restore(step, place, is_open=(is_open := self._may_be_open(place))):
                 await self._keep_replaced(step, entry)
             elif not is_open:
@@ -117,6 +121,34 @@ class Steps:
         self._suspicions.note_sent(step.remote.identity, saved.last_change.encode(), is_open=is_open)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
         self._record.put_times({step.path: Times(mtime_ns, saved.modified_ns)})
+
+    async def _send_apart(self, step: Step, entry: Entry, data: Data, mtime_ns: int) -> None:
+        """The folder shows a hard link's names as separate files, so the edited one gets a file of its own."""
+
+        async def check() -> None:
+            await self._remote.check_shared(step.path, entry)
+            self._check.still_allowed(step.path)
+            with self._remote.doubting(seen.identity):
+                if (await self._grid.file(entry.write_cap).stat()).last_change != seen.content.decode():
+                    raise ChangedError
+
+        async def take_name(rows: Rows, new: Entry) -> None:
+            old = await rows.found(entry.name, entry)
+            await rows.set(entry.name, new.but(mode=old.mode))
+            await rows.trash(old)  # Its other names may have gone meanwhile.
+
+        assert step.local and step.remote
+        seen, holder = step.remote, self._remote.holder(step.path)
+        check_holder = partial(self._remote.check_shared, parent := parent_of(step.path), self._remote.entries[parent])
+        new = holder.new_entry(entry.name, Kind.FILE, entry.mode)
+        with self._sending(step.path, step.local), self._remote.changing(holder):
+            await self._flush()
+            await check()
+            saved = await upload(holder, new, data, mtime_ns, take_name, check)
+        self._remote.note(identity_of(new.write_cap), saved)
+        await check_holder()
+        self._agree(step, step.local, node_of(new, saved.last_change))
+        self._record.put_times({step.path: Times(mtime_ns, mtime_ns)})
 
     async def _keep_replaced(self, step: Step, entry: Entry) -> None:
         async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):

@@ -25,6 +25,7 @@ from tenfold.frontends.sync.recent import PAUSE_S, key_of
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.remote import RemoteTree, node_of
 from tenfold.frontends.sync.trees import Local
+from tenfold.frontends.sync.uploading import upload
 from tenfold.frontends.sync.workers import LARGE_BYTES
 
 _AT_ONCE = 16
@@ -79,16 +80,9 @@ def is_work(step: Step) -> bool:
 async def keep(holder: Directory, entry: Entry, place: str) -> str:
     """Puts the file at `place` in the trash, as a conflict copy of the entry that never has a name. Returns its key."""
 
-    async def trash(rows: Rows) -> None:
-        await rows.receive(arrival)
-        await rows.trash(copy.timed(os.lstat(place).st_mtime_ns, arrival.file.last_seen))
-
     copy = holder.new_entry(conflict_name(entry.name), Kind.FILE, entry.mode)
-    with preparing():
-        async with holder.expecting_each([copy], replace=True) as (arrival,):
-            with open(place, "rb") as data:
-                await arrival.file.create(data, None, new_key=True)
-            await holder.edit(trash)
+    with preparing(), open(place, "rb") as data:
+        await upload(holder, copy, data, os.lstat(place).st_mtime_ns, Rows.trash)
     return key_of(copy.name, node_of(copy))
 
 

@@ -1,0 +1,39 @@
+"""Names that are hard links on the grid are separate files in the folder."""
+
+import pytest
+
+from tests.sync.test_left_out import sync
+
+
+@pytest.fixture(autouse=True)
+def linked(a, b, root):
+    (root / "now").create(b"Monday's"), (root / "snapshot").mkdir()
+    (root / "snapshot/now").link(root / "now")
+    sync(a, b)
+
+
+def test_an_edit_leaves_the_other_name_alone(a, b, root, on_grid):
+    a.write({"now": b"Tuesday's"})
+    sync(a, a, b)
+    assert a.files() == b.files() == on_grid() == {"now": b"Tuesday's", "snapshot/now": b"Monday's"}
+    assert not root.trash()
+
+
+def test_both_names_can_be_edited_at_once(a, b, on_grid):
+    a.write(files := {"now": b"one", "snapshot/now": b"another"})
+    sync(a, b)
+    assert a.files() == b.files() == on_grid() == files
+
+
+def test_two_edits_of_one_name_are_a_conflict(a, b, on_grid):
+    a.write({"now": b"mine"}), b.write({"now": b"theirs"})
+    sync(a, b, a)
+    assert a.files() == b.files() == on_grid() and sorted(on_grid().values()) == [b"Monday's", b"mine", b"theirs"]
+
+
+def test_an_edit_reaches_a_name_outside_the_directory(make_device, root, on_grid):
+    (c := make_device("c")).cap += "/snapshot"
+    c.once()
+    c.write({"now": b"shared"})
+    c.once()
+    assert on_grid() == {"now": b"shared", "snapshot/now": b"shared"}
