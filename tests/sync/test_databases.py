@@ -106,8 +106,10 @@ class TestWithAMount:
         assert rows(a / "db") == ["first", "bob"]
 
     @pytest.mark.parametrize("mode", ["DELETE", "MEMORY"])
-    def test_a_transaction_there_is_not_fetched_before_its_commit(self, a, root, mount, mode):
+    @pytest.mark.parametrize("only_reads", [False, True])
+    def test_a_transaction_there_is_not_fetched_before_its_commit(self, a, root, mount, mode, only_reads):
         make(a, mode)
+        a.cap = str(root.cap().read_cap()) if only_reads else a.cap
         with connect(mount / "db", mode) as bob:
             bob.execute("BEGIN")
             bob.executemany("INSERT INTO t VALUES (?)", ROWS)

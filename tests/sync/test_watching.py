@@ -116,7 +116,10 @@ async def test_a_watch_that_dies_is_reported_and_made_again(tmp_path, monkeypatc
 
 async def test_a_notifier_that_cannot_be_trusted_is_backed_by_scans(tmp_path, monkeypatch):
     monkeypatch.setattr(watching, "DOUBTED_S", 0.5)
-    async with watched(tmp_path, lambda top, _: WholeTree(top, lambda path: None)) as (tree, watcher):
+    async with watched(tmp_path, lambda top, *_: WholeTree(top, lambda path: None, lambda *paths: None)) as (
+        tree,
+        watcher,
+    ):
         (tmp_path / "x").touch()
         await until(lambda: "x" in tree.nodes)
         assert "does not tell" in watcher.doubt

@@ -196,9 +196,8 @@ class RemoteTree:
             return False
         identity = identity_of(entry.cap)
         paths = (at for at, node in self.nodes.items() if node.identity == identity)
-        names = {
-            (self.nodes[parent_of(at)].identity, name_of(at)) for at in paths if self.entries.get(at, entry).counted
-        }
+        counted = (at for at in paths if self.entries.get(at, entry).counted)
+        names = {(self.nodes[parent_of(at)].identity, name_of(at)) for at in counted}
         return len(names) > 1  # A directory that has two names shows each of its own twice.
 
     def time_of(self, path: str) -> int | None:
