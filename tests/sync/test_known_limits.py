@@ -1,12 +1,8 @@
 """What a synced folder still gets wrong. The README lists each of these."""
 
-import asyncio
-import os
-
 import pytest
 
 from tenfold.client.api.file import File
-from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.planner import Do
 from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
@@ -40,17 +36,3 @@ def test_a_file_that_is_moved_out_of_a_left_out_directory_stays_out(a, on_grid):
     (a / "private/diary").rename(a / "diary")
     a.once()
     assert SECRET not in on_grid().values()
-
-
-@known("each attempt to add a file draws a new key")
-async def test_an_interrupted_upload_of_a_new_file_is_resumed(a, monkeypatch):
-    async def cut_off(file, *arguments, **options):
-        caps.add(file.cap)
-        raise ChangedError
-
-    caps = set()
-    a.write({"film": os.urandom(2 << 20)})
-    monkeypatch.setattr(File, "create", cut_off)
-    monkeypatch.setattr("tenfold.frontends.sync.changes.ChangeLogs.start", lambda logs: asyncio.sleep(0))
-    await a.once_in_process(), await a.once_in_process()
-    assert len(caps) == 1

@@ -6,7 +6,7 @@ The key is used again only for the very same content (see `fingerprints.py`).
 """
 
 import time
-from contextlib import closing, suppress
+from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 
 from tenfold.client.directory.directory import Directory, Upload
@@ -24,27 +24,26 @@ from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
 SUFFIX = ".ticket"
 
 
-async def create_resumably(directory: Directory, upload: Upload, folder: Path) -> Entry:
-    """As `Directory.create` with `replace`. The upload must be of a seekable file."""
+async def create_resumably(directory: Directory, upload: Upload, folder: Path, *, replace: bool = True) -> Entry:
+    """As `Directory.create_one`. The upload must be of a seekable file."""
     check_time(upload.mtime_ns or 0)
     _forget_old_tickets(folder)
     subject = directory.cap.index + fold(upload.name).encode(errors="surrogatepass")
     if ticket := Ticket.take(folder / (ticket_name(folder, subject) + SUFFIX)):
         with closing(ticket):
-            async with upload.opened() as data:
-                assert not isinstance(data, bytes | bytearray | memoryview)
-                return await _create(directory, upload, Fingerprinted(directory.session.peers.host, data), ticket)
-    (outcome,) = await directory.create_each([upload], replace=True)
-    if isinstance(outcome, Exception):
-        raise outcome
-    return outcome
+            async with AsyncExitStack() as opened:
+                return await _create(directory, upload, opened, ticket, replace)
+    return await directory.create_one(upload, replace=replace)
 
 
-async def _create(directory: Directory, upload: Upload, content: Fingerprinted, ticket: Ticket) -> Entry:
+async def _create(directory: Directory, upload: Upload, opened: AsyncExitStack, ticket: Ticket, replace: bool) -> Entry:
+    data = await opened.enter_async_context(upload.opened())
+    assert not isinstance(data, bytes | bytearray | memoryview)
+    content = Fingerprinted(directory.session.peers.host, data)
     fresh = directory.new_entry(upload.name, mode=upload.mode)
 
     async def expect(rows: Rows) -> Entry:
-        await rows.check(fresh, replace=True)
+        await rows.check(fresh, replace=replace)
         left = await rows.row(fold(fresh.name) + HIDDEN + ticket.text) if ticket.text else None
         if left and left.state is State.EXPECTED:
             with suppress(UnavailableError):
@@ -56,7 +55,7 @@ async def _create(directory: Directory, upload: Upload, content: Fingerprinted, 
 
     async def name_it(rows: Rows) -> Entry:
         await rows.receive(Arrival(entry, row, file))
-        (named, _), rest = await take_name(rows, entry, Terms(True, upload.keep_cap, lambda _: False))
+        (named, _), rest = await take_name(rows, entry, Terms(replace, upload.keep_cap, lambda _: False))
         if rest:
             await rows.discard(rest)
         return named
@@ -73,6 +72,7 @@ async def _create(directory: Directory, upload: Upload, content: Fingerprinted, 
             if not await file.create(content.rewound(), upload.progress, new_key=row.cap == fresh.cap, recorded=True):
                 # The earlier process got as far as a version, but perhaps not on seven servers.
                 await file.replace(content.rewound(), progress=upload.progress)
+        await opened.aclose()  # The source may yet call it off.
         if upload.mtime_ns is not None:
             entry = entry.timed(upload.mtime_ns, file.last_seen, upload.digest)
         named = await directory.edit(name_it)

@@ -25,9 +25,11 @@ from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.moving import mark_unfinished
+from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.trash import remove_unless_changed
 from tenfold.client.local.source import Data
+from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import RefusedError, UnavailableError
@@ -197,7 +199,11 @@ class Steps:
             elif step.local.kind is Kind.DIRECTORY:
                 entry = await holder.add_empty(name, Kind.DIRECTORY, system.mode_of(found))
             else:
-                entry = await holder.create_one(Upload(name, opened, system.mode_of(found), mtime_ns), replace=False)
+                new = Upload(name, opened, system.mode_of(found), mtime_ns)
+                if size > RESUMABLE_BYTES and self._grid.folder:
+                    entry = await create_resumably(holder, new, self._grid.folder, replace=False)
+                else:
+                    entry = await holder.create_one(new, replace=False)
                 file = self._grid.file(entry.write_cap)
                 if (saved := file.last_seen or await file.stat()).sequence == entry.sequence:
                     self._remote.note(identity_of(file.cap), saved)
