@@ -22,6 +22,7 @@ from tests.simulation.machines import SimDevice
 from tests.simulation.taps import kind_of
 
 QUORUM = 7
+READ_QUORUM = 4
 OVERDUE_S = 3.0
 
 
@@ -65,7 +66,7 @@ class StayWatch:
         history, version = self._world.history, shown.header.version
         changed_hands = any(holder.number for holder in survey.peers.groups.view(survey.index).holders)
         has_waited = shown.end_s - shown.start_s > OVERDUE_S - 0.5
-        is_found = any(version.id in answer.staying for answer in survey.answers.values())
+        is_found = sum(version.id in answer.staying for answer in survey.answers.values()) >= READ_QUORUM
         forgot = (changed_hands and (has_waited or is_found)) or any(server.disks for server in self._world.servers)
         claimed = any(answer.claimed > version.sequence for answer in survey.answers.values())
         unsure = version != survey.choice.floor and (history.liars or (forgot and claimed))
