@@ -15,4 +15,13 @@ that were ahead of it have come. Any packet shows that a stream lives. At 2 Mbit
 **Left.** At 1 Mbit/s one of the four still failed in both real runs. TCP stalls there for over 2 s, so streams are
 replaced and their replies sent again. A test at 0.5 Mbit/s is marked as expected to fail.
 
+**Tried in vain.** Real processes behind a `tbf` queue, four reads of 1 MB, one run each. As it is, all four pass at 1 Mbit/s, and at 0.5 with a
+queue of 0.5 s. All four fail at 0.5 with a queue of 3 s, and at 0.25. What fails is the question to the holders, which starves behind the other reads' data.
+
+- A first window of 256 KiB in place of 2 MiB saved four of those eight, lost one that had passed, and slows every download's start.
+- Not counting a failure while the process's own downloads choke its line saved two of the eight, and lost two that had passed.
+  With a first window of 512 KiB as well, it saved two and lost none.
+
+The simulator's TCP never drops or slows down, so it overstates this.
+
 **Test.** `tests/simulation/test_thin_downlinks.py`.
