@@ -7,7 +7,8 @@
 **Cause:** Only the name's age was looked at.
 
 **Fix:** The removal reads the file's version, and skips the trash only if that and every one before it was saved by this process.
-A save between that look and the deletion becomes a conflict copy.
+A save between that look and the deletion becomes a conflict copy. An empty version does not count, since any device that
+sees a new name may make one: the first fix sent journals to the trash for that, and `tests/mount/test_names.py` showed it.
 
 **Cost:** One round trip more for removing a young file, such as SQLite's journal.
 

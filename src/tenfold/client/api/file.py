@@ -74,8 +74,8 @@ class File(Reader):
         return f"<File {self.cap!r}>"
 
     def is_all_own(self, stat: Stat) -> bool:
-        """Whether this version, and every one before it, was saved through this object."""
-        return stat.version == self._finder.all_own.hex()
+        """Whether every version up to this one, since the file was last empty, was saved through this object."""
+        return not stat.size or stat.version == self._finder.all_own.hex()
 
     def expect_edit(self) -> None:
         """Prepare in the background for an edit, which then takes one round trip less."""

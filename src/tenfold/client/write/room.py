@@ -37,6 +37,8 @@ class Room:
         def in_order(draft: Draft) -> Awaitable[object]:
             if self._making and not itself:
                 raise _Behind
+            if draft.snapshot and not draft.snapshot.size:  # Nothing of anyone else's is in it.
+                self._finder.all_own = draft.snapshot.header.id
             return apply(draft)
 
         turn = self._turn = self._turn + 1
