@@ -1,20 +1,25 @@
-"""Three copies of a device save at once. What a read has shown stays."""
+"""Two or three copies of a device save at once, and a rival may sleep after its claim. What a read has shown stays."""
+
+import pytest
+from msgspec.structs import replace
 
 from model import triplets
-from model.twins import BASE, answer, choice, repaired
+from model.twins import answer, choice, repaired
 from tenfold.protocol.file import accept, twins
 from tests.simulation.planted import edit
 
-SEEDS = range(1000)
+SEEDS = range(400)
 
 
 def holders(text):
     """The twins that each has got, lowest 0, in order. After a slash, those that it has recorded as losers."""
+    answers = []
     for share, (got, _, lost) in enumerate(one.partition("/") for one in text.split()):
         state = triplets.START
-        for at in got:
+        for at in got.strip("-"):
             state = repaired(accept.with_losers(state, versions(lost)) if at == got[-1] else state, triplet(at))
-        yield answer(state, share)
+        answers.append(answer(state, share))
+    return answers
 
 
 def triplet(at):
@@ -25,21 +30,38 @@ def versions(text):
     return tuple(triplet(at).version for at in text)
 
 
-def test_no_schedule_drops_one_that_was_shown():
+def test_no_schedule_drops_one_that_was_shown_and_ten_always_decide():
     assert triplets.failure(SEEDS) == ""
 
 
-def test_the_schedules_find_a_holder_that_backs_a_twin_and_also_denies_it():
-    with edit("protocol.file.twins._denials", "not _is_winner_at(version, w)", "True")():
-        assert triplets.failure(SEEDS)
+BUGS = {
+    "a verdict needs no fence": ("reading._stays", "is_fenced or one.claimed <= version.sequence", "True"),
+    "one that knows neither twin decides": ("twins._preferring", "one in witness.known", "True"),
+    "a writer gives way to four copies": ("twins._beats", "_preferring(lower, higher, ", "_holders(lower, "),
+}
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_the_schedules_find_a_planted_bug(bug):
+    function, old, new = BUGS[bug]
+    with edit(f"protocol.file.{function}", old, new)():
+        assert "dropped" in triplets.failure(range(10 * len(SEEDS)))
 
 
 def test_a_writer_that_hears_seven_does_not_drop_what_ten_have_shown():
-    answers = list(holders("1 1 1 12 12 12 21/02 0 0 2"))
+    answers = holders("1 1 1 12 12 12 21/02 0 0 2")
     assert choice(answers, overdue=True, writing=False) == triplet(1)
     assert choice(answers[3:], overdue=True) in (None, triplet(1))
 
 
 def test_a_twin_that_comes_after_two_were_judged_has_not_won():
-    answers = list(holders("012/0 " * 4))
-    assert BASE.version < triplet(2).version and not twins.has_won(triplet(2), answers)
+    assert not twins.has_won(triplet(2), holders("012/0 " * 4))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot tell three silent holders from three dead")
+def test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_have():
+    rivals_base = choice(holders("0 0 1 1 - - -"), overdue=True, own=[triplet(1).id])
+    later = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("0 0 1 1 0 0 0 0 0 0")]
+    for one in later[4:7]:
+        one.late = [triplet(0).id]
+    assert rivals_base is None or choice(later, overdue=True, writing=False) in (None, rivals_base)

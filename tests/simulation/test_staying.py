@@ -138,3 +138,48 @@ async def test_six_that_could_all_be_replaced_do_not_show_it(world):
     device = world.device(timeout_s=4)
     world.network.partition([device], hand.holders[6:])
     assert isinstance(await outcome((await device.open(file.cap)).read()), UnavailableError)
+
+
+@simulated()
+async def test_one_that_four_held_does_not_block_its_file_once_two_of_them_have_lost_their_disks(world):
+    file, hand, _, starved = await unfinished(world, 4)
+    slow = world.hold(Fetch, Supply, sources=world.servers)
+    starved.release()
+    await asyncio.sleep(8)
+    for server in hand.holders[:2]:
+        server.wipe()
+        server.start()
+    slow.lift()
+    await asyncio.sleep(40)
+    await (await world.device().open(file.cap)).append(b"!")
+    assert await file.read() == b"_!"
+
+
+@simulated()
+async def test_five_that_return_need_not_fetch_it_before_it_is_read(world):
+    file, hand, _, starved = await unfinished(world, 5)
+    world.hold(Fetch, Supply, sources=world.servers)
+    for server in hand.holders[5:]:
+        server.kill()
+    starved.lift()
+    for server in hand.holders[5:]:
+        server.start()
+    await asyncio.sleep(20)
+    assert await read_afresh(world, file.cap) == b"shown"
+
+
+@simulated(servers=14, group_bits=0)
+async def test_the_doubts_of_stand_ins_do_not_make_up_for_a_fourth_share(world):
+    """They are refuted when the holders that they stand in for return."""
+    file, hand, _, starved = await unfinished(world, 3)
+    slow = world.hold(Fetch, Supply, sources=world.servers)
+    for server in hand.holders[6:]:
+        server.kill()
+    await asyncio.sleep(30)
+    shown = await read_afresh(world, file.cap)
+    for server in hand.holders[6:]:
+        server.start()
+    await asyncio.sleep(60)
+    assert shown in (None, await read_afresh(world, file.cap))
+    for rule in starved, slow:
+        rule.release()

@@ -85,22 +85,13 @@ class Inquiry(Survey):
         claim = self.peers.verified(highest.claim) if isinstance(highest, Report) and highest.claim else None
         return (header, claim) if isinstance(claim, Claim) else None
 
+    def widely_held(self) -> list[Header]:
+        """The versions of which four witnesses have their shares, oldest first."""
+        held = Counter(header for key in self.counted for header in set(self.answers[key].own_copies()))
+        return sorted((one for one in held if held[one] >= reading.READ_QUORUM), key=lambda one: one.version)
+
     def taught(self, state: FileState) -> FileState:
-        """A server's state, with the answers' best signed proof of a save, and what may have been saved since."""
-        return self._with_doubts(self._with_proof(state))
-
-    def _with_doubts(self, state: FileState) -> FileState:
-        """Readers wait until seven holders know of a version that four hold. Its share may take long, or not fit."""
-        if self.peers.key not in self.holders.servers or state.final_deletion():
-            return state
-        witnesses = [self.answers[key] for key in self.counted]
-        held = Counter(header for answer in witnesses for header in set(answer.own_copies()))
-        for header in sorted(held, key=lambda header: header.version):
-            if held[header] >= reading.READ_QUORUM and header.version > state.floor():
-                state = accept.with_votes(state, accept.with_doubt(state, header))
-        return state
-
-    def _with_proof(self, state: FileState) -> FileState:
+        """A server's state, with the answers' best signed proof of a save."""
         statements: list[Header | Claim | Notice] = []
         for key, answer in self.answers.items():
             report = self.replies[key]

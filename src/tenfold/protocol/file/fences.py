@@ -2,7 +2,8 @@
 
 A rival drops a version if seven holders granted its claim before they knew that version. Say that three knew it in
 time, six got it late, and the tenth is new in its slot. If its predecessor was in time, a read may have shown the
-version. If not, the rival may wake and save without it. So a reader can neither show it nor pass it over.
+version. If not, the rival may wake and save without it. So a reader can neither show it nor pass it over. The same goes
+for a twin that has won by verdicts which came after a rival's claim.
 
 Once seven know the version, every claim that is still to come will build on it, and those seven hold all the claims
 that need not. So each holder that sees this *fences* the version: it takes no new write under those claims. Behind
@@ -12,6 +13,7 @@ A fence only refuses writers, so it cannot lose a save. Repair ignores it, and a
 """
 
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -23,12 +25,12 @@ from tenfold.protocol.file.twins import SPAN
 
 
 def needed_for(answers: Sequence[Answer], least_sequence: int = 0) -> Header | None:
-    """The version that these answers, of seven witnesses or more, would show to stay if none of them were unsure."""
-    sure = [replace(answer, unsure=()) for answer in answers]
-    now, then = (
-        reading.choose(one, more=False, overdue=True, least_sequence=least_sequence) for one in (answers, sure)
-    )
-    return then.header if (now.verdict, then.verdict) == (Verdict.UNDECIDED, Verdict.FOUND) else None
+    """The version that these answers would show to stay if they had all fenced it."""
+    choose = partial(reading.choose, more=False, overdue=True, least_sequence=least_sequence)
+    choice = choose(answers)
+    if not (choice.verdict is Verdict.UNDECIDED and (header := choice.header)):
+        return None
+    return header if choose([replace(one, fenced=header.id) for one in answers]).verdict is Verdict.FOUND else None
 
 
 def put_up(state: FileState, header: Header, claim: Claim) -> FileState:

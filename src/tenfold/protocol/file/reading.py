@@ -16,7 +16,7 @@ before either, and a rival that has claimed a higher number may sleep for any ti
 decides is whether each holder knew the version *in time*, before it granted a higher claim, or only *late*.
 
 - If four knew it in time, no rival has had seven denials or will get them. If seven also know it and no twin before it,
-  every stand-in will adopt it and no twin can win. So it stays, unless some of them lie.
+  and four have a share, every stand-in will adopt it and no twin can win. So it stays, unless some of them lie.
 - A holder that got it late, or has only heard of it from its fellows, has never acknowledged it. So a reader counts
   that as a denial in step 1.
 - A holder that is new in its slot may be unsure which it was. It counts as in time once eight have ruled the rival's
@@ -340,15 +340,22 @@ def _stays(
     latest = {answer.server: answer for answer in counted}
     if sum(version.id in answer.staying for answer in latest.values()) >= READ_QUORUM:
         return True
-    backers = [key for key, one in latest.items() if version.id not in one.unheld and twins.backs(one, header)]
+    # A doubt is no promise to go on knowing. It may yet be refuted, unless four have a share.
+    if len({server for server, _ in sources(counted, version)}) < READ_QUORUM:
+        return False
+    is_fenced = sum(answer.fenced == version.id for answer in latest.values()) >= FENCE_QUORUM
+    # A rival that has claimed may have done so before the verdict, and chosen the other twin.
+    backers = [
+        key
+        for key, one in latest.items()
+        if twins.backs(one, header, by_verdict=is_fenced or one.claimed <= version.sequence)
+    ]
     # A small grid has no stand-ins to make seven, so there only a twin on the holders that are away could undo it.
     if len(backers) < WRITE_QUORUM and not (heard < WRITE_QUORUM and are_poll(backers)):
         return False
-    knowing = [answer for answer in counted if version in latest[answer.server].known and answer.server not in late]
+    knowing = [answer for answer in counted if answer.server in backers and answer.server not in late]
     if waited:
-        is_fenced = sum(answer.fenced == version.id for answer in latest.values()) >= FENCE_QUORUM
         return len({answer.server for answer in knowing if is_fenced or version.id not in answer.unsure}) >= READ_QUORUM
-    # A doubt is no promise to go on knowing: it may yet be refuted.
     in_time = {answer.server for answer in knowing if sources([answer], version) and answer.shows_in_time(version)}
     overtaken = {answer.server for answer in counted if answer.claimed > version.sequence} - in_time
     return len(in_time) >= READ_QUORUM and (TOTAL_SHARES if more else heard) - len(overtaken) < WRITE_QUORUM

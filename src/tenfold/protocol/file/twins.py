@@ -14,12 +14,15 @@ Nor has the stand-in for one that is away: it *abstains*, and the holder takes i
 1. A notice decides.
 2. Four holders have recorded the outcome of these rules, which repair does once it cannot change any more.
 3. Seven denials rule a twin out. If they rule out both, the higher wins.
-4. A writer gives up its own attempt, which it knows to be unconfirmed, for a twin that four hold.
+4. A writer gives up its own attempt, which it knows to be unconfirmed, for a twin that four had first.
 5. Until the notice is overdue, wait.
-6. The higher wins if four deny the lower. A saved one has those four even among three liars, so no read goes back.
+6. The higher wins if four know it and deny the lower. A saved one has those four even among three liars.
 7. If all ten have answered without that, the lower wins if four deny the higher. Otherwise either may have been saved.
    Once no stand-in abstains, the missing votes are lost for good, and the higher wins.
 8. Otherwise wait for more holders, or for those that are away.
+
+A rival may choose before the holders judge, from fewer answers, and write much later. So a reader shows a twin only if
+seven had it first, or their verdicts came before any claim, or they have fenced it. `model/triplets.py` checks that.
 
 So one liar, or four lost disks, can have a confirmed twin displaced. No rule avoids that, since the very
 same answers fit a save of either. So the next writer first copies the `displaced` twins to files of their own.
@@ -118,6 +121,11 @@ def _denials(version: Version, witnesses: Sequence[Witness]) -> int:
     )
 
 
+def _preferring(one: Version, other: Version, witnesses: Sequence[Witness]) -> int:
+    """One that knows neither twin does not count, since it may yet get the other and back it."""
+    return _denials(other, [witness for witness in witnesses if one in witness.known])
+
+
 def deniers(version: Version, witnesses: Sequence[Witness]) -> set[bytes]:
     """Those that have never acknowledged a version, for any reason."""
     return {w.server for w in witnesses if version not in w.known or version in w.votes.against or version.id in w.late}
@@ -149,11 +157,11 @@ def _beats(
         return True
     if against_higher >= WRITE_QUORUM:
         return False
-    if higher.id in own and _holders(lower, witnesses) >= READ_QUORUM:
+    if higher.id in own and _preferring(lower, higher, witnesses) >= READ_QUORUM:
         return False
     if not (overdue or lower.id in own):
         return None
-    if against_lower >= READ_QUORUM:
+    if _preferring(higher, lower, witnesses) >= READ_QUORUM:
         return True
     if len(witnesses) < TOTAL_SHARES:
         return None
@@ -225,12 +233,12 @@ def _is_winner_at(version: Version, witness: Witness) -> bool:
     )
 
 
-def backs(witness: Witness, header: Header) -> bool:
-    """Whether a holder knows a version, and denies each twin of it or has recorded that it wins."""
+def backs(witness: Witness, header: Header, *, by_verdict: bool) -> bool:
+    """Whether a holder knows a version and denies each twin of it. Its verdict for the version may do instead."""
     version, against = header.version, witness.votes.against
     rivals = (other for other, known in witness.known.items() if are_twins(known, header))
     is_first = version in witness.known and version not in against and all(other in against for other in rivals)
-    return _is_winner_at(version, witness) or (is_first and version not in witness.votes.lost)
+    return (by_verdict and _is_winner_at(version, witness)) or (is_first and version not in witness.votes.lost)
 
 
 def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:

@@ -1,6 +1,7 @@
 """Versions that were adopted for want of answers, and that more answers may show never to have been saved."""
 
 import asyncio
+from collections.abc import Iterable
 from functools import partial
 
 import msgspec
@@ -41,6 +42,25 @@ class _Case(msgspec.Struct, array_like=True):
 
 def open_case(seat: Seat, header: Header) -> None:
     _keep(seat.local.store, _Case(header.index, header.id, _has_lost(seat, header.index, header.sequence)))
+
+
+def with_hearsay(seat: Seat, headers: Iterable[Header], state: FileState) -> FileState:
+    """Know of versions that fellow holders have. Each gets a case, since they may yet lose it."""
+    for header in headers if seat.slot != NO_SLOT and not state.final_deletion() else ():
+        if header.version > state.floor() and (doubting := accept.with_doubt(state, header)) is not state:
+            open_case(seat, header)
+            state = accept.with_votes(state, doubting)
+    return state
+
+
+def follow_up(seat: Seat, headers: Iterable[Header], state: FileState) -> None:
+    """Repair has tried to fetch them. Most cases end here, and need no poll."""
+    store = seat.local.store
+    for header in headers:
+        if header not in state.doubts:
+            store.put_meta(_PREFIX + header.index + header.id, None)
+        elif _case(store, header.index, header.id):
+            seat.wake.set()
 
 
 def open_lost_case(store: Store, header: Header) -> None:

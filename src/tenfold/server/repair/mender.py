@@ -16,7 +16,7 @@ from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.twins import are_twins
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Mending
 from tenfold.server.limits.budget import Transfers
-from tenfold.server.membership import Membership
+from tenfold.server.membership import Membership, doubts
 from tenfold.server.repair.filler import Filler
 from tenfold.server.repair.jobs import LATE_BASE_S, REVIEW_S, Job, Jobs
 from tenfold.server.repair.judging import judge
@@ -105,10 +105,16 @@ class Mender:
     async def _update(self, job: Job, inquiry: Inquiry) -> Exception | None:
         """Get the newest version's copy, and all that older copies have of it. A failure must not stop the filling."""
         failure: Exception | None = None
+        # Readers wait until seven holders know of a version that four hold. Its share may take long, or not fit.
+        seat, held = self._membership.seat(job.index), inquiry.widely_held()
+        state = await self._shares.learn(job.index, lambda old: doubts.with_hearsay(seat, held, inquiry.taught(old)))
+        heard_of = [header for header in held if header in state.doubts]
         try:
-            await self._catch_up(job, inquiry)
+            await self._catch_up(job, inquiry, state)
         except (FetchError, Refusal) as error:
             failure = error
+        finally:
+            doubts.follow_up(seat, heard_of, self._store.head(job.index))
         try:
             await self._filler.merge(job, inquiry)
         except FetchError as error:
@@ -140,13 +146,12 @@ class Mender:
         job.spare = job.spare and not own
         return own or job.spare
 
-    async def _catch_up(self, job: Job, inquiry: Inquiry) -> None:
+    async def _catch_up(self, job: Job, inquiry: Inquiry, state: FileState) -> None:
         """Get a copy of each version that may be the newest recoverable one, from the top down.
 
         Three servers may list a version whose shares have rotted, or that they will not give. That must not cost
         the versions below it a share, even if this server has it.
         """
-        state = await self._shares.learn(job.index, inquiry.taught)
         heard, failures = inquiry.heard, []
         for header in recovery.candidates(heard):
             if accept.has_lost(state, header) or not await self._is_target(inquiry, header):

@@ -15,15 +15,16 @@ from tenfold.base.tasks import Tasks
 from tenfold.base.waiting import together
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.peers.inquiry import Inquiry
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import accept, fences, recovery
 from tenfold.protocol.file.state import FileState
-from tenfold.protocol.file.summary import Summary
+from tenfold.protocol.file.summary import Summary, has_votes
 from tenfold.server.serving.shares import Shares
 from tenfold.server.sync import table
 from tenfold.store.store import DiskFullError, StoreError
 
 OVERDUE_S = 10.0
-"""After a file's last change. It is also the shortest wait before asking again."""
+"""After a file's last change, unless it has twins. It is also the shortest wait before asking again."""
 _LONGEST_WAIT_S = 3600.0
 _AT_ONCE = 4
 _PAGE = 256
@@ -63,7 +64,7 @@ class Overdue:
                 for _, index, packed in changes:
                     self._waiting.pop(index, None)
                     if (summary := Summary.unpack(packed)).sequence > summary.floor:
-                        self._waiting[index] = now, now + OVERDUE_S
+                        self._waiting[index] = now, now + (LATE_S if has_votes(packed) else OVERDUE_S)
                 await asyncio.sleep(0)
             now = self._now()
             due = [index for index, (_, due_at) in self._waiting.items() if due_at <= now]
