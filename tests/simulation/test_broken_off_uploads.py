@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from tenfold.protocol.wire.messages import Commit, Fetch, Part
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.serving.uploads import IDLE_S
@@ -54,3 +56,26 @@ async def test_quick_holders_keep_their_parts_for_as_long_as_the_slow_ones_take(
     slow.release()
     await uploading
     assert len(sent) == len(set(sent))
+
+
+EDITS = {
+    "append": lambda file: file.append(b"b" * LARGE),
+    "replace": lambda file: file.replace(b"b" * LARGE),
+    "replace with zeros": lambda file: file.replace(b"a" * 4096 + bytes(5 * 4096) + b"b" * LARGE),
+}
+
+
+@pytest.mark.parametrize("edit", EDITS)
+@simulated()
+async def test_holders_that_have_all_the_parts_need_not_fetch_what_five_others_have_committed(world, edit):
+    file = await world.device().create(b"a" * 20 * 4096)
+    slow = world.holders(file)[:5]
+    commits, _ = world.hold(Commit, targets=slow), world.hold(Fetch, Supply, sources=slow)
+    uploading = asyncio.ensure_future(outcome(EDITS[edit](file)))
+    await asyncio.sleep(2)
+    file.device.kill()
+    await uploading
+    commits.lift()
+    other = await world.device().open(file.cap)
+    await other.append(b"!")
+    assert (await other.read()).count(b"b") == LARGE

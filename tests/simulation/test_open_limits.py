@@ -9,14 +9,13 @@ from tenfold.protocol.file import accept
 from tenfold.protocol.file.reading import Verdict, choose
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.adoption import adopt
-from tenfold.protocol.wire.messages import Announce, Commit, Fetch, Look, Propose, Write
-from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.protocol.wire.messages import Announce, Look, Propose, Write
 from tests.protocol.test_reading import V2, answers
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
 from tests.simulation.test_staying import unfinished
-from tests.simulation.test_twins import LARGE, pair, split
+from tests.simulation.test_twins import pair, split
 from tests.simulation.world import simulated
 
 
@@ -50,20 +49,6 @@ async def test_what_six_holders_show_does_not_lose_to_a_twin_on_the_other_four(w
     world.calm()
     await asyncio.sleep(30)
     assert shown in (None, await read_afresh(world, cap))
-
-
-@known("the others must fetch all that the unfinished version changed before they can take the next")
-@simulated(converges=False)
-async def test_a_small_save_does_not_fail_while_five_fetch_an_upload_that_broke_off_among_its_commits(world):
-    file = await world.device().create(b"_")
-    slow = world.holders(file)[:5]
-    commits, _ = world.hold(Commit, targets=slow), world.hold(Fetch, Supply, sources=slow)
-    uploading = asyncio.ensure_future(outcome(file.append(b"b" * LARGE)))
-    await asyncio.sleep(2)
-    file.device.kill()
-    await uploading
-    commits.lift()
-    await assert_saves(world, file.cap)
 
 
 @known("holders refuse further versions while the unconfirmed headers nearly fill a message")

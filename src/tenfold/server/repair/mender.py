@@ -153,7 +153,10 @@ class Mender:
         the versions below it a share, even if this server has it.
         """
         heard, failures = inquiry.heard, []
-        for header in recovery.candidates(heard):
+        candidates = recovery.candidates(heard)
+        for header in reversed(candidates):
+            await self._finish_upload(job, inquiry, header)
+        for header in candidates:
             if accept.has_lost(state, header) or not await self._is_target(inquiry, header):
                 continue
             sound = recovery.is_sound(heard, header)
@@ -174,6 +177,15 @@ class Mender:
         if failures:
             raise failures.pop(0)
         self._check_current(job, inquiry, await self._store.load(job.index))
+
+    async def _finish_upload(self, job: Job, inquiry: Inquiry, header: Header) -> None:
+        """A writer that dies among its commits leaves all the parts here. To fetch them again could take long."""
+        uploads = self._writes.uploads
+        if not uploads.aimed_at(header, job.share):
+            return
+        is_due = job.is_awaited(self._now()) or not uploads.is_arriving(header, job.share)
+        if is_due and await self._is_target(inquiry, header):
+            await self._writes.finish_upload(inquiry.fetcher(header), job.share)
 
     async def _secure(self, job: Job, inquiry: Inquiry, header: Header) -> bool:
         """See to it that the job's share of a version exists, here if possible. Returns whether that took a fetch."""

@@ -9,6 +9,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
+from tenfold.peers.diff import Side, difference
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError
 from tenfold.protocol.file.state import Copy
@@ -84,6 +85,12 @@ class Staging:
         await self._shares.store.sync_staged(extents)
         base_id = base.header.id if base else None
         return Delta(header.id, self.share, header.chunks, base_id, (), extents, change.holes, kept)
+
+    async def holes(self, base: Copy | None, fetcher: Fetcher) -> list[Span]:
+        """What its commit would have listed, if no part is missing. Other servers have the version's hashes."""
+        written = tree.merge((first, part.extent.count) for first, part in self.chosen.items())
+        unwritten = tree.subtract(tree.merge([(0, self.header.chunks)]), written)
+        return await difference(self._shares.side(base), Side.of(fetcher), unwritten) if base else []
 
     def check_staged(self, delta: Delta) -> None:
         parts = (self.parts.get(extent.first) for extent in delta.extents)

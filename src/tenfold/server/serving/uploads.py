@@ -102,6 +102,11 @@ class Uploads:
             if (key.file, key.session, key.share) == wanted
         )
 
+    def aimed_at(self, header: Header, share: int) -> list[tuple[bytes, Staging]]:
+        """The uploads of this very version, each after its sender."""
+        found = ((key.sender, staging) for key, (staging, _) in self._under_way.items() if key.share == share)
+        return [(sender, staging) for sender, staging in found if staging.header.id == header.id]
+
     def end(self, sender: bytes, header: Header, share: int) -> None:
         self._end(_key(sender, header, share))
 

@@ -11,7 +11,8 @@ from tenfold.format.deed import Role, owner_of
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, parse_statement
 from tenfold.format.tree import Node, Span
-from tenfold.peers.fetch import compute
+from tenfold.peers.fetch import Fetcher, compute
+from tenfold.peers.gathering import FetchError
 from tenfold.protocol.file import accept, fences, grants
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import (
@@ -197,6 +198,18 @@ class Writes:
         standing, in_time = self._standing(notice.index, request.stamp), accept.is_noticed_in_time(state, notice.saved)
         return Noticed(standing, state.floor() >= notice.saved, in_time)
 
+    async def finish_upload(self, fetcher: Fetcher, share: int) -> None:
+        """For repair, in place of a commit that never came. It does nothing unless the parts make up the version."""
+        header = fetcher.header
+        for sender, staging in self.uploads.aimed_at(header, share):
+            with suppress(Refusal, FetchError):
+                base = (await self._store.load(header.index)).copy(header.parent, share)
+                commit = Commit(0, header.raw, base and base.header.id, share, await staging.holes(base, fetcher))
+                if staging.header.id == header.id:
+                    await self._shares.change(header.index, await self._assembled(commit, staging, base))
+                    await self._store.durable(header.index)
+                    self.uploads.end(sender, header, share)
+
     def close(self) -> None:
         self.uploads.close()
         self._shares.notices.settle_all()
@@ -263,13 +276,17 @@ class Writes:
         return lambda state: state
 
     async def _committed(self, peer: Connection, request: Commit, header: Header, state: FileState) -> Rule:
-        """Put the parts together. That reads the base's hashes, so the rule checks again what may have changed."""
         share = request.share
         if state.find(header.id, share):
             return lambda state: state
         base = self._base_for(request, header, state)
         staging = self.uploads.open(peer, header, share, committing=True)
         self._admit_upload(peer.admission.key, state, staging, 0)
+        return await self._assembled(request, staging, base)
+
+    async def _assembled(self, request: Commit, staging: Staging, base: Copy | None) -> Rule:
+        """Put the parts together. That reads the base's hashes, so the rule checks again what may have changed."""
+        header, share = staging.header, request.share
         delta = await staging.delta(base, request.holes)
 
         def keep(state: FileState) -> Step:
