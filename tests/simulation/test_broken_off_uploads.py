@@ -8,6 +8,7 @@ from tenfold.protocol.wire.messages import Commit, Fetch, Part
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.serving.uploads import IDLE_S
 from tests.simulation.machines import outcome
+from tests.simulation.splicing import created, opened
 from tests.simulation.test_twins import LARGE
 from tests.simulation.world import simulated
 
@@ -58,17 +59,22 @@ async def test_quick_holders_keep_their_parts_for_as_long_as_the_slow_ones_take(
     assert len(sent) == len(set(sent))
 
 
+async def leave_holes(draft):
+    await draft.truncate(4096)
+    await draft.write(8 * 4096, b"b" * LARGE)
+
+
 EDITS = {
     "append": lambda file: file.append(b"b" * LARGE),
     "replace": lambda file: file.replace(b"b" * LARGE),
-    "replace with zeros": lambda file: file.replace(b"a" * 4096 + bytes(5 * 4096) + b"b" * LARGE),
+    "holes": lambda file: file.edit(leave_holes),
 }
 
 
 @pytest.mark.parametrize("edit", EDITS)
-@simulated()
+@simulated(converges=False)
 async def test_holders_that_have_all_the_parts_need_not_fetch_what_five_others_have_committed(world, edit):
-    file = await world.device().create(b"a" * 20 * 4096)
+    file = await created(world, b"a" * 20 * 4096)
     slow = world.holders(file)[:5]
     commits, _ = world.hold(Commit, targets=slow), world.hold(Fetch, Supply, sources=slow)
     uploading = asyncio.ensure_future(outcome(EDITS[edit](file)))
@@ -76,6 +82,6 @@ async def test_holders_that_have_all_the_parts_need_not_fetch_what_five_others_h
     file.device.kill()
     await uploading
     commits.lift()
-    other = await world.device().open(file.cap)
+    other = await opened(world, file.cap)
     await other.append(b"!")
     assert (await other.read()).count(b"b") == LARGE

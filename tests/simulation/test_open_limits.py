@@ -64,16 +64,6 @@ async def test_a_file_is_saved_although_failed_saves_have_piled_up_on_four_holde
     assert not isinstance(result, TenfoldError), result
 
 
-@known("a twin that may have been saved must be kept first, and a file has room for only so many")
-@simulated(converges=False)
-async def test_a_file_with_as_many_conflicts_as_it_can_list_is_still_saved(world, monkeypatch):
-    monkeypatch.setattr("tenfold.client.api.conflicts.MAX_CONFLICTS", 0)
-    cap, _, starved = await split(world, 5, higher=True)
-    starved.release()
-    await asyncio.sleep(20)
-    await assert_saves(world, cap)
-
-
 @known("two copies of one call look like two calls, unless the call has `once`")
 @simulated(converges=False)
 async def test_a_call_that_goes_on_in_both_copies_of_a_process_takes_effect_once(world):

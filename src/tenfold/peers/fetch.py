@@ -6,6 +6,7 @@ from functools import partial
 from typing import TypeVar
 
 from tenfold.base.waiting import together
+from tenfold.errors import TenfoldError
 from tenfold.format import chunks, tree, validate
 from tenfold.format.chunks import (
     HASH_BYTES,
@@ -49,9 +50,21 @@ def records_in(reply: Message | None, length: int) -> Records:
     return reply
 
 
+class MiscodedError(TenfoldError):
+    """A chunk's ten pieces are not one codeword. Only a holder of the write cap can sign that."""
+
+
+def decoded(shares: Sequence[tuple[int, bytes]]) -> bytes:
+    """The sealed chunks that three shares' validated records stand for, as any other three would give them."""
+    sealed = chunks.decode(*shares)
+    if not chunks.is_codeword(sealed, *shares[0]):
+        raise MiscodedError("the writer coded this version wrongly, so it would read differently from other servers")
+    return sealed
+
+
 def _rejoined(pieces: list[list[tuple[int, bytes]]]) -> list[tuple[int, bytes]]:
     """Consecutive pieces, each from any three shares, as the records of the first three."""
-    coded = chunks.encode(b"".join([chunks.decode(*shares) for shares in pieces]))
+    coded = chunks.encode(b"".join(map(decoded, pieces)))
     return [(share, chunks.records(coded, share)) for share in range(NEEDED_SHARES)]
 
 

@@ -5,17 +5,19 @@ to begin that save again finds the copy that is there.
 """
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import TYPE_CHECKING
 
 from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.overdraft import Sections, making, overdrawing
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
 from tenfold.errors import DeletedError, NotFoundError, RefusedError
-from tenfold.format.caps import Cap, ReadCap
-from tenfold.format.conflicts import MAX_CONFLICTS, NAME_BYTES, cap_of, names_in
+from tenfold.format.caps import Cap, ReadCap, WriteCap
+from tenfold.format.conflicts import LIST_MARK, MAX_CONFLICTS, NAME_BYTES, cap_of, name_of_list, names_in
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 
@@ -32,10 +34,10 @@ class Conflicts:
         self._cap = cap.write_cap()
         self._open = opener
 
-    async def caps(self, names: Iterable[bytes]) -> list[Cap]:
+    async def caps(self, names: Sequence[bytes]) -> list[Cap]:
         """Of those that are left. A directory's entries belong to the directory, so its conflicts can only be read."""
         caps: list[Cap] = []
-        for file in map(self._file, names):
+        for file in map(self._file, (await self.unfolded(names))[0]):
             with suppress(NotFoundError):
                 await file.stat()
                 caps.append(ReadCap(file.cap.read_cap().body, directory=True) if self._cap.directory else file.cap)
@@ -49,35 +51,60 @@ class Conflicts:
 
     async def take_over(self, old: Cap, last: Header, displaced: Iterable[Snapshot], draft: Draft) -> None:
         """From a file whose place this one takes: those that it lists, and the twins that its last save displaces."""
-        for name in names_in(last.section(Tag.CONFLICTS)):
+        names, _ = await Conflicts(old, self._open).unfolded(names_in(last.section(Tag.CONFLICTS)))
+        for name in names:
             with suppress(NotFoundError):
                 async with self._open(cap_of(old.write_cap(), name)).snapshot() as kept:
                     await self._add(name, kept, draft)
         for twin in displaced:
             await self.keep(twin, draft)
 
-    async def free(self, names: Iterable[bytes]) -> None:
-        for name in names:
+    async def free(self, names: Sequence[bytes]) -> None:
+        conflicts, lists = await self.unfolded(names)
+        for name in *conflicts, *lists:
             await self._file(name).delete(missing_ok=True)
+
+    async def unfolded(self, names: Sequence[bytes]) -> tuple[list[bytes], list[bytes]]:
+        """The conflicts that a header's names stand for, and the files with the earlier lists. Both oldest first."""
+        lists: list[bytes] = []
+        with suppress(NotFoundError):
+            while names and names[0].startswith(LIST_MARK):
+                start = await self._file(names[0]).read(0, MAX_CONFLICTS * NAME_BYTES)
+                if name_of_list(start) != names[0] or names[0] in lists:
+                    break
+                lists, names = [names[0], *lists], [*names_in(start), *names[1:]]
+        return list(dict.fromkeys(names)), lists
 
     def _file(self, name: bytes) -> "File":
         return self._open(cap_of(self._cap, name))
 
     async def _add(self, name: bytes, content: Snapshot, draft: Draft) -> None:
-        async def fill(copy: Draft) -> None:
-            if copy.size:
-                raise FileExistsError
-            await copy_content(content, copy)
-
-        listed, file = draft.sections.get(Tag.CONFLICTS, b""), self._file(name)
+        listed = draft.sections.get(Tag.CONFLICTS, b"")
         if name in names_in(listed):
             return
-        if len(listed) >= MAX_CONFLICTS * NAME_BYTES:
-            raise RefusedError(f"the file has {MAX_CONFLICTS} conflicts; 'tenfold conflicts --clear' removes them")
+        with self._file(name).pinned(content):
+            await self._make(name, partial(copy_content, content))
+        if len(full := listed) >= MAX_CONFLICTS * NAME_BYTES:
+            await self._make(listed := name_of_list(full), lambda empty: empty.write(0, full))
+        draft.sections[Tag.CONFLICTS] = listed + name
+
+    async def _make(self, name: bytes, fill: Callable[[Draft], Awaitable[None]]) -> None:
+        """A directory's conflict gets the overdraft, as its edits do. Making room for it would wait for this save."""
+
+        async def fill_once(sections: Sections, copy: Draft) -> None:
+            if copy.size:
+                raise FileExistsError
+            copy.sections |= sections
+            await fill(copy)
+
+        file = self._open(WriteCap(cap_of(self._cap, name).body, directory=self._cap.directory))
         try:
-            with preparing(), suppress(FileExistsError, DeletedError), file.pinned(content):
-                await file.create(b"", None, new_key=False)
-                await file.commit(fill)
+            with preparing(), suppress(FileExistsError, DeletedError):
+                if self._cap.directory:
+                    await making(lambda sections: file.create(b"", None, new_key=False, sections=sections))
+                    await overdrawing(lambda sections: file.edit(partial(fill_once, sections)))
+                else:
+                    await file.create(b"", None, new_key=False)
+                    await file.commit(partial(fill_once, {}))
         except RefusedError as refusal:
             raise RefusedError(f"a conflicting version must be kept first, and was refused: {refusal}") from None
-        draft.sections[Tag.CONFLICTS] = listed + name

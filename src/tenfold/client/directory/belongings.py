@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.register import Register
@@ -11,7 +12,7 @@ from tenfold.client.directory.removing import change_log_cap, lease_cap, strays_
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import Label, trash_cap
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.conflicts import cap_of, names_in
 from tenfold.format.sections import Tag
@@ -90,6 +91,8 @@ async def _under(session: Session, part: Part) -> list[Part]:
     found, cap = [], part.cap
     if isinstance(cap, WriteCap):
         listed = names_in((await session.file(cap).own_header()).section(Tag.CONFLICTS))
+        with suppress(UnavailableError):  # The file with the earlier ones may first need its own visit.
+            listed = [name for names in await Conflicts(cap, session.file).unfolded(listed) for name in names]
         found = [Part(part.names, Entry.for_cap("", cap_of(cap, name)), "a conflict") for name in listed]
     if not cap.directory:
         return found

@@ -53,16 +53,23 @@ class Table:
         return await self.file.look(listing)
 
     async def edit(
-        self, function: Callable[[Rows], Awaitable[T]], *, take_over: bool = False
+        self,
+        function: Callable[[Rows], Awaitable[T]],
+        *,
+        take_over: bool = False,
+        check: Callable[[Draft], Awaitable[None]] | None = None,
     ) -> tuple[T, list[Entry], list[Entry]]:
         """Runs `function` as one edit: again on the newer rows if another device saves first.
 
         Returns its result, the rows that it wrote, and the hidden rows. See `Draft` for `take_over`.
+        `check` sees the draft first, and may raise.
         """
         cap = self.cap.write_cap()
         marks: Sections = {Tag.TRASH: b"\1"} if cap in self.session.chores.filed else {}
 
         async def edit(sections: Sections, draft: Draft) -> tuple[T, list[Entry], list[Entry]]:
+            if check:
+                await check(draft)
             tree = BTree(draft)
             rows = Rows(self.session, tree, cap)
             result = await function(rows)

@@ -24,6 +24,7 @@ from typing import TypeVar
 from tenfold.client.directory import pointers
 from tenfold.client.directory.chores import FREEING_AT_ONCE, Chore, Hold, Rider
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.contested import Contested, check_uncontested
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.filing import dropped, file_and_drop, file_rows
@@ -415,8 +416,9 @@ class Upkeep:
             self._chores.start(self.cap, now.name, partial(self._watch, now, self._left_s(now)))
 
     async def _discard(self, row: Entry, change: Change) -> None:
-        with suppress(NotFoundError):  # Whoever deleted the directory has freed its rows.
-            now, _, _ = await self._table.edit(lambda rows: rows.swap(row.name, change))
+        check = partial(check_uncontested, self.session, self.cap, row)
+        with suppress(Contested, NotFoundError):  # Whoever deleted the directory has freed its rows.
+            now, _, _ = await self._table.edit(lambda rows: rows.swap(row.name, change), check=check)
             if now and now.state is State.DISCARDED:
                 await self.free(now)
 

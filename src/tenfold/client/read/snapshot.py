@@ -17,7 +17,7 @@ from tenfold.format.extents import Layout, Place, Stretch, spans_under
 from tenfold.format.refusal import Refusal
 from tenfold.format.sections import Tag
 from tenfold.format.statements import WITH_SECTIONS, Header
-from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute
+from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, MiscodedError, compute, decoded
 from tenfold.peers.survey import Hint
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Records
 
@@ -42,7 +42,7 @@ class Stat:
 
     @property
     def conflicts(self) -> int:
-        """How many `File.conflicts` lists."""
+        """How many `File.conflicts` lists, if those are up to 16. For more it is some number above zero."""
         has_sections = self.header[:1] == _WITH_SECTIONS
         return len(Header.parse(self.header).section(Tag.CONFLICTS)) // NAME_BYTES if has_sections else 0
 
@@ -85,10 +85,6 @@ def check_place(offset: int, length: int | None = None) -> None:
 def chunks_under(offset: int, length: int) -> tuple[int, int]:
     first = offset // CHUNK_BYTES
     return first, chunk_count(offset + length) - first if length else 0
-
-
-class MiscodedError(TenfoldError):
-    """A chunk's ten pieces are not one codeword. Only a holder of the write cap can sign that."""
 
 
 def _unseal(keys: list[bytes], first: int, sealed: bytes) -> bytes:
@@ -232,13 +228,8 @@ class Snapshot:
         return available if length is None else min(length, available)
 
     def _open(self, first: int, shares: list[tuple[int, bytes]]) -> bytes:
-        sealed = chunks.decode(*shares)
-        if not chunks.is_codeword(sealed, *shares[0]):
-            raise MiscodedError(
-                "the writer coded this version wrongly, so it would read differently from other servers"
-            )
         keys = [self._key, *filter(None, [self.fetcher.peers.borrowed_keys.get(self.header.index)])]
-        return _unseal(keys, first, sealed)
+        return _unseal(keys, first, decoded(shares))
 
     def _keep(self, first: int, plaintext: bytes) -> None:
         leaves = (self.fetcher.find((0, first + at)) for at in range(len(plaintext) // CHUNK_BYTES))

@@ -12,7 +12,7 @@ from tenfold.base.waiting import ignore_failure
 from tenfold.client.local.source import WINDOW_BYTES, Progress, Source, windows_of
 from tenfold.client.read.matching import Match, Matcher, batches
 from tenfold.client.read.pieces import Pieces, RemotePieces
-from tenfold.client.read.snapshot import MiscodedError, Snapshot
+from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.placing import SHIFTED_CHUNKS, Move, Plan, plan_moves
 from tenfold.format import tree
@@ -20,6 +20,7 @@ from tenfold.format.chunks import CHUNK_BYTES, chunk_count
 from tenfold.format.extents import DamagedTableError
 from tenfold.format.sections import Tag
 from tenfold.format.tree import Span
+from tenfold.peers.fetch import MiscodedError
 from tenfold.peers.gathering import RottenError
 from tenfold.peers.survey import MAX_HINT_CHUNKS
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS

@@ -204,7 +204,8 @@ class Writes:
         for sender, staging in self.uploads.aimed_at(header, share):
             with suppress(Refusal, FetchError):
                 base = (await self._store.load(header.index)).copy(header.parent, share)
-                commit = Commit(0, header.raw, base and base.header.id, share, await staging.holes(base, fetcher))
+                holes = await staging.holes(base, fetcher)
+                commit = Commit(0, header.raw, header.parent if base else None, share, holes)
                 if staging.header.id == header.id:
                     await self._shares.change(header.index, await self._assembled(commit, staging, base))
                     await self._store.durable(header.index)
