@@ -183,3 +183,29 @@ async def test_the_doubts_of_stand_ins_do_not_make_up_for_a_fourth_share(world):
     assert shown in (None, await read_afresh(world, file.cap))
     for rule in starved, slow:
         rule.release()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@simulated(servers=13, group_bits=0)
+async def test_a_read_waits_for_the_stand_ins_of_four_holders_that_cut_a_save_off(world, fault):
+    file, hand, _, starved = await unfinished(world, 6)
+    for server in hand.holders[6:]:
+        getattr(server, fault)()
+    starved.release()
+    assert await (await world.device(timeout_s=4).open(file.cap)).read() == b"shown"
+
+
+@pytest.mark.parametrize("down", [0, 3])
+@simulated()
+async def test_a_save_waits_for_repair_where_failed_ones_have_piled_up_on_four_holders(world, monkeypatch, down):
+    monkeypatch.setattr("tenfold.protocol.file.accept.MAX_HEADERS_BYTES", 4000)
+    file, hand, draft, starved = await unfinished(world, 4)
+    for _ in range(12):
+        draft = hand.sign(draft.header, b"more")
+        for server in hand.holders[:4]:
+            await hand.send(draft, server)
+    for server in hand.holders[10 - down :]:
+        server.kill()
+    starved.release()
+    await (await world.device().open(file.cap)).append(b"!")
+    assert await file.read() == b"more!"

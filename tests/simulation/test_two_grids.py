@@ -71,6 +71,24 @@ async def test_two_liars_get_no_old_read_out_of_them(world):
     assert await outcome(branch.read()) != b"_"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two liars and six replaced holders make eight witnesses")
+@simulated(servers=20, group_bits=0, converges=False)
+async def test_two_liars_get_no_save_out_of_them_that_drops_the_others(world):
+    branch, office = await split_with_liars(world, 2)
+    await asyncio.sleep(100)
+    await outcome(branch.append(b"B"))
+    world.calm()
+    await asyncio.sleep(300)
+    assert b"O" in await office.read()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="six replaced holders and a liar are half of the council")
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_one_liar_gets_no_old_read_out_of_them_on_a_grid_of_fourteen(world):
+    branch, _ = await split_with_liars(world, 1)
+    assert await outcome(branch.read()) != b"_"
+
+
 @simulated(servers=13, group_bits=0)
 async def test_seven_of_thirteen_go_on_reading_and_eight_save(world):
     """A save through just seven could be one through a liar and six that have been replaced."""

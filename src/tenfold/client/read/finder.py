@@ -12,6 +12,7 @@ from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_ID, NO_VERSION, Header, Version
 from tenfold.net import budget
 from tenfold.net.link import Link
+from tenfold.peers import timing
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.peers.patience import Patience
@@ -19,7 +20,7 @@ from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round, wait_for_room
 from tenfold.peers.survey import NO_HINT, Hint, Survey
 from tenfold.protocol.file import recovery
-from tenfold.protocol.file.reading import READ_QUORUM, Verdict
+from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM, Verdict
 from tenfold.protocol.wire.messages import WATCH_S, Message, Report, Watch
 
 _WATCH_PATIENCE_S = WATCH_S + 5.0
@@ -28,6 +29,8 @@ _MOST_WATCHES = 768
 _POLL_S = 10.0
 _OUTAGE_PAUSE_S = 0.8
 _DOUBT_S = 0.5
+_REPLACEMENT_TIMEOUTS = 2
+"""How much longer an operation waits while enough holders are left to replace the others."""
 TOO_FEW_SHARES = "the file is unavailable: too few of the servers that answered hold what may be its current version"
 
 
@@ -96,6 +99,14 @@ class Finder:
     def links(self) -> tuple[Link, ...]:
         """To the holders, by share number."""
         return self.peers.links_to(self.peers.groups.view(self.index).bidders)
+
+    def allow_for_stand_ins(self, patience: Patience) -> None:
+        """For an operation that needs seven holders."""
+        responsive, view = timing.responsive(self.links()), self.peers.groups.view(self.index)
+        joining = view.bidders != view.servers  # Stand-ins answer while they catch up, but do not count yet.
+        may_come = responsive < WRITE_QUORUM and self.peers.groups.stand_ins(self.index)
+        if responsive >= READ_QUORUM and (joining or may_come):
+            patience.allow(_REPLACEMENT_TIMEOUTS * self.peers.timeout_s)
 
     def note_saved(self, version: Version) -> None:
         self.cache.floors.raise_to(self.index, version)
@@ -188,6 +199,8 @@ class Finder:
                 raise BygoneError
             if refusal := survey.lasting_refusal():
                 raise refusal
+            if survey.choice.verdict is Verdict.UNDECIDED:
+                self.allow_for_stand_ins(patience)
             if patience.spent():
                 rotten = self._passed_over and isinstance(self._failure, RottenError)
                 raise RottenError() if rotten else unavailable(survey)

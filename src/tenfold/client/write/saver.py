@@ -35,7 +35,7 @@ from tenfold.peers.gathering import FetchError, GoneError
 from tenfold.peers.patience import Patience
 from tenfold.peers.round import wait_for_room
 from tenfold.protocol.file import twins
-from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.saving import NEXT, Event, Session, StandingClaim, Step, descends_from
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.wire.group_messages import Reopen
@@ -45,8 +45,6 @@ log = logging.getLogger(__name__)
 
 _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
-_REPLACEMENT_TIMEOUTS = 2
-"""How much longer a save waits while enough holders are left to replace the others."""
 _SUPERSEDED_S = 4.0
 """Servers drop a superseded version soon after this. A base that is gone by then has most likely met a rival."""
 _HASTY_LOSSES = 8
@@ -473,11 +471,8 @@ class Saver:
 
     async def _pause(self, save: _Save) -> Event:
         peers, batch, index = self._peers, save.batch, self._finder.index
-        responsive, view = timing.responsive(self._finder.links()), peers.groups.view(index)
         save.suspects_outage = True
-        joining = view.bidders != view.servers  # Stand-ins answer while they catch up, but do not count yet.
-        if responsive >= READ_QUORUM and (joining or (responsive < WRITE_QUORUM and peers.groups.stand_ins(index))):
-            save.patience.allow(_REPLACEMENT_TIMEOUTS * peers.timeout_s)
+        self._finder.allow_for_stand_ins(save.patience)
         if save.patience.spent():
             return Event.UNANSWERED
         if isinstance(save.error, OverloadedError):
