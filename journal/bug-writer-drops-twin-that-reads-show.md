@@ -7,7 +7,7 @@
 **Cause.** A rival chooses once, from the answers to its claim, and may write at any later time. Readers trusted verdicts that came after it. A random search with such a rival
 dropped a shown version in 96 of 1,000 schedules, half of them with a rival that was no copy. There the higher twin won on the denials of holders that knew neither, and that later backed the lower.
 
-**Fix.** Only a holder that knows one twin and denies the other decides between them. A verdict counts for a reader only if its holder has no rival's claim, or eight have
+**Fix.** A denial decides between twins only if its holder had another twin first. Demanding the very twin that would win blocked four racing copies while three holders were away. A verdict counts for a reader only if its holder has no rival's claim, or eight have
 [fenced](bug-shown-edit-dropped-after-new-holder.md) the winner. Holders ask about twins after 3 s, not 10.
 
 **What is left.** A copy that cannot reach three holders still gives up a twin that it finds on only one or two. If those three are dead, waiting would block the file. If they are

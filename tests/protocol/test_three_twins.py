@@ -36,8 +36,8 @@ def test_no_schedule_drops_one_that_was_shown_and_ten_always_decide():
 
 BUGS = {
     "a verdict needs no fence": ("reading._stays", "is_fenced or one.claimed <= version.sequence", "True"),
-    "one that knows neither twin decides": ("twins._preferring", "one in witness.known", "True"),
-    "a writer gives way to four copies": ("twins._beats", "_preferring(lower, higher, ", "_holders(lower, "),
+    "one that knows neither twin decides": ("twins._firm_denials", "header.version, met", "header.version, witnesses"),
+    "a writer gives way to four copies": ("twins._beats", "_firm_denials(high, witnesses)", "4"),
 }
 
 
@@ -60,8 +60,8 @@ def test_a_twin_that_comes_after_two_were_judged_has_not_won():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot tell three silent holders from three dead")
 def test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_have():
-    rivals_base = choice(holders("0 0 1 1 - - -"), overdue=True, own=[triplet(1).id])
-    later = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("0 0 1 1 0 0 0 0 0 0")]
-    for one in later[4:7]:
-        one.late = [triplet(0).id]
+    rivals_base = choice(holders("1 1 0 0 0 - -"), overdue=True, own=[triplet(0).id])
+    later = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("1 1 0 0 0 1 1 1 1 1")]
+    for one in later[5:7]:
+        one.late = [triplet(1).id]
     assert rivals_base is None or choice(later, overdue=True, writing=False) in (None, rivals_base)

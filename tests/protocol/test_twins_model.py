@@ -32,7 +32,10 @@ BUGS = {
         rule("_beats", "not (overdue or lower.id in own)", "False"),
         "dropped before its notice was overdue",
     ),
-    "the higher always wins": (rule("_beats", "against_lower >= READ_QUORUM", "True"), "dropped among honest holders"),
+    "the higher always wins": (
+        rule("_beats", "_firm_denials(low, witnesses) >= READ_QUORUM", "True"),
+        "dropped among honest holders",
+    ),
     "seven answers are enough for the lower": (
         rule("_beats", "< TOTAL_SHARES", "< WRITE_QUORUM"),
         "an older version is chosen",

@@ -86,9 +86,11 @@ class Inquiry(Survey):
         return (header, claim) if isinstance(claim, Claim) else None
 
     def widely_held(self) -> list[Header]:
-        """The versions of which four witnesses have their shares, oldest first."""
+        """The versions of which four witnesses have their shares, the likeliest winner of any twins first."""
         held = Counter(header for key in self.counted for header in set(self.answers[key].own_copies()))
-        return sorted((one for one in held if held[one] >= reading.READ_QUORUM), key=lambda one: one.version)
+        widely = sorted((one for one in held if held[one] >= reading.READ_QUORUM), key=lambda one: one.version)
+        candidates = recovery.candidates(self.heard) if widely[1:] else []
+        return sorted(reversed(widely), key=lambda one: one not in candidates)
 
     def taught(self, state: FileState) -> FileState:
         """A server's state, with the answers' best signed proof of a save."""

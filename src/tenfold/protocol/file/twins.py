@@ -14,9 +14,9 @@ Nor has the stand-in for one that is away: it *abstains*, and the holder takes i
 1. A notice decides.
 2. Four holders have recorded the outcome of these rules, which repair does once it cannot change any more.
 3. Seven denials rule a twin out. If they rule out both, the higher wins.
-4. A writer gives up its own attempt, which it knows to be unconfirmed, for a twin that four had first.
+4. A writer gives up its own unconfirmed attempt for a twin that four hold, if four had another before that attempt.
 5. Until the notice is overdue, wait.
-6. The higher wins if four know it and deny the lower. A saved one has those four even among three liars.
+6. The higher wins if four had another before the lower. A saved one has those four even among three liars.
 7. If all ten have answered without that, the lower wins if four deny the higher. Otherwise either may have been saved.
    Once no stand-in abstains, the missing votes are lost for good, and the higher wins.
 8. Otherwise wait for more holders, or for those that are away.
@@ -121,9 +121,10 @@ def _denials(version: Version, witnesses: Sequence[Witness]) -> int:
     )
 
 
-def _preferring(one: Version, other: Version, witnesses: Sequence[Witness]) -> int:
-    """One that knows neither twin does not count, since it may yet get the other and back it."""
-    return _denials(other, [witness for witness in witnesses if one in witness.known])
+def _firm_denials(header: Header, witnesses: Sequence[Witness]) -> int:
+    """One that knows no twin of a version does not count, since it may yet get that version first and back it."""
+    met = [witness for witness in witnesses if any(are_twins(header, other) for other in witness.known.values())]
+    return _denials(header.version, met)
 
 
 def deniers(version: Version, witnesses: Sequence[Witness]) -> set[bytes]:
@@ -145,9 +146,10 @@ def _verdicts(winner: Version, loser: Version, witnesses: Sequence[Witness]) -> 
 
 
 def _beats(
-    higher: Version, lower: Version, witnesses: Sequence[Witness], overdue: bool, own: Container[bytes]
+    high: Header, low: Header, witnesses: Sequence[Witness], overdue: bool, own: Container[bytes]
 ) -> bool | None:
     """Rules 2 to 8. None means wait."""
+    higher, lower = high.version, low.version
     against_higher, against_lower = _denials(higher, witnesses), _denials(lower, witnesses)
     if against_lower >= WRITE_QUORUM:
         return True
@@ -157,11 +159,11 @@ def _beats(
         return True
     if against_higher >= WRITE_QUORUM:
         return False
-    if higher.id in own and _preferring(lower, higher, witnesses) >= READ_QUORUM:
+    if higher.id in own and min(_holders(lower, witnesses), _firm_denials(high, witnesses)) >= READ_QUORUM:
         return False
     if not (overdue or lower.id in own):
         return None
-    if _preferring(higher, lower, witnesses) >= READ_QUORUM:
+    if _firm_denials(low, witnesses) >= READ_QUORUM:
         return True
     if len(witnesses) < TOTAL_SHARES:
         return None
@@ -196,7 +198,7 @@ def stands(
         return False if overdue else None
     noticed = [known[floor] for floor in saved if floor in known]
     rivals = (twin for twin in twins if twin < version and not has_twin(known[twin], noticed, NO_VERSION))
-    outcomes = {_beats(version, twin, witnesses, overdue, own) for twin in rivals}
+    outcomes = {_beats(known[version], known[twin], witnesses, overdue, own) for twin in rivals}
     return False if False in outcomes else None if None in outcomes else True
 
 

@@ -104,6 +104,8 @@ class Mender:
 
     async def _update(self, job: Job, inquiry: Inquiry) -> Exception | None:
         """Get the newest version's copy, and all that older copies have of it. A failure must not stop the filling."""
+        if self._awaits_votes(job, inquiry):
+            return Refusal(Reason.BUSY, "two copies of a device have saved, and some holders have yet to say which")
         failure: Exception | None = None
         # Readers wait until seven holders know of a version that four hold. Its share may take long, or not fit.
         seat, held = self._membership.seat(job.index), inquiry.widely_held()
@@ -120,6 +122,12 @@ class Mender:
         except FetchError as error:
             failure = failure or error
         return failure
+
+    def _awaits_votes(self, job: Job, inquiry: Inquiry) -> bool:
+        """The twin that comes here first gets this server's vote, so a few answers should not choose it."""
+        if job.failures >= _IN_FLIGHT_TRIES or job.is_awaited(self._now()) or not recovery.twinned(inquiry.heard):
+            return False
+        return any(key not in inquiry.answers for key in self._others(self._membership.seat(job.index).holders))
 
     async def _keep_up_while(
         self, job: Job, work: Coroutine[None, None, None], failure: Exception | None
