@@ -88,9 +88,9 @@ class Inquiry(Survey):
     def widely_held(self) -> list[Header]:
         """The versions of which four witnesses have their shares, the likeliest winner of any twins first."""
         held = Counter(header for key in self.counted for header in set(self.answers[key].own_copies()))
-        widely = sorted((one for one in held if held[one] >= reading.READ_QUORUM), key=lambda one: one.version)
+        widely = [one for one in held if held[one] >= reading.READ_QUORUM]
         candidates = recovery.candidates(self.heard) if widely[1:] else []
-        return sorted(reversed(widely), key=lambda one: one not in candidates)
+        return sorted(widely, key=lambda one: (one in candidates, one.version), reverse=True)
 
     def taught(self, state: FileState) -> FileState:
         """A server's state, with the answers' best signed proof of a save."""
