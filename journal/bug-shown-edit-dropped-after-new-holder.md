@@ -2,7 +2,7 @@
 
 **Found by** the model of staying versions. The manual listed it.
 
-**How it showed.** In the simulator, three holders had an unfinished append in time, and seven got it after a rival's claim. One of the seven was emptied.
+**How it showed.** In the simulator and on ten real servers, three holders had an unfinished append in time, and seven got it after a rival's claim. One of the seven was emptied.
 A read showed the append, and the rival then woke and saved without it.
 
 **Cause.** A holder with no record of the claim was taken to have known the version in time. Its next grant then recorded that guess as a fact.
