@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "{{ $value }} files have fewer than seven shares, and repair is not mending them. Run 'tenfold doctor'."
       - alert: DisksLost
-        expr: tenfold_bereft_groups > 0 or tenfold_old_files > 0
+        expr: tenfold_bereft_groups > 0 or tenfold_old_files > 0 or tenfold_blank_groups > 0
         for: 5m
         labels: {severity: critical}
         annotations:

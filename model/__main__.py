@@ -6,7 +6,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from model import changes, doubts, protocol
+from model import changes, doubts, protocol, reaches
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
 from model.setups import FULL, LARGER, SMALL
@@ -17,8 +17,9 @@ SCRIPTED = "councillors forget"
 DOUBTS = "inherited doubts"
 LIAR = "doubts and a liar"
 CHANGES = "absent servers"
-NAMES = [SCRIPTED, DOUBTS, LIAR, CHANGES, *SETUPS]
-RULES = protocol.RULES | doubts.RULES | changes.RULES
+REACHES = "returning disks"
+NAMES = [SCRIPTED, DOUBTS, LIAR, CHANGES, REACHES, *SETUPS]
+RULES = protocol.RULES | doubts.RULES | changes.RULES | reaches.RULES
 
 
 def search(name, schedules, without=""):
@@ -26,6 +27,8 @@ def search(name, schedules, without=""):
         return councillors_forget(without, hasty=without == "margin")
     if name == CHANGES:
         return changes.exhaust_changes(without)
+    if name == REACHES:
+        return reaches.exhaust_reaches(without)
     if name == DOUBTS:
         return doubts.exhaust_doubts(3, without)
     if name == LIAR:
@@ -40,7 +43,7 @@ def break_rule(rule, names, schedules):
             rule in doubts.RULES
         ):
             continue
-        if (name == CHANGES) != (rule in changes.RULES):
+        if (name == CHANGES) != (rule in changes.RULES) or (name == REACHES) != (rule in reaches.RULES):
             continue
         if (result := search(name, schedules, rule)).failure:
             return f"{result.failure} in {name!r}, {len(result.trace)} steps"

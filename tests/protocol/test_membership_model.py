@@ -4,6 +4,7 @@ import pytest
 
 from model import changes
 from model.doubts import exhaust_doubts
+from model.reaches import exhaust_reaches
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
 from model.setups import FULL, SMALL
@@ -82,3 +83,8 @@ def test_no_change_that_may_begin_harms_the_servers_that_run():
 @pytest.mark.parametrize("rule", changes.RULES)
 def test_a_change_causes_an_outage_without_a_rule(rule):
     assert changes.exhaust_changes(rule).failure.startswith("an outage")
+
+
+def test_no_disk_claims_an_era_of_which_it_has_missed_a_save():
+    assert exhaust_reaches().failure == ""
+    assert exhaust_reaches(without="sealed").failure == "a save is denied"

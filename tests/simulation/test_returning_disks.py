@@ -70,7 +70,7 @@ async def test_liars_cannot_pass_for_disks_that_have_returned(world):
     assert await read_from(world, file, world.servers) is None
 
 
-async def revived_meanwhile(world):
+async def revived_meanwhile(world, *, logged=True):
     """Only the substitute disks ever hear of it, and its shares stay on them."""
     world.patches.enter_context(swap("server.membership.carrier.DISK_PART", 1 << 60)())
     file, _, disks = await unmounted(world)
@@ -84,6 +84,8 @@ async def revived_meanwhile(world):
     substitutes = {server: server.snapshot() for server in disks}
     for server, disk in disks.items():
         server.restore(disk)
+        if not logged:
+            del server.key_drive.files["substitute"]
     world.calm()
     await asyncio.sleep(400)
     assert isinstance(await unrecorded(world, file, "read"), UnavailableError)
@@ -98,8 +100,13 @@ async def test_a_file_that_was_saved_anew_meanwhile_does_not_go_back(world):
 
 
 @simulated(converges=False)
-async def test_nor_does_it_when_the_substitutes_have_done_too_much_to_log(world, monkeypatch):
-    monkeypatch.setattr(key_notes, "MAX_LOG_BYTES", 100)
+async def test_nor_does_it_when_the_logs_of_the_substitutes_have_been_removed(world):
+    await revived_meanwhile(world, logged=False)
+
+
+@simulated(converges=False)
+async def test_nor_does_it_when_those_logs_have_been_condensed(world, monkeypatch):
+    monkeypatch.setattr(key_notes, "SLACK_BYTES", 0)
     await revived_meanwhile(world)
 
 

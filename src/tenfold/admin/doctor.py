@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.admin.census import Census, listed_servers
-from tenfold.admin.groups import Blockage, Losses, count_unrecoverable, counted, is_hung, what_is_full
+from tenfold.admin.groups import GONE_DISK_ADVICE, Blockage, Losses, count_unrecoverable, counted, is_hung, what_is_full
 from tenfold.admin.overview import STALLED_MS
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
@@ -212,6 +212,8 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
         yield _note("the server runs, and does not count until it has caught up with its peers")
     if (losses := Losses.of([status])).warning:
         yield _problem(f"on this server, {losses.warning}") if losses.headline else _note(losses.warning)
+    if status.awaits_disk:
+        yield _note(f"it writes new saves twice, in case its earlier disk returns; if that is gone, {GONE_DISK_ADVICE}")
     if status.uncarried_bytes:
         yield _problem(
             f"{show_size(status.uncarried_bytes)} of shares that were saved while this disk was missing wait in the"

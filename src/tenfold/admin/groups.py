@@ -23,6 +23,11 @@ OLD_FILES_ADVICE = (
     "They are read again once seven of their servers have the disks back. If the disks are gone, each file's writer"
     " must run 'tenfold revive'; 'tenfold cp -r --salvage' copies out what is left."
 )
+GONE_DISK_ADVICE = "stop the server, remove progress/substitute* from its own folder, and start it again"
+BLANK_ADVICE = (
+    "Put the disks back, and nothing is lost. If they are gone, each file's writer must run 'tenfold revive' with a"
+    f" copy, and each of those disks' volunteers must {GONE_DISK_ADVICE}."
+)
 STRANDED_ADVICE = (
     "Too much has been saved since the disks were lost for the servers to carry over to them. If they are to be put"
     " back, keep the data folders that are in use now, and put back three disks at a time, waiting in between until the"
@@ -41,13 +46,16 @@ class Losses(NamedTuple):
     """Those from before a new era, which are unavailable."""
     stranded: bool = False
     """Putting the disks back would take shares of new files away."""
+    blank: int = 0
+    """Groups in a new era that have no trace of their older files, while the disks may yet return."""
 
     @classmethod
     def of(cls, statuses: Iterable[Status | None]) -> "Losses":
         heard = list(filter(None, statuses))
         groups = {prefix for status in heard for prefix in status.bereft_groups}
         files = sum(dict(sorted(pair for status in heard for pair in status.old_files)).values())  # Each one's most.
-        return cls(len(groups), files, any(status.stranded_files for status in heard))
+        blank = {prefix for status in heard for prefix in status.blank_groups}
+        return cls(len(groups), files, any(status.stranded_files for status in heard), len(blank))
 
     @property
     def headline(self) -> str:
@@ -55,13 +63,16 @@ class Losses(NamedTuple):
         if self.groups:
             verb = "has" if self.groups == 1 else "have"
             return f"{counted(self.groups, 'group')} of files {verb} lost too many disks"
+        if self.blank:
+            return f"{counted(self.blank, 'group')} lost all ten disks, and no older file there can be read"
         if self.files:
             return f"{counted(self.files, 'file')} cannot be read, because too many disks were lost"
         return ""
 
     @property
     def advice(self) -> str:
-        advice = LOST_DISKS_ADVICE if self.groups else OLD_FILES_ADVICE if self.files else ""
+        cases = (self.groups, LOST_DISKS_ADVICE), (self.blank, BLANK_ADVICE), (self.files, OLD_FILES_ADVICE)
+        advice = next((advice for count, advice in cases if count), "")
         return f"{advice} {STRANDED_ADVICE}".lstrip() if self.stranded else advice
 
     @property

@@ -79,6 +79,8 @@ class Overview(msgspec.Struct):
     """These three are as in `Blockage`."""
     unrecoverable_files: int = 0
     """Repair has found fewer than three shares of each."""
+    blank_groups: int = 0
+    """As in `Losses`."""
     rival_rosters: bool = False
     """Two copies of the cooperative's folder have signed rosters that are in use."""
 
@@ -110,12 +112,13 @@ class Overview(msgspec.Struct):
             unsavable_groups=blockage.unsavable,
             full_groups=blockage.full,
             stranded=losses.stranded,
+            blank_groups=losses.blank,
             unrecoverable_files=count_unrecoverable(statuses),
         )
 
     @property
     def losses(self) -> Losses:
-        return Losses(self.bereft_groups, self.old_files, self.stranded)
+        return Losses(self.bereft_groups, self.old_files, self.stranded, self.blank_groups)
 
 
 def _by_shares(statuses: list[Status]) -> list[int]:

@@ -79,7 +79,7 @@ async def _status(arguments: argparse.Namespace) -> None:
         facts = {"running": bool(pid), "state": state, "used_bytes": status.used_bytes if status else None}
         servers.append(msgspec.structs.asdict(server) | {"pid": pid or server.pid} | facts)
     if arguments.json:
-        groups, files, _ = Losses.of(statuses)
+        groups, files, *_ = Losses.of(statuses)
         report = {"home": listing.home, "servers": servers, "bereft_groups": groups, "old_files": files}
         print(json.dumps(report, indent=2))
         return

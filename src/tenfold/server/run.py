@@ -102,7 +102,9 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
             await server.start(settings.listen)
         if not store.get_meta(_OWNER):
             with suppress(DiskFullError):
-                store.put_meta(_OWNER, folder.entry.key if store.fresh or server.membership.had_last_run else _UNKNOWN)
+                store.put_meta(
+                    _OWNER, folder.entry.key if store.fresh or server.membership.guard.had_last_run else _UNKNOWN
+                )
         log.info("listening", extra={"listen": settings.listen, "id": folder.entry.key, "pid": os.getpid()})
         on_listening()
         failure, stopped = asyncio.create_task(store.failed()), asyncio.create_task(stop.wait())

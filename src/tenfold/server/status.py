@@ -94,7 +94,11 @@ class Reporter:
             silent_s=tuple(membership.silent_s().items()),
             departing=membership.departing,
             uncarried_bytes=membership.carrier.waiting_bytes,
-            stranded_files=len(membership.carrier.left_behind),
+            stranded_files=membership.carrier.stranded_files,
+            awaits_disk=membership.guard.is_logging,
+            blank_groups=tuple(
+                seat.group.prefix for seat in held if seat.since and membership.guard.is_blank(seat.group)
+            ),
             unrecoverable=tuple(self._repair.unrecoverable().items()),
             twin_address=membership.twin_address,
             councils=len(councils),

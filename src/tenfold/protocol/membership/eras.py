@@ -13,17 +13,35 @@ So a file of an earlier era is unavailable until its writer saves it anew, under
 Or until the disks are put back. Each holder says *since* which era it knows all that its slot has acknowledged: the new
 one on an emptied disk, and an earlier one on a disk that was never lost. Seven that reach back to an era include an
 honest one that knows of every save in it. Devices then read that era again, and the other holders catch up with it.
+
+A holder whose era has ended keeps that knowledge if it then loses its slot and takes one again. `model/reaches.py`
+checks this.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping
+from typing import NamedTuple
 
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership import quorum
-from tenfold.protocol.membership.view import Standing, View
+from tenfold.protocol.membership.view import NO_SLOT, Standing, View
 from tenfold.protocol.wire.group_messages import Seen
 
 ERA_SEQUENCES = 1 << 53
 """Numbers follow the clock in microseconds, of which this is 285 years."""
+
+
+class Reach(NamedTuple):
+    """How far back a disk knows what was acknowledged."""
+
+    slot: int
+    since: int
+    sealed: int
+    """It still held a slot when this era had begun, so no successor has acknowledged anything in an earlier one."""
+
+    def after_join(self, slot: int, vouched: int, era: int, *, stayed: bool) -> "Reach":
+        """Its sources reach back to `vouched`. It has `stayed` if the view still had it as the slot's holder."""
+        has_no_gap = self.slot != NO_SLOT and ((stayed and slot == self.slot) or vouched <= self.sealed)
+        return Reach(slot, min(vouched, self.since) if has_no_gap else vouched, era)
 
 
 def has_lost_disks(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:

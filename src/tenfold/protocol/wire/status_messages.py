@@ -100,6 +100,10 @@ class Status(Message):
     """Where another process keeps announcing itself with this server's key."""
     uncarried_bytes: Count = 0
     """Shares from a substitute data folder that wait beside the keys, because this one has no room for them."""
+    awaits_disk: bool = False
+    """It runs on a substitute data folder, and keeps beside its keys what the missing one would need."""
+    blank_groups: tuple[Count, ...] = ()
+    """The prefixes of its groups whose older files, if any, are on missing disks alone. Nobody can count those."""
 
 
 class GroupStatus(Record, frozen=True):

@@ -70,6 +70,10 @@ class Carrier:
         """Of the copies for which the data folder has had no room."""
         return sum(carried.size for carried in self._untaken)
 
+    @property
+    def stranded_files(self) -> int:
+        return max(len(self.left_behind), self._guard.has_given_up)
+
     def keeping(self, handler: Handler, signed: str) -> Handler:
         """Holds a reply back until the real disk would get all that it tells of, even after a power cut.
 
@@ -130,7 +134,7 @@ class Carrier:
                     await self._carry(index)
                     self._seen_up_to = number
                 await asyncio.sleep(0)
-            if not self._guard.is_logging:
+            if not (self._guard.is_logging or self._guard.has_given_up):
                 self.left_behind.clear()
                 for index in list(self._files):
                     await self._carry(index)

@@ -9,6 +9,7 @@ from tenfold.base.waiting import wait
 from tenfold.format.chunks import HASH_BYTES
 from tenfold.peers.polls import Answers
 from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.eras import Reach
 from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.group_messages import Invite, Reopen
@@ -16,6 +17,7 @@ from tenfold.server.membership import doubts, joining
 from tenfold.server.membership.credit import wait_for_credit
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.inviters import Inviters
+from tenfold.server.membership.key_notes import Joined
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.renewal import Renewal
 from tenfold.server.membership.replacing import HOLDER_S, REPLACER_S, Replacer
@@ -38,8 +40,8 @@ CONTEST_S = 120.0
 
 
 def has_loose_ends(seat: Seat) -> bool:
-    """Whether a witness may yet learn something of its files from the other holders."""
-    return seat.since > 0 or doubts.has_cases(seat) or seat.has_lost_states
+    """Whether a witness may yet learn something of its files or its era from the other holders."""
+    return seat.since > 0 or seat.sealed < seat.view.era or doubts.has_cases(seat) or seat.has_lost_states
 
 
 class Duty:
@@ -185,8 +187,8 @@ class Duty:
                 if silent := quorum.unheard_founders(seat.view, answers, self._local.book.roster.ends):
                     seat.awaited = silent
                     raise Setback("the other founders may have files")
-                await self._local.guard.join(seat.group, 0)
-                seat.keep(seat.slot, 0)
+                await self._local.guard.join(Joined(seat.group, 0))
+                seat.keep(Reach(seat.slot, 0, 0))
         if seat.slot == NO_SLOT:
             raise Setback("another server has the slot")
         if seat.view.bidders[seat.slot] != self._local.key:

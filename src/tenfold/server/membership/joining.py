@@ -15,6 +15,7 @@ from tenfold.protocol.wire.group_messages import MAX_RECEIPTS, Endorse, Endorsed
 from tenfold.protocol.wire.message import Message
 from tenfold.server.membership import doubts
 from tenfold.server.membership.adopting import Adoption
+from tenfold.server.membership.key_notes import Joined
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
 
@@ -153,7 +154,8 @@ async def join(seat: Seat, slot: int, era: int = 0, answered: Collection[bytes] 
     if not (afresh or seat.may_adopt_from(told)):
         seat.awaited = [key for key in seat.holders if key not in told]
         raise Setback("too few holders answered")
-    since = seat.view.era if afresh else seat.vouched_since(told)
+    era_now = seat.view.era
+    since = era_now if afresh else seat.vouched_since(told)
     adoption = Adoption(seat, _reaching_back(seat, told, since), afresh=afresh)
     goes_on = seat.kept == slot and seat.view.servers[slot] == local.key
     if not goes_on:
@@ -164,14 +166,15 @@ async def join(seat: Seat, slot: int, era: int = 0, answered: Collection[bytes] 
     check_highest()
     if not held:
         doubts.inherit(seat, slot, term.tenure)
-    if seat.slot == slot == seat.kept:
-        since = min(since, seat.since)
-    await local.guard.join(seat.group, since if seat.slot == slot else 0)
+    stayed = seat.slot == slot
+    reach = seat.reach.after_join(slot, since, era_now, stayed=stayed)
+    is_blank = afresh and all(seen.since >= since for seen in quorum.holders_among(seat.view, told).values())
+    await local.guard.join(Joined(seat.group, reach.since, slot, reach.sealed, stayed, is_blank))
     # The files must be on disk before the record that says so, and that before anyone is told.
     await local.store.sync()
     if afresh and not held:
         await _hold(seat, slot, term.tenure, told)  # No later bid can hide the era from those that adopt from here.
-    seat.keep(slot, since)
+    seat.keep(reach)
     await seat.durable()
     if not (afresh or held):
         await _hold(seat, slot, term.tenure, told)

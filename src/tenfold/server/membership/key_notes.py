@@ -7,16 +7,20 @@ folder while its own is missing, so that the missing one and this log together h
 import zlib
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Missing, Progress
+from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.store.disk import Disk
 
-_RECORD, _LOG = "progress", "substitute"
+_RECORD = "progress"
+_LOGS = "substitute", "substitute-b"
 _RECORD_BYTES = 512
-MAX_LOG_BYTES = 64 << 20
+SLACK_BYTES = 16 << 20
+"""Once the log is this much more than twice what it was, it is written to the other file without outdated states."""
 
 
 class Joined(msgspec.Struct, array_like=True, tag=0):
@@ -24,6 +28,12 @@ class Joined(msgspec.Struct, array_like=True, tag=0):
 
     group: Group
     era: int
+    slot: int = NO_SLOT
+    sealed: int = 0
+    stayed: bool = True
+    """These are for `Reach.after_join`. Release 0.4.0 left them out, and gave era 0 unless it had stayed."""
+    is_blank: bool = False
+    """No holder had any trace of the earlier eras."""
 
 
 class Changed(msgspec.Struct, array_like=True, tag=1):
@@ -38,6 +48,7 @@ class Swapped(msgspec.Struct, array_like=True, tag=2):
 
 
 Entry = Joined | Changed | Swapped
+_decode = msgspec.msgpack.Decoder(Entry).decode
 
 
 class _Record(msgspec.Struct, array_like=True):
@@ -45,10 +56,14 @@ class _Record(msgspec.Struct, array_like=True):
     missing: Missing | None
     synced_log_bytes: int
     """A log that ends before this has been damaged, and not merely cut short by a power cut."""
+    log: int = 0
 
 
 def framed(value: object) -> bytes:
-    body = msgspec.msgpack.encode(value)
+    return _frame(msgspec.msgpack.encode(value))
+
+
+def _frame(body: bytes) -> bytes:
     length = len(body).to_bytes(4, "little")
     return length + zlib.crc32(length + body).to_bytes(4, "little") + body
 
@@ -64,6 +79,17 @@ def bodies_in(raw: bytes) -> Iterator[bytes]:
         at += 8 + length
 
 
+def _condensed(raw: bytes) -> bytes:
+    """A log with only each file's last state on each folder."""
+    kept: dict[object, bytes] = {}
+    folder = 0
+    for number, body in enumerate(bodies_in(raw)):
+        entry = _decode(body)
+        folder += isinstance(entry, Swapped)
+        kept[(folder, entry.index) if isinstance(entry, Changed) else number] = body
+    return b"".join(map(_frame, kept.values()))
+
+
 class KeyNotes:
     """Change `progress` and `missing`, or `append`, and then `write`. Disk errors are raised as OSError."""
 
@@ -71,7 +97,7 @@ class KeyNotes:
         self._disk = disk
         self.progress: Progress | None = None
         self.missing: Missing | None = None
-        self._log_bytes = self._written_bytes = self._synced_bytes = 0
+        self._log = self._condensed_bytes = self._written_bytes = self._synced_bytes = 0
         self._unwritten: list[bytes] = []
 
     def load(self) -> list[Entry]:
@@ -80,71 +106,98 @@ class KeyNotes:
         if not raw:
             return []
         record = msgspec.msgpack.decode(raw, type=_Record)
-        bodies = list(bodies_in(self._read(_LOG))) if record.missing else []
+        bodies = list(bodies_in(self._read(_LOGS[record.log]))) if record.missing else []
         length = sum(8 + len(body) for body in bodies)
         self.progress = record.progress
         if length < record.synced_log_bytes:
             return []
         self.missing, self._synced_bytes = record.missing, record.synced_log_bytes
-        self._log_bytes = self._written_bytes = length
-        return [msgspec.msgpack.decode(body, type=Entry) for body in bodies]
+        self._log, self._written_bytes = record.log, length
+        return list(map(_decode, bodies))
 
     def _read(self, name: str) -> bytes:
         return self._disk.read(name, 0, self._disk.size(name)) if name in self._disk.names() else b""
 
     def begin_log(self, missing: Missing | None) -> None:
         self.missing, self._unwritten = missing, []
-        self._log_bytes = self._written_bytes = self._synced_bytes = 0
+        self._log = self._condensed_bytes = self._written_bytes = self._synced_bytes = 0
 
     def append(self, entry: Entry) -> None:
-        """Once the log is full, the missing folder is given up."""
-        self._unwritten.append(frame := framed(entry))
-        self._log_bytes += len(frame)
-        if self._log_bytes > MAX_LOG_BYTES:
-            self.begin_log(None)
+        if self.missing:
+            self._unwritten.append(framed(entry))
 
     async def write(self) -> None:
         """Afterwards it outlives the process, but not yet a power cut. Only one call at a time."""
-        disk, offset, frames = self._disk, self._written_bytes, self._unwritten
+        disk, name, offset, frames = self._disk, _LOGS[self._log], self._written_bytes, self._unwritten
         record = self._record()
-        self._written_bytes, self._unwritten = self._log_bytes, []
+        self._written_bytes, self._unwritten = offset + sum(map(len, frames)), []
 
         def write() -> None:
             if frames:
-                disk.write(_LOG, offset, *frames)
+                disk.write(name, offset, *frames)
             disk.write(_RECORD, 0, record)
 
         await disk.run(write)
+        if frames and self._written_bytes > 2 * self._condensed_bytes + SLACK_BYTES:
+            await self._condense()
+
+    async def _condense(self) -> None:
+        disk, missing, length = self._disk, self.missing, self._written_bytes
+        old, new = _LOGS[self._log], _LOGS[1 - self._log]
+
+        def copy() -> int:
+            raw = disk.read(old, 0, length)
+            if sum(8 + len(body) for body in bodies_in(raw)) < length:
+                raise OSError("the log of the substitute folder is damaged")
+            disk.write(new, 0, data := _condensed(raw))
+            disk.truncate(new, len(data))
+            disk.sync(new)
+            disk.sync_folder()
+            return len(data)
+
+        def switch(record: bytes) -> None:
+            disk.write(_RECORD, 0, record)
+            disk.sync(_RECORD)
+            disk.truncate(old, 0)
+
+        size = await disk.run(copy)
+        if self.missing is missing:
+            self._log = 1 - self._log
+            self._condensed_bytes = self._written_bytes = self._synced_bytes = size
+            await disk.run(partial(switch, self._record()))
 
     def write_at_once(self) -> bool:
         """The same without a thread, if there is only the record to write and the page cache takes it."""
         return not self._unwritten and self._disk.write_cached(_RECORD, 0, self._record())
 
     def _record(self) -> bytes:
-        record = framed(_Record(self.progress, self.missing, self._synced_bytes)) if self.progress else b""
+        record = framed(_Record(self.progress, self.missing, self._synced_bytes, self._log)) if self.progress else b""
         return record.ljust(_RECORD_BYTES, b"\0")
 
     async def trim(self) -> None:
         """Cut off what is not part of the log, and make sure that both files exist. Call it after `write`."""
         disk, length = self._disk, self._written_bytes
+        name, other = _LOGS[self._log], _LOGS[1 - self._log]
 
         def trim() -> None:
             disk.sync(_RECORD)
-            if _LOG not in disk.names():
-                disk.write(_LOG, 0, b"\0")
-                disk.truncate(_LOG, 0)
+            if name not in disk.names():
+                disk.write(name, 0, b"\0")
+                disk.truncate(name, 0)
                 disk.sync_folder()
-            elif disk.size(_LOG) > length:
-                disk.truncate(_LOG, length)
-                disk.sync(_LOG)
+            elif disk.size(name) > length:
+                disk.truncate(name, length)
+                disk.sync(name)
+            if other in disk.names():
+                disk.truncate(other, 0)
 
         await disk.run(trim)
 
     async def sync(self) -> None:
-        disk, missing, length = self._disk, self.missing, self._written_bytes
+        disk, missing, log, length = self._disk, self.missing, self._log, self._written_bytes
         if length > self._synced_bytes:
-            await disk.run(lambda: disk.sync(_LOG))
-            if self.missing is missing:
+            await disk.run(lambda: disk.sync(_LOGS[log]))
+            if self.missing is missing and self._log == log:
                 self._synced_bytes = max(self._synced_bytes, length)
         await disk.run(lambda: disk.sync(_RECORD))
 

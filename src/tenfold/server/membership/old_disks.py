@@ -76,7 +76,7 @@ class DiskCheck:
             self._forget()
         elif self._age is not Age.CURRENT:
             for seat in self._seats():
-                seat.distrust(forgotten=self._age is Age.RETURNED and guard.is_superseded(seat.group))
+                self._follow_substitutes(seat)
         await self._carrier.take_in()
         if self._age is Age.RETURNED:
             await self._learn_from_substitute()
@@ -94,6 +94,18 @@ class DiskCheck:
         for seat in self._seats():
             doubts.forget(seat)
             seat.distrust(forgotten=True)
+
+    def _follow_substitutes(self, seat: Seat) -> None:
+        """With their log, a folder that has returned stands where they stood. They log nothing of the first era."""
+        joins, reach = self._local.guard.joins_since_return(seat.group), seat.reach
+        for join in joins:
+            slot = reach.slot if join.slot == NO_SLOT else join.slot
+            reach = reach.after_join(slot, join.era, join.sealed, stayed=join.stayed)
+        is_logged = all(join.era for join in joins) and reach.since <= seat.view.era
+        seat.distrust(forgotten=not is_logged)
+        if is_logged:
+            seat.keep(reach, seat.memory)
+            seat.restate()
 
     async def _learn_from_substitute(self) -> None:
         local = self._local

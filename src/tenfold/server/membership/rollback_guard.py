@@ -38,8 +38,14 @@ class _Absent:
     missing: Missing
     joined: dict[Group, int] = field(default_factory=dict)
     """The groups that any later folder has joined, each with the earliest era, as in `Joined`."""
+    joins: list[Joined] = field(default_factory=list)
+    """Those of the next folder."""
     logged: dict[bytes, bytes] = field(default_factory=dict)
     """The files' last states on the next folder, as far as they were read from the log at the start."""
+
+
+def _joins(absences: list[_Absent], group: Group) -> list[Joined]:
+    return [join for one in absences for join in one.joins if join.group.covers(group) or group.covers(join.group)]
 
 
 class RollbackGuard:
@@ -68,6 +74,8 @@ class RollbackGuard:
         self._writing = asyncio.Lock()
         self.logged = asyncio.Event()
         """Set when the log has grown or ended."""
+        self.has_given_up = False
+        """The log could not be written, so the missing folder would count as old."""
 
     # ---- At the start ----
 
@@ -95,10 +103,9 @@ class RollbackGuard:
         """For a folder that has returned: the files that changed on its substitutes, where those were logged."""
         return [(index, FileState.decode(raw)) for one in self._since_return() for index, raw in one.logged.items()]
 
-    def is_superseded(self, group: Group) -> bool:
-        """For a folder that has returned: whether a substitute served in this group, and logged nothing."""
-        joined = (pair for one in self._since_return() for pair in one.joined.items())
-        return any(not era and (other.covers(group) or group.covers(other)) for other, era in joined)
+    def joins_since_return(self, group: Group) -> list[Joined]:
+        """For a folder that has returned: how its substitutes joined this group, in order."""
+        return _joins(self._since_return(), group)
 
     def _since_return(self) -> list[_Absent]:
         """This folder's absence and the later ones, if it is one of those that were missing."""
@@ -148,14 +155,24 @@ class RollbackGuard:
         self._views = views
         self._view_changed.set()
 
-    async def join(self, group: Group, era: int) -> None:
-        """Call it before this folder acknowledges anything in a group. From `era` on, if not 0, that is logged."""
-        if self._notes.missing and era < self._absent[-1].joined.get(group, era + 1):
-            self._note_joined(entry := Joined(group, era))
+    async def join(self, entry: Joined) -> None:
+        """Call it before this folder acknowledges anything in a group. From its era on, if not 0, that is logged."""
+        if not self._notes.missing:
+            return
+        joins = _joins(self._absent[-1:], entry.group)
+        if all(join.era for join in joins) and not (entry.stayed and joins[-1:] == [entry]):
+            self._note_joined(entry)
             self._notes.append(entry)
-            await self.flush()
+            if entry.era:
+                await self._log_group(entry.group)  # What it has adopted.
+        await self.flush()
+
+    def is_blank(self, group: Group) -> bool:
+        """Whether the group's earlier eras have left no trace but on the folders that are missing."""
+        return self.is_logging and any(join.is_blank for join in _joins(self._absent, group))
 
     def _note_joined(self, entry: Joined) -> None:
+        self._absent[-1].joins.append(entry)
         for one in self._absent:
             one.joined[entry.group] = min(entry.era, one.joined.get(entry.group, entry.era))
 
@@ -234,12 +251,15 @@ class RollbackGuard:
     async def _log_groups(self) -> None:
         """A power cut may have taken the end of the log."""
         for group in dict(self._logged_eras()):
-            after = b""
-            while self.is_logging and (page := await self._store.scan(group.lo, group.hi, after, _PAGE)):
-                for after, state in page:
-                    self._log(after, state)
+            await self._log_group(group)
         for one in self._absent:
             one.logged = {}
+
+    async def _log_group(self, group: Group) -> None:
+        after = b""
+        while self.is_logging and (page := await self._store.scan(group.lo, group.hi, after, _PAGE)):
+            for after, _ in page:
+                self._log(after, self._store.head(after))
 
     def logs(self, index: bytes, state: FileState) -> bool:
         """Whether the file has changed on a substitute folder, in a new era."""
@@ -281,6 +301,7 @@ class RollbackGuard:
 
     async def _give_up(self, error: OSError) -> None:
         log.error("cannot keep notes in the server's own folder", extra={"cause": str(error)})
+        self.has_given_up |= self.is_logging
         await self._notes.give_up()
 
     # ---- Neighbours ----

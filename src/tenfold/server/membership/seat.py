@@ -36,6 +36,7 @@ class _Stored(msgspec.Struct, array_like=True):
     since: int = ERAS - 1
     """It is never taken to be above the view's era."""
     homes: dict[bytes, int] = {}
+    sealed: int = 0
 
 
 class Invitation(NamedTuple):
@@ -97,6 +98,8 @@ class Seat(Known):
         self.memory = stored.memory
         self.since = min(stored.since, stored.view.era)
         """As in `Standing`."""
+        self.sealed = stored.sealed
+        """As in `Reach`."""
         self._stores = self._synced_stores = 0
         self.term: Term | None = None
         """The term under which this run has caught up, while its tenure lasts."""
@@ -130,6 +133,10 @@ class Seat(Known):
         if self.kept != NO_SLOT and self.view.servers[self.kept] == self.local.key:
             return self.kept
         return self.view.slot_of(self.local.key)
+
+    @property
+    def reach(self) -> eras.Reach:
+        return eras.Reach(self.kept, self.since, self.sealed)
 
     @property
     def share(self) -> int | None:
@@ -254,12 +261,14 @@ class Seat(Known):
         """A poll has finished, so this server has every view that was published."""
         if self.memory < Memory.VIEW:
             self._store(memory=Memory.VIEW)
+        if self.term and self.sealed < self.view.era:
+            self._store(sealed=self.view.era)
         self.informed, self.polled_in, self.unpolled = True, self.generation, False
 
-    def keep(self, slot: int, since: int) -> None:
-        """The disk has caught up for this slot."""
-        if (slot, since, Memory.FILES) != (self.kept, self.since, self.memory):
-            self._store(kept=slot, since=since, memory=Memory.FILES)
+    def keep(self, reach: eras.Reach, memory: Memory = Memory.FILES) -> None:
+        """The disk has caught up for a slot."""
+        if (reach, memory) != (self.reach, self.memory):
+            self._store(kept=reach.slot, since=reach.since, sealed=reach.sealed, memory=memory)
 
     def distrust(self, *, forgotten: bool) -> None:
         """The disk cannot be shown to be current. If it has `forgotten` something, it counts as an empty one."""
@@ -322,8 +331,9 @@ class Seat(Known):
         )
 
     def _store(self, **changes: object) -> None:
-        stored = replace(_Stored(self.view, self.kept, self.former, self.memory, self.since, self.homes), **changes)
+        before = _Stored(self.view, self.kept, self.former, self.memory, self.since, self.homes, self.sealed)
+        stored = replace(before, **changes)
         self.local.guard.count_view()
         self.local.store.put_meta(_key(self.group), zlib.compress(msgspec.msgpack.encode(stored), 1))
         self._stores += 1
-        self.view, self.kept, self.former, self.memory, self.since, self.homes = astuple(stored)
+        self.view, self.kept, self.former, self.memory, self.since, self.homes, self.sealed = astuple(stored)

@@ -28,6 +28,7 @@ from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Files, Local
 from tenfold.server.membership.news import Newsroom
 from tenfold.server.membership.old_disks import DiskCheck
+from tenfold.server.membership.rollback_guard import RollbackGuard
 from tenfold.server.membership.seat import Seat, stored_groups
 from tenfold.server.serving.connection import Handler
 from tenfold.server.serving.gate import Gate
@@ -87,8 +88,8 @@ class Membership:
         return self._newsroom.twin_address
 
     @property
-    def had_last_run(self) -> bool:
-        return self._local.guard.had_last_run
+    def guard(self) -> RollbackGuard:
+        return self._local.guard
 
     @property
     def contacts(self) -> Contacts:
@@ -269,7 +270,7 @@ class Membership:
     def _on_rise(self, seat: Seat, before: View) -> None:
         self._staff(seat)
         key, view = self._local.key, seat.view
-        if view.councils != before.councils and self.departing:
+        if (view.councils != before.councils and self.departing) or (view.era > before.era and seat.term):
             seat.wake.set()
         if view.servers != before.servers:
             self._heartbeat.reconsider()

@@ -1,0 +1,14 @@
+# Many small edits on substitute folders made the servers give their real disks up
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** Eight disks were missing while members made tens of thousands of small edits. When the disks were put back, as `status`
+advised, old and new files were unavailable.
+
+**Cause.** At 64 MiB the log beside the keys was dropped, with the carried shares, and nothing said so.
+
+**Fix.** The log is condensed to each file's last state, and has no limit. If it cannot be written, the shares stay and `status` warns.
+
+**Cost.** Nothing ends the double writing where the disks are really gone, but the volunteer: `doctor` and the handbook say how.
+
+**Test.** `tests/simulation/test_long_substitutions.py`

@@ -1,0 +1,108 @@
+"""Servers stay on substitute folders through many saves, reboots and changes of slot, and then get their disks back."""
+
+import asyncio
+
+import pytest
+
+from tenfold.admin.groups import Losses
+from tenfold.server.membership import key_notes
+from tests.simulation.test_carried_shares import carried, saved_meanwhile
+from tests.simulation.test_eras import empty, unrecorded
+from tests.simulation.test_returning_disks import put_back
+from tests.simulation.world import simulated
+
+
+async def losses(world):
+    return Losses.of([await server.run(server.server.reporter.status()) for server in world.servers])
+
+
+@pytest.mark.parametrize("changes", [None, 5, 9, 14, 20, 27])
+@simulated(converges=False)
+async def test_the_log_stays_short_and_outlasts_a_power_cut_while_it_is_condensed(world, monkeypatch, changes):
+    monkeypatch.setattr(key_notes, "SLACK_BYTES", 2000)
+    old, new, content, disks = await saved_meanwhile(world, 8)
+    for _ in range(30):
+        await new.append(b".")
+    for server in disks:
+        assert sum(len(file.data) for name, file in server.key_drive.files.items() if "substitute" in name) < 12_000
+    if changes:
+        for at, server in enumerate(list(disks)[:3]):
+            server.key_drive.tripwire = server.key_drive.changes + changes + at, lambda s=server: s.kill(power=True)
+    for _ in range(5):
+        await new.append(b".")
+    await put_back(world, disks)
+    world.calm()
+    assert await unrecorded(world, new, "read") == content + b"." * 35
+    assert await unrecorded(world, old, "read") == b"old"
+    assert not any(server.server.membership.seat(old.cap.index).since for server in world.servers)
+
+
+async def on_substitutes(world, count):
+    device = world.device()
+    old = [await device.create(b"data") for _ in range(12)]
+    await asyncio.sleep(10)
+    for server in world.servers[:count]:
+        server.kill()
+    disks = {server: server.snapshot() for server in world.servers[:count]}
+    await empty(world, disks)
+    await asyncio.sleep(10)
+    return old + await more_files(world), disks
+
+
+async def more_files(world):
+    files = [await world.device(timeout_s=30).create(b"data") for _ in range(6)]
+    await asyncio.sleep(10)
+    return files
+
+
+async def switch_off(servers):
+    """For long enough to be replaced."""
+    for server in servers:
+        server.kill()
+    await asyncio.sleep(20)
+
+
+async def assert_all_read(world, files):
+    await asyncio.sleep(120)
+    assert [await unrecorded(world, file, "read") for file in files] == [b"data"] * len(files)
+
+
+@simulated(servers=12, seeds=range(2), converges=False)
+async def test_disks_may_return_three_at_a_time_to_servers_that_were_replaced_while_off(world):
+    files, disks = await on_substitutes(world, 9)
+    for at in 0, 3, 6:
+        await switch_off(some := world.servers[at : at + 3])
+        await put_back(world, {server: disks[server] for server in some})
+        await asyncio.sleep(20)
+    await assert_all_read(world, files)
+
+
+@simulated(servers=12, seeds=range(2), converges=False)
+async def test_servers_may_lose_and_regain_their_slots_before_their_disks_return(world):
+    files, disks = await on_substitutes(world, 11)
+    for at in 0, 3, 6, 9:
+        await switch_off(world.servers[at : at + 3])
+        world.calm()
+        await asyncio.sleep(20)
+    files += await more_files(world)
+    await switch_off(world.servers)
+    await put_back(world, disks)
+    world.calm()
+    await assert_all_read(world, files)
+
+
+@pytest.mark.parametrize("returning", [False, True])
+@simulated(converges=False)
+async def test_ten_missing_disks_are_reported_until_they_return_or_are_given_up(world, returning):
+    _, new, content, disks = await saved_meanwhile(world, 10)
+    assert "all ten disks" in (await losses(world)).headline
+    if returning:
+        await put_back(world, disks)
+    else:
+        for server in disks:
+            server.kill()
+            del server.key_drive.files["substitute"]
+            server.start()
+            await asyncio.sleep(5)
+    assert not (await losses(world)).warning and not any(map(carried, disks))
+    assert await unrecorded(world, new, "read") == content
