@@ -11,6 +11,9 @@ always behind. The log of headers lagged too, by up to 30 s in a power cut.
 **Fix.** On a substitute folder in a new era, a claim, write or notice is answered only once its share and the log are
 synced beside the keys. Only the chunks that differ from the version before are added there. The fixed limit of 8 GiB is gone.
 
+A test then showed that neighbours could remember more progress than a power cut left beside the keys, which made the real disks count as old.
+On such a folder they are now told only what is synced there.
+
 **Cost.** Up to four more syncs for each such request, and a large upload's commit waits for its copy. Other groups pay nothing.
 
 **What is left.** More than a quarter of the room beside the keys is not carried, and `status` then says to put back three

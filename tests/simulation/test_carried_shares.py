@@ -100,6 +100,18 @@ async def test_the_copies_of_a_busy_file_do_not_pile_up(world):
         assert not server.server.membership.carrier.left_behind
 
 
+@pytest.mark.parametrize("pause_s", [0.5, 4])
+@simulated(seeds=range(3), converges=False)
+async def test_neighbours_that_stay_up_through_a_power_cut_do_not_take_the_real_disks_for_old(world, pause_s):
+    old, new, _, disks = await saved_meanwhile(world, 8)
+    await new.append(b"?")
+    await asyncio.sleep(pause_s)
+    for server in disks:
+        server.kill(power=True)
+    await put_back(world, disks)
+    assert await unrecorded(world, old, "read") == b"old"
+
+
 @pytest.mark.parametrize("power", [False, True])
 @simulated(seeds=range(4), converges=False)
 async def test_the_last_save_outlasts_a_crash_after_which_the_disks_are_back(world, power):

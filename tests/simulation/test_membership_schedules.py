@@ -136,6 +136,8 @@ async def four_councillors_forget_a_replacement(world):
     await asyncio.sleep(5)
     for server in forgetful:
         server.wipe()
+        keys = server.key_drive.snapshot()
+        server.key_drive.restore({name: data for name, data in keys.items() if not name.startswith("view-")})
     world.network.cut.clear()
     world.isolate(*forgetful, *unaware)
     for server in forgetful:

@@ -97,6 +97,9 @@ class KeyNotes:
         self._disk = disk
         self.progress: Progress | None = None
         self.missing: Missing | None = None
+        self.synced: Progress | None = None
+        """What would outlast a power cut."""
+        self._written: Progress | None = None
         self._log = self._condensed_bytes = self._written_bytes = self._synced_bytes = 0
         self._unwritten: list[bytes] = []
 
@@ -129,7 +132,7 @@ class KeyNotes:
     async def write(self) -> None:
         """Afterwards it outlives the process, but not yet a power cut. Only one call at a time."""
         disk, name, offset, frames = self._disk, _LOGS[self._log], self._written_bytes, self._unwritten
-        record = self._record()
+        record, self._written = self._record(), self.progress
         self._written_bytes, self._unwritten = offset + sum(map(len, frames)), []
 
         def write() -> None:
@@ -195,11 +198,13 @@ class KeyNotes:
 
     async def sync(self) -> None:
         disk, missing, log, length = self._disk, self.missing, self._log, self._written_bytes
+        written = self._written
         if length > self._synced_bytes:
             await disk.run(lambda: disk.sync(_LOGS[log]))
             if self.missing is missing and self._log == log:
                 self._synced_bytes = max(self._synced_bytes, length)
         await disk.run(lambda: disk.sync(_RECORD))
+        self.synced = written
 
     async def give_up(self) -> None:
         """Notes that are no longer kept up must not vouch for a folder at the next start."""

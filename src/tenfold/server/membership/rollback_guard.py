@@ -28,6 +28,7 @@ WRITE_GAP_S = 0.01
 """The key folder is written before each acknowledgement. While that would mean waiting, it lags by about this much."""
 SYNC_GAP_S = 30.0
 """How much it may lag after a power cut. No save waits for that."""
+LOGGING_SYNC_GAP_S = 1.0
 NEIGHBOURS_GAP_S = 60.0
 _VIEWS, _NEIGHBOURS = b"progress", b"progress/neighbours"
 _PAGE = 1024
@@ -283,7 +284,7 @@ class RollbackGuard:
                 await self._unsynced.wait()
                 self._unsynced.clear()
                 await self._notes.sync()
-                await asyncio.sleep(SYNC_GAP_S)
+                await asyncio.sleep(LOGGING_SYNC_GAP_S if self.is_logging else SYNC_GAP_S)
 
         try:
             async with self._writing:
@@ -307,8 +308,9 @@ class RollbackGuard:
     # ---- Neighbours ----
 
     def signed(self) -> SignedPoint | None:
-        """What this server asks its neighbours to remember."""
-        progress = self._notes.progress
+        """What this server asks its neighbours to remember. A disk that returns must not seem to be behind that."""
+        may_return = self.is_logging or (self._notes.missing and not self._absent[0].joined)
+        progress = self._notes.synced if may_return else self._notes.progress
         if progress and not (self._signed and self._signed.point == progress.files):
             self._signed = SignedPoint.sign(self._signer, progress.files, self._boot)
         return self._signed
