@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.replacing import keep_replaced
 from tenfold.errors import NotFoundError, TenfoldError
 from tests.members.memory import MemoryGrid, World
 
@@ -36,6 +37,10 @@ class Household:
             await (path.parent / "tmp").create(other.encode())
             await (path.parent / "tmp").rename(path)
 
+        async def force():
+            await keep_replaced(path, target)
+            await path.rename(target)
+
         async def alias():
             await grid.aliases.add(name, await target.cap())
 
@@ -47,6 +52,7 @@ class Household:
             "ln": lambda: target.link(path),
             "mv": lambda: path.rename(target, replace=False),
             "mv-f": lambda: path.rename(target),
+            "force": force,
             "rm": path.remove,
             "rm-r": lambda: path.remove(recursive=True),
             "final": lambda: path.remove(recursive=True, final=True),

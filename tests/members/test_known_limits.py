@@ -18,12 +18,6 @@ async def test_a_cap_shows_what_its_name_does_after_a_rename_that_died():
         assert await home.shown(await grid.aliases.get("cap")) == await home.shown(entry.cap)
 
 
-@pytest.mark.xfail(strict=True, reason="a file that is replaced by a rename skips the trash")
-async def test_a_file_that_a_move_replaces_can_be_restored():
-    home = await Household.make("put old text", "put new other", "mv-f new old")
-    assert await home.trash() == ["old"]
-
-
 @pytest.mark.xfail(strict=True, reason="unshare leaves a file alone if a writer has turned its entry into a link")
 async def test_unsharing_takes_back_the_cap_of_a_file_whose_entry_a_writer_has_changed():
     home = await Household.make("mkdir d", "put d/f text")

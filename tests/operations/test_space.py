@@ -65,7 +65,11 @@ def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid
         (path := tmp_path / "tree" / f"d{number % 4}" / f"f{number}").parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(rng.randbytes(rng.randrange(20_000)))
     member("alias", "create", "work")
-    before = wait_for(lambda: used(member))
+    member("put", tmp_path / "tree/d0/f0", "work:first")
+    member("rm", "work:first")  # That begins the trash and the member's list of trashes, which stay.
+    member("trash", "empty", "work:")
+    wait_for(lambda: used(member) <= 4 * HEADER_BYTES + 2 * 4096)  # Both lists have a page.
+    before = used(member)
 
     started = time.monotonic()
     member("usage")

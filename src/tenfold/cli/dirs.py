@@ -16,6 +16,7 @@ from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
 from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError, NotEmptyError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.replacing import keep_replaced
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.frontends.replaced import info_of
 
@@ -108,6 +109,8 @@ async def _mv(grid: Grid, arguments: argparse.Namespace) -> None:
 
     async def move(source: GridPath) -> None:
         target = targets[source]
+        if arguments.force:
+            await keep_replaced(source, target)
         if not await source.rename(target, replace=arguments.force) and arguments.force:
             # A rename between hard links of one file does nothing, which must not pass for a move.
             left, there = await each([source, target], GridPath.find)

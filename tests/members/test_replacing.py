@@ -1,0 +1,65 @@
+"""What `tenfold mv -f` replaces goes to the trash."""
+
+import pytest
+
+from tenfold.client.directory.replacing import LARGEST_COPY_BYTES
+from tenfold.client.directory.trashed import trash_cap
+from tests.members.household import Household, cut_off
+
+
+def test_the_command_keeps_it(shared_grid):
+    cli = shared_grid.cli
+    top = cli("mkdir").text
+    for name in "old", "new":
+        cli("put", "-", f"{top}/{name}", stdin=name.encode())
+    cli("mv", "-f", f"{top}/new", f"{top}/old")
+    cli("mv", f"{top}/old", f"{top}/new")
+    cli("trash", "restore", f"{top}/old")
+    assert [cli("get", f"{top}/{name}").text for name in ("old", "new")] == ["old", "new"]
+
+
+@pytest.mark.parametrize("source", ["new", "d/new"])
+async def test_it_can_be_restored_wherever_the_move_is_cut_off_and_its_cap_stays_with_the_name(source):
+    async for home in cut_off(
+        ["mkdir d", "put old text", "alias old old", f"put {source} other"], f"force {source} old"
+    ):
+        home.world.now_s += 60
+        if (await home.files())["old"] == "other":
+            await home.do("mv old moved", "restore old")
+            assert await home.shown(await home.session().aliases.get("old")) == "other"
+        assert (files := await home.files())["old"] == "text"
+        await home.do(*(f"final {name}" for name in await home.entries() if "/" not in name), secret=b"")
+        home.world.now_s += 10**6
+        await (grid := home.session()).directory(home.top).tidy()
+        await grid.chores.close()
+        await home.do("empty .")
+        lists = {home.top.index, trash_cap(home.top).index, grid.aliases.directory.cap.index, grid.trash.lists[0].index}
+        assert home.world.stored <= lists
+    assert files == {"old": "text", "moved": "other"}
+
+
+async def test_it_keeps_its_mode_and_its_time():
+    home = await Household.make("put old text", "put new other")
+    await home.path(home.session(), "old").set_attributes(mode=0o600, mtime_ns=123)
+    await home.do("force new old", "mv old new", "restore old")
+    info = await home.path(home.session(), "old").info()
+    assert (info.entry.mode, info.mtime_ns) == (0o600, 123)
+
+
+async def test_a_link_may_have_the_only_key_of_its_file():
+    home = await Household.make("put f text", "alias f f", "ln f: link", "put new other")
+    await home.do("force new link", "rm link", "restore link", "final link", "restore link")
+    assert await home.files() == {"f": "text", "link": "text"}
+
+
+async def test_a_full_quota_does_not_prevent_the_rename():
+    home = await Household.make("put old text", "put new other")
+    home.world.quotas["ann"] = home.world.used_bytes("ann")
+    await home.do("force new old")
+    assert await home.files() == {"old": "other"}
+
+
+@pytest.mark.xfail(strict=True, reason="only a copy can go to the trash, and that would hold the rename up")
+async def test_a_large_file_can_be_restored():
+    home = await Household.make(f"fill old {LARGEST_COPY_BYTES + 1}", "put new other", "force new old")
+    assert await home.trash() == ["old"]
