@@ -30,6 +30,10 @@ async def twice():
     signal.raise_signal(signal.SIGINT)
     print("too late")
 
+def early():
+    interrupts.system.new_event_loop = lambda: signal.raise_signal(signal.SIGINT)
+    return never()
+
 async def never():
     pass
 
@@ -57,3 +61,7 @@ def test_a_second_interrupt_does_not_wait():
 
 def test_the_handler_is_put_back():
     assert run("never") == []
+
+
+def test_an_interrupt_before_the_loop_runs_prints_no_warning():
+    assert run("early") == ["interrupted"]

@@ -5,6 +5,7 @@ that has just found a future pending would then fail to settle it.
 """
 
 import asyncio
+import inspect
 import signal
 import threading
 from collections.abc import Awaitable
@@ -18,8 +19,14 @@ T = TypeVar("T")
 
 def run(work: Awaitable[T]) -> T:
     """As `asyncio.run`. A second Ctrl-C raises at once, even in a call that blocks the loop."""
-    with asyncio.Runner(loop_factory=system.new_event_loop) as runner:
-        return runner.run(_with_deferred_interrupt(work))
+    main = _with_deferred_interrupt(work)
+    try:
+        with asyncio.Runner(loop_factory=system.new_event_loop) as runner:
+            return runner.run(main)
+    finally:
+        for one in (main, work):  # Python would warn of one that an early Ctrl-C has kept from starting.
+            if inspect.iscoroutine(one) and inspect.getcoroutinestate(one) == inspect.CORO_CREATED:
+                one.close()
 
 
 async def _with_deferred_interrupt(work: Awaitable[T]) -> T:
