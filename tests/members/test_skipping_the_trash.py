@@ -117,6 +117,18 @@ async def test_also_if_the_link_was_made_through_an_alias_of_a_removed_tree(firs
     assert await home.trash() == ["old", "f"]
 
 
+async def test_a_link_between_two_aliases_of_their_own_reads_no_other_directory():
+    home = await Household.make()
+    grid = home.session()
+    for alias in "home", "work":
+        await grid.aliases.create(alias)
+    await grid.chores.close()
+    await home.do("mkdir home:unrelated", "put home:f text")
+    unrelated, grid = await home.cap("home:unrelated"), home.session()
+    assert await home.run("ln home:f work:f", grid) is None
+    assert grid.file(unrelated).last_seen is None
+
+
 async def test_tidying_mends_the_marks_that_an_older_release_left_in_the_trash():
     home = await Household.make("put ledger text", "mkdir old", "ln ledger old/ledger")
     entry = (await home.entries())["old/ledger"]

@@ -21,6 +21,9 @@ from tenfold.format.crypto import tagged_hash
 
 T = TypeVar("T")
 
+_TOP = 1
+"""The token of an alias for which its directory was made."""
+
 
 class Aliases:
     def __init__(self, session: Session, secret: bytes) -> None:
@@ -40,9 +43,13 @@ class Aliases:
             return {entry.name: entry.cap for entry in await self.directory.entries() if entry.cap}
         return {}
 
+    async def tops(self) -> set[Cap | None]:
+        """The directories that are known to lie in no tree, and so in no trash. Any other name for one is a link."""
+        return {entry.cap for entry in await self.directory.entries() if entry.token == _TOP}
+
     async def create(self, name: str) -> Cap:
         """Makes a new directory under this alias."""
-        entry = self.directory.new_entry(clean_alias(name), Kind.DIRECTORY).but(owned=False)
+        entry = self.directory.new_entry(clean_alias(name), Kind.DIRECTORY).but(owned=False, token=_TOP)
         try:
             await self._changing(lambda: self.directory.make(entry))
         except EntryExistsError:

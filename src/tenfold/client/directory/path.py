@@ -270,8 +270,7 @@ class GridPath:
         if source.names:
             above = await source.parent.trail()
             entry = await holder.link(self.name, source.parent._directory_of(above[-1]), source.name)
-            is_plain = source.root == self.root and all(one.counted for one in (*trail[1:], *above[1:]))
-            if entry.register and not is_plain:  # One of the two names may lie in a removed tree.
+            if entry.register and await self._may_differ_in_removal(trail, above):
                 await self.grid.trash.doubt_removed()
             return entry
         await holder.add(entry := Entry.for_cap(self.name, await source.cap()))
@@ -418,6 +417,14 @@ class GridPath:
         holder = self.parent._directory_of(trail[-1])
         holder.cap.write_cap()
         return holder, trail
+
+    async def _may_differ_in_removal(self, one: list[Entry], other: list[Entry]) -> bool:
+        """Whether only one of two trails may end in a removed tree."""
+        if not all(entry.counted for entry in (*one[1:], *other[1:])):
+            return True
+        with suppress(TenfoldError):
+            return one[0].cap != other[0].cap and not {one[0].cap, other[0].cap} <= await self.grid.aliases.tops()
+        return True
 
     async def _directory(self) -> Directory:
         return self._directory_of(await self.entry())
