@@ -27,14 +27,6 @@ async def test_unsharing_takes_back_the_cap_of_a_file_whose_entry_a_writer_has_c
     assert await home.shown(cap) != "private"
 
 
-@pytest.mark.xfail(strict=True, reason="a move changes no key")
-async def test_a_move_out_of_a_shared_directory_takes_its_caps_back():
-    home = await Household.make("mkdir shared", "put shared/f text")
-    cap = (await home.entries())["shared/f"].cap
-    await home.do("mv shared/f f", "put f private")
-    assert await home.shown(cap) != "private"
-
-
 @pytest.mark.xfail(strict=True, reason="the move's row is in a directory that the remover cannot reach")
 async def test_a_colleagues_move_that_died_does_not_keep_a_file_from_a_final_removal():
     async for home in cut_off(

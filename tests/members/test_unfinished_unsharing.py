@@ -77,3 +77,11 @@ async def test_a_repeat_mends_the_aliases_and_links():
         for way in ("club:books/f", "books:f", "note:", "club/money/f"):
             assert await (await home.path(grid, way).open()).read() == b"text"
         await grid.chores.close()
+
+
+async def test_links_that_lead_out_of_the_tree_are_named(caplog):
+    first = "mkdir d", "put d/inner text", "alias inner d/inner", "ln inner: d/shortcut", "put d/f text"
+    home = await Household.make(*first, "mv d/f f", "alias f f", "ln f: d/f")
+    caplog.clear()
+    await home.do("unshare d")
+    assert caplog.messages == ["these links lead out of the tree, and their caps still work: 'f'"]

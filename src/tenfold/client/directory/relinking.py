@@ -62,6 +62,10 @@ class Relinking:
     def note_moved(self, former: Sequence[Cap], new: WriteCap) -> None:
         self.moved |= dict.fromkeys(self._indexes(former), new)
 
+    def follows(self, link: Cap) -> bool:
+        """Whether a link leads to a file that has been moved, by its old cap or already by its new one."""
+        return link.index in self.moved or link in self.moved.values()
+
     async def relink_aliases(self, former: Sequence[Cap]) -> None:
         indexes = self._indexes(former)
         await each([link for link in self._known if link[1].cap and link[1].cap.index in indexes], self._relink)

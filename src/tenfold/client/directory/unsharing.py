@@ -15,6 +15,7 @@ A directory's trash becomes an entry in the trash of its copy, and then moves li
 """
 
 import asyncio
+import logging
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
@@ -39,7 +40,7 @@ from tenfold.client.directory.relinking import Relinking
 from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import earlier_row, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import Label, earlier_row, is_bound_for_trash, trash_cap
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
@@ -49,6 +50,8 @@ from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
+
+log = logging.getLogger(__name__)
 
 _AT_ONCE = 8
 _ATTEMPTS = 8
@@ -133,12 +136,19 @@ class Unsharing:
             if self._refusal:
                 raise self._refusal
             await self._links.forget()
+            self._warn_of_links()
             if left:
                 raise PathError(
                     f"{left[0]!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
                     " other names that 'ln' gave; remove those, also from the trash, or unshare a directory that has"
                     " them all"
                 )
+
+    def _warn_of_links(self) -> None:
+        """A writer of the tree may have moved a file out, and put a link to it in its place."""
+        links = [entry for _, entry in self._met if not Label.split(entry.name)]
+        if names := [one.name for one in links if isinstance(one.cap, WriteCap) and not self._links.follows(one.cap)]:
+            log.warning("these links lead out of the tree, and their caps still work: %s", ", ".join(map(repr, names)))
 
     async def _move_tree(self, top: list[Name]) -> list[str]:
         """Returns the names of the files that also have one outside."""

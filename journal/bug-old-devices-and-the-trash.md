@@ -1,0 +1,20 @@
+# A device of 0.3.0 removes for good, and can cut a trash off (cannot be fixed here)
+
+**Found by:** the list of known bugs, from the changelog. This is from reading the code; nothing was run for it.
+
+All of these are acts of the old release's own code, with a write cap. Servers cannot tell a directory from any other file, or a
+deletion that was meant from one that was not, and may not refuse a signed version.
+
+| 0.3.0 | Why today's code cannot help |
+|---|---|
+| Removes for good | It deletes the file. Nothing is left to restore |
+| Frees a held row in `tidy` | The same. The row is held for half a second, unless there is no room for a trash |
+| Loses an edit made through a cap during its rename | It empties the replaced file without a look |
+| Drops a tree into a ring | `tidy` already gives such a tree a name, if an alias or a link still has its key. Otherwise nobody has the key |
+| Deletes or unshares a directory that has a trash | See below |
+
+That trash is still on its users' lists, so `tidy` could hang it into `home:`. But it looks exactly like the trash of a directory that a
+colleague has removed with 0.4.0 or later, under a parent that this member cannot reach. `trash empty home:` would then destroy what the
+colleague can still restore. So it is left to expire.
+
+A directory format that 0.3.0 refuses would stop all of this. It would also lock out 0.4.0, which reads the same format.
