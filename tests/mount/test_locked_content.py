@@ -201,7 +201,6 @@ def test_a_member_whose_quota_is_full_can_lock_and_read_a_database(shared_grid, 
         assert database.execute("SELECT n FROM t").fetchall() == [(7,)]
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="taking a lease grows it, and it counts against its maker")
 def test_a_colleague_whose_quota_was_lowered_far_does_not_block_a_lock(shared_grid, here, root, opened):
     stored = (root / "file").create(b"x")
     member = Member(shared_grid, "once a reader")

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import mmap
 import os
 
 import pytest
@@ -111,10 +112,7 @@ def test_a_name_whose_file_is_replaced_as_it_is_looked_up_has_the_new_size(grid,
     assert grid.thread.run(size) == 12
 
 
-TWICE = pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel repeats an open only once")
-
-
-@pytest.mark.parametrize("last_moment", ["before the second lookup", pytest.param("after it", marks=TWICE)])
+@pytest.mark.parametrize("last_moment", ["before the second lookup", "after it"])
 def test_an_open_succeeds_while_its_file_is_being_replaced(grid, root, monkeypatch, last_moment):
     """These are the kernel's steps. The first open finds the name as it was, and the file deleted."""
 
@@ -168,7 +166,6 @@ def test_a_path_leads_into_the_directory_that_has_just_taken_its_name(here, root
     assert [entry.name for entry in (root / "old/sub").entries()] == ["page"]
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel keeps a cache for each name, so each has its view")
 @pytest.mark.parametrize("target", ["renamed", "sub/moved"])
 def test_programs_share_a_file_that_another_device_has_renamed_between_their_opens(here, root, target):
     (root / "sub").mkdir()
@@ -180,6 +177,38 @@ def test_programs_share_a_file_that_another_device_has_renamed_between_their_ope
             os.pwrite(second.fileno(), b"2", 1)
         os.pwrite(first.fileno(), b"3", 2)
     assert stored.read() == b"123."
+
+
+def test_a_mapping_and_a_later_open_share_a_file_whose_directory_another_device_has_renamed(here, root):
+    (root / "old").mkdir()
+    stored = (root / "old/file").create(b"....")
+    with open(here / "old/file", "r+b", buffering=0) as first, mmap.mmap(first.fileno(), 0) as memory:
+        memory[:2] = b"11"
+        (root / "old").rename(root / "new")
+        with open(here / "new/file", "r+b", buffering=0) as second:
+            os.pwrite(second.fileno(), b"2222", 1)
+        memory[2] = ord("3")
+    assert stored.read() == b"12322"
+
+
+def test_a_file_that_is_renamed_and_changed_elsewhere_is_opened_as_it_is_now(here, root):
+    stored = (root / "file").create(b"old")
+    with open(here / "file", "rb", buffering=0) as viewer:
+        (root / "file").rename(root / "renamed")
+        stored.replace(b"the new text")
+        assert ((here / "renamed").read_bytes(), viewer.read()) == (b"the new text", b"old")
+
+
+@pytest.mark.parametrize("fate", ["removed", "replaced"])
+def test_the_mode_of_an_open_file_is_not_given_to_another_that_has_taken_its_name(here, root, fate):
+    (root / "file").create(b"x")
+    with open(here / "file", "rb") as file:
+        if fate == "removed":
+            (root / "file").remove()
+        (root / "file").create(b"y", replace=True)
+        with pytest.raises(OSError, match=os.strerror(errno.ESTALE)):
+            os.fchmod(file.fileno(), 0o600)
+    assert (root / "file").entry().mode == 0o644
 
 
 def test_a_file_can_be_written_while_a_link_that_may_only_read_it_is_open(here, grid, root):
@@ -203,10 +232,7 @@ def test_a_link_is_made_between_two_directories_that_another_device_has_renamed(
     assert (root / "y2/link").open().read() == b"x"
 
 
-MOVED = pytest.mark.xfail(strict=True, raises=OSError, reason="nothing says to which directory a file has been moved")
-
-
-@pytest.mark.parametrize("target", ["renamed", pytest.param("sub/moved", marks=MOVED)])
+@pytest.mark.parametrize("target", ["renamed", "sub/moved"])
 def test_the_mode_of_an_open_file_can_be_set_after_another_device_has_renamed_it(here, root, target):
     (root / "sub").mkdir()
     (root / "file").create(b"x")

@@ -63,7 +63,20 @@ class Files:
         """Without a `caller` to send back, the handle may be on a new node."""
         if flags & (os.O_ACCMODE | os.O_TRUNC) and not node.writable:
             raise os_error(errno.EROFS)
-        began_at, repeated = now(), caller is not None and self._comes_back(caller, node)
+        repeated = caller is not None and self._comes_back(caller, node)
+        while True:
+            cap = node.cap
+            try:
+                return await self._open(node, flags, caller, repeated=repeated)
+            except OSError as error:
+                is_last = error.errno == errno.ESTALE and (repeated or caller is None)
+                if is_last and node.cap == cap:
+                    await self._nodes.pass_to_replacement(node)
+                if not is_last or node.cap == cap:
+                    raise
+
+    async def _open(self, node: Node, flags: int, caller: int | None, *, repeated: bool) -> Handle:
+        began_at = now()
         checked, node.checked_for = caller and node.checked_for == caller and not node.is_due, 0
         async with self.opened.using(node) as shared, shared.turn:
             await self._save_earlier_nodes(node, shared)
@@ -74,6 +87,8 @@ class Files:
                 snapshot = shared.file.latest if (repeated or checked) and shared.file.last_seen == node.stat else None
                 if not snapshot or snapshot.header.deleted:
                     snapshot = await self._newest(node, shared, flags, None if repeated or node.removed else caller)
+                if node.cap.index != shared.key:  # Another open has passed the node on meanwhile.
+                    raise os_error(errno.ESTALE)
                 if node.view.shows(snapshot) if node.view else repeated or node.stat == snapshot.stat:
                     node.view = node.view or self._view_of(shared, snapshot)
                 else:
@@ -102,7 +117,7 @@ class Files:
         if flags & os.O_ACCMODE and not shared.make:
             shared.file.expect_edit()
         handle = Handle(next(self._ids), node, view, shared, bool(flags & (os.O_ACCMODE | os.O_TRUNC)))
-        self.handles[handle.id] = handle
+        self.handles[handle.id], self._nodes.opened[node.cap] = handle, node
         node.incomplete, node.measured_at = False, now()
         shared.handles.append(handle)
         shared.users += 1
@@ -173,11 +188,15 @@ class Files:
                 return bool(saved) and node.view is view and view.saved is before and not shared.turn.locked()
 
             before, base, asked_at = view.saved, view.base, now()
-            if not ((by_name or only_read()) and is_at_rest()):
+            if not ((by_name or only_read() or shared.is_followed(view)) and is_at_rest()):
                 return node
             try:
                 newer = await shared.current()
                 grown = base and view.is_plain and only_read() and await extends(newer, base)
+                if not grown and may_grow and is_at_rest():
+                    async with shared.turn:
+                        await self._follow(view, shared, newer)
+                    before = view.saved if view.saved == newer.stat else before
             except TenfoldError as error:
                 if by_name and not isinstance(error, NotFoundError):
                     raise
@@ -190,6 +209,11 @@ class Files:
                 elif node.attached and not view.shows(newer):
                     self._nodes.successor(node, newer.stat).incomplete = bool(view.failure)
         return node.parent.children.get(node.key, node) if node.parent else node
+
+    async def _follow(self, view: View, shared: OpenFile, newer: Snapshot | None) -> None:
+        if newer and shared.is_followed(view):
+            with contextlib.suppress(*FAILURES):
+                await view.follow(newer)
 
     # ---- Changing and saving ----
 
@@ -276,6 +300,7 @@ class Files:
         self._nodes.note_changed(node.entry)
         node.incomplete, node.measured_at = False, now()
         shared.newest = view.base if view.is_plain else None
+        await self._follow(view, shared, shared.file.latest)  # A busy appender's view is never at rest otherwise.
 
     def _save_later(self, shared: OpenFile, delay_s: float) -> None:
         if shared.timer:
@@ -310,6 +335,8 @@ class Files:
             if not others:
                 view.close()
             if not any(other.node is node for other in others):
+                if self._nodes.opened.get(node.cap) is node:
+                    del self._nodes.opened[node.cap]
                 node.view, node.cached_version = None, view.saved.version if view.is_plain else ""
                 node.note(view.saved)
         self.opened.leave(shared)

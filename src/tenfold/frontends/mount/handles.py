@@ -49,6 +49,12 @@ class OpenFile:
     def nodes_on(self, view: View) -> list[Node]:
         return list(dict.fromkeys(handle.node for handle in self.handles if handle.view is view))
 
+    def is_followed(self, view: View) -> bool:
+        """Whether a program only reads the view, and all who write to it append. Under a lock it must stay as it is."""
+        handles = [handle for handle in self.handles if handle.view is view]
+        writers = [handle for handle in handles if handle.writes]
+        return len(writers) < len(handles) and all(one.appends for one in writers) and not self.ranges.locks
+
     def merge(self, view: View, into: View) -> None:
         """Those who had the first view, which has no unsaved changes, go on with the second."""
         for handle in self.handles:
@@ -72,6 +78,8 @@ class Handle:
     ahead: ReadAhead | None = None
     process: int = 0
     """The one that opened it."""
+    appends: bool = False
+    """It writes only to the end, and past the kernel's cache, so the file may grow under it."""
     unheard: bool = False
     """A save has failed in a `close` that may not have been the program's own."""
 

@@ -7,6 +7,7 @@ ever compared.
 
 import asyncio
 import contextlib
+import errno
 from collections.abc import Callable
 
 from tenfold.client.api.file import File
@@ -18,6 +19,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
 from tenfold.format.sections import Tag
 from tenfold.frontends.mount.clock import now
+from tenfold.frontends.mount.errors import errno_of
 
 TERM_S = 15.0
 _TRUSTED_S = 8.0
@@ -73,10 +75,11 @@ class Lease:
 
     async def take(self) -> bool:
         """Tries once."""
-        started_at = now()
+        started_at, pays = now(), False
         expired = self._rival[0] if self._rival and started_at - self._rival[1] > TERM_S else None
 
         async def take(draft: Draft) -> bool:
+            draft.take_over = pays
             tokens = await _tokens(draft)
             rival = tokens[:1] not in ([], [self.token])
             if rival and draft.base != expired:
@@ -93,6 +96,10 @@ class Lease:
                 took_over = await self._file.edit(take)
             except NotFoundError:
                 await self._file.create(b"", None, new_key=False, sections=_OVERDRAFT)
+                took_over = await self._file.edit(take)
+            except TenfoldError as error:
+                if not (pays := errno_of(error) == errno.EDQUOT):  # Its owner is past even the overdraft.
+                    raise
                 took_over = await self._file.edit(take)
         except _Taken as taken:
             self.rivals, self.given_back = taken.tokens, None

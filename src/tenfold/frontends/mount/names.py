@@ -4,14 +4,16 @@ import contextlib
 import errno
 import logging
 from collections.abc import AsyncIterator
-from functools import partial
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
 from tenfold.client.directory.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.path import GridPath
-from tenfold.frontends.mount.clock import NEVER, now
+from tenfold.errors import NotFoundError
+from tenfold.format.sections import Tag
+from tenfold.frontends.mount.clock import NEVER
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.node import Node
@@ -137,19 +139,35 @@ class Names:
             entry = node.entry.but(mode=node.entry.mode if mode is None else mode, ctime_ns=now_ns)
             node.entry = entry if mtime_ns is None else entry.timed(mtime_ns, stat)
             return
-        async with self._changing((parent, node.entry.name)):
-            directory = self._nodes.directory(parent)
-            change = partial(directory.set_attributes, mode=mode, mtime_ns=mtime_ns, stat=stat, same_as=node.entry)
-            with contextlib.suppress(NoSuchEntryError):
-                node.entry = await change(node.entry.name)
-                return
-            node.detach()
-            for entry in await directory.entries() if node.view else ():  # Another device may have renamed it.
-                if entry.names_same(node.entry):
-                    node.entry = await change(entry.name)
-                    parent.doubted_at = now()
-                    return
+
+        async def change(folder: Node, name: str) -> Entry:
+            async with self._changing((folder, name)):
+                directory = self._nodes.directory(folder)
+                return await directory.set_attributes(name, mode=mode, mtime_ns=mtime_ns, stat=stat, same_as=node.entry)
+
+        with contextlib.suppress(NoSuchEntryError, NotFoundError):
+            node.entry = await change(parent, node.entry.name)
+            return
+        node.detach()
+        if not (node.view and (moved := await self._find_moved(node, parent)) and moved.parent):
             raise os_error(errno.ESTALE)
+        node.entry = moved.entry = await change(moved.parent, moved.entry.name)
+
+    async def _find_moved(self, node: Node, parent: Node) -> Node | None:
+        """Nothing says where another device has moved a file. If it has left its directory, this reads the others."""
+        grid, found = self._nodes.grid, self._nodes.root
+        with contextlib.suppress(NotFoundError):
+            for entry in await self._nodes.directory(parent).entries():
+                if entry.names_same(node.entry):
+                    return await self._nodes.look_up(parent, entry.name, 0)
+        header = await grid.file(node.cap).own_header()
+        way = None if header.deleted or header.section(Tag.SUCCESSOR) else await way_down(grid, found.cap, node.cap)
+        for edge in reversed(way or ()):
+            is_shown = edge.entry.name and not edge.entry.hidden  # The way may lead through a trash.
+            if not (is_shown and (below := await self._nodes.look_up(found, edge.entry.name, 0))):
+                return None
+            found = below
+        return found if found.entry.names_same(node.entry) else None
 
     # ---- Internals ----
 

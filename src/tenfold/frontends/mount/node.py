@@ -110,6 +110,14 @@ class Node:
         if stat and stat.sequence >= self.stat.sequence:
             self.stat = stat
 
+    def take_place_of(self, other: "Node") -> None:
+        """With that one's name, mode and time."""
+        self.detach()
+        self.parent, self.key, self.entry, self.names = other.parent, other.key, other.entry, other.names
+        self.named_at = other.named_at
+        if other.parent:
+            other.parent.children[other.key] = self
+
     def detach(self) -> None:
         """Its name will lead to a new node."""
         if self.parent and self.attached:

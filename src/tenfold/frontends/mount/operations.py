@@ -266,7 +266,7 @@ class Operations:
         return await self.files.refresh(node, by_name=by_name, may_grow=not self._companions.is_frozen(node))
 
     async def _opened(self, handle: Handle, flags: int, caller: int) -> bytes:
-        node, handle.process = handle.node, process_of(caller)
+        node, handle.process, handle.appends = handle.node, process_of(caller), self._bypasses_cache(flags)
         await self.files.pages.drop(handle.other_nodes)
         if flags & os.O_TRUNC:
             try:

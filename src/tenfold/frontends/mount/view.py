@@ -6,12 +6,13 @@ of mixing with it. Appends depend on nothing, and go to the end of whatever is t
 
 import errno
 from collections.abc import Awaitable, Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
+from functools import partial
 from typing import NamedTuple
 
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
-from tenfold.client.local.source import WINDOW_BYTES, Data
+from tenfold.client.local.source import WINDOW_BYTES, Data, windows_of
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
@@ -22,6 +23,7 @@ from tenfold.format.statements import Header
 from tenfold.frontends.masked_caps import lease_section
 from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
+from tenfold.frontends.mount.following import Following
 from tenfold.frontends.mount.pinning import pinned_through_sleep
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
@@ -104,6 +106,7 @@ class View:
         self.appends_only = True
         self._saved_size = self.saved.size
         self._changes = Changes(self.saved.size, self._grid.folder)
+        self._following = Following(self.saved.size)
         if base and base.size:
             self._pin.enter_context(self.file.pinned(base, brief=True))
             at_once = just_opened and base.size > _PINNED_AT_ONCE_BYTES
@@ -115,6 +118,23 @@ class View:
         else:
             # Others have written too. Going on from the old base keeps their bytes from appearing in mid-read.
             self.saved, self.changed_ns, self.appends_only, self._saved_size = saved.stat, 0, True, self.size
+
+    async def follow(self, newer: Snapshot) -> None:
+        """Takes in other devices' appends. The base stays, so that any change but an append is still a conflict."""
+        if not self.base or self.changed_ns or self.failure or newer.size <= self.size:
+            return
+        shown = partial(self.read, ahead=ReadAhead(self.base))
+        with self.file.pinned(newer, brief=True), closing(Changes(0, self._grid.folder)) as theirs:
+            parts = await self._following.lacking(newer, shown) if await extends(newer, self.base) else None
+            if not parts or self.size + sum(length for _, length in parts) != newer.size:
+                return
+            for offset, length in parts:
+                theirs.write(theirs.size, await newer.read(offset, length))
+            self._following = await Following.caught_up_with(newer)
+            for offset, length in windows_of(0, theirs.size):
+                self._changes.write(self.size, theirs.read(offset, offset + length))
+                self._saved_size = self.size  # Even if the disk fills, none of it must pass for this device's own.
+        self.note_saved(Saved(newer.stat, None))
 
     def close(self) -> None:
         self._pin.close()
@@ -234,7 +254,7 @@ class View:
         return saved
 
     async def _send(self, locked: bool) -> Saved:
-        changes, overtaken = self._changes, False
+        changes, overtaken, landed_at = self._changes, False, 0
 
         def unchanged(draft: Draft) -> bool:
             return bool(draft.snapshot and self.shows(draft.snapshot))
@@ -245,9 +265,9 @@ class View:
                 draft.sections[Tag.LEASE] = lease_section(self.file.content_cap)
 
         async def append(draft: Draft) -> None:
-            nonlocal overtaken
+            nonlocal overtaken, landed_at
             show_lease(draft)
-            overtaken |= not unchanged(draft)
+            overtaken, landed_at = overtaken or not unchanged(draft), draft.size
             if locked and draft.snapshot and draft.snapshot.header.index != self.index:
                 raise ConflictError("another device has replaced the file since it was locked here")
             if draft.size + changes.size - self._saved_size > MAX_FILE_BYTES:
@@ -268,6 +288,8 @@ class View:
         start, stop = next(changes.ranges(0, changes.kept + 1), (0, 0))
         near = (start, stop - start) if start % CHUNK_BYTES or stop % CHUNK_BYTES else None
         saved = await commit(self.file, append if self.appends_only else change, near if changes.kept else None)
+        if self.appends_only:
+            self._following.note_landed(landed_at, self._saved_size, changes.size - self._saved_size)
         return Saved(saved.stat, None) if overtaken else saved
 
     async def _fetch(self, ahead: ReadAhead, start: int, stop: int) -> bytes | memoryview:
