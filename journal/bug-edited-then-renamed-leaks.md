@@ -8,11 +8,11 @@
 
 **Fix:** A new file stays out if its name contains that of a left-out file that has just vanished beside it. That missed a
 wholly different name. So a running folder now follows the system's notices of renames, and any folder also knows a left-out
-file by hashes of its first lines.
+file by hashes of a sample of its first lines. Comments do not count, or a licence would make all sources alike.
 
 With `sync` stopped, a file that gets a new inode, a new name and new lines is sent. The disk then shows the same as after
 deleting it and writing another, and keeping every new file out after each `make clean` would be worse.
 
-**Cost:** Such a file may need `--release`. The first 4 KiB of each left-out file are read at a start, and when it changes.
+**Cost:** Such a file may need `--release`. The first 16 KiB of each left-out file are read at a start, and when it changes.
 
 **Test:** `tests/sync/test_staying_out.py`, `test_a_file_that_is_saved_and_then_given_a_longer_name_stays_out` and the two on `any_name`.

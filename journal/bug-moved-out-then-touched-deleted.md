@@ -7,9 +7,10 @@
 **Cause:** It has a new identity before it has been found.
 
 **Fix:** It is taken to be the one file in a left-out directory that has its name and about its size, and was made after it
-went. The name alone would hold up the deletion of every `index.js` that a fresh `node_modules` also has.
+went. The name alone would hold up the deletion of every `index.js` that a fresh `node_modules` also has. Once it has been
+found, a newer file beside it with a longer name also counts, since no scan sees it saved there.
 
 **Cost:** If a build has just made one such file, the deletion waits, and the status says for what. A file that also gets
-another name or size there still counts as deleted: nothing is left to know it by.
+a wholly different name or size there still counts as deleted: nothing is left to know it by.
 
 **Test:** `tests/sync/test_emptying.py`, `test_a_file_that_is_moved_to_a_left_out_directory_and_saved_there_at_once_is_not_deleted` and the next two.

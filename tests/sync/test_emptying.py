@@ -109,13 +109,22 @@ def test_a_file_that_goes_back_in_time_waits_for_the_rest_of_a_restore():
     "commands",
     [
         ["mv z scratch/", "sed -i s/z/Z/ scratch/z", "mkdir scratch/deep && mv scratch/z scratch/deep/"],
+        ["mv z scratch/", "sed -i s/z/Z/ scratch/z && mv scratch/z scratch/z.old"],
         ["mv z z.tmp", "sed -i s/z/Z/ z.tmp"],
         ["mkdir old.tmp && mv z old.tmp/"],
         ["mkdir caf\udce9 && mv z caf\udce9/"],
         ["mv d d.tmp && mv z d.tmp/"],
         [f"mv {LIST} list && ln -s list {LIST}", "mkdir archive && mv z archive/"],
     ],
-    ids=["edited there", "edited under that name", "temporary", "not UTF-8", "moved itself", "no usable list"],
+    ids=[
+        "edited there",
+        "and renamed",
+        "edited under that name",
+        "temporary",
+        "not UTF-8",
+        "moved itself",
+        "no usable list",
+    ],
 )
 def test_what_is_moved_to_where_nothing_is_sent_is_not_deleted(a, on_grid, commands):
     a.write(FILES | {LIST: b"/scratch", "other": b"other"})

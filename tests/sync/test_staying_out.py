@@ -310,3 +310,11 @@ def test_an_unfinished_copy_of_a_left_out_file_stays_out(tmp_path, name):
     (tmp_path / LIST).write_text("payroll.db\n.env\nenv"), (tmp_path / name).write_bytes(SECRET)
     (tmp_path / ".env.sample").write_bytes(b"sample"), (tmp_path / ".notes.backup").write_bytes(b"notes")
     assert Scanned(tmp_path).offered() == {b"sample", b"notes"}
+
+
+def test_a_shared_licence_does_not_keep_a_new_file_out(tmp_path):
+    licence = b"".join(b"# Line %d of the licence\n" % number for number in range(20))
+    (tmp_path / LIST).write_text("version.py"), (tmp_path / "version.py").write_bytes(licence + b"VERSION = 1\n")
+    (folder := Scanned(tmp_path)).offered()
+    (tmp_path / "version.py").unlink(), (tmp_path / "new.py").write_bytes(licence + b"import os\n")
+    assert folder.offered() == {licence + b"import os\n"}

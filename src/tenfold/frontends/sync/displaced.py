@@ -18,6 +18,7 @@ import msgspec
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.names import fold
 from tenfold.frontends.sync.ignoring import OWN_FOLDER, is_for_deleted
+from tenfold.frontends.sync.likeness import is_part
 from tenfold.frontends.sync.record import RECORD_FILE
 from tenfold.frontends.sync.system import identity_at, identity_of
 from tenfold.frontends.sync.trees import (
@@ -88,6 +89,8 @@ class Displaced:
         if sought and (afresh or sought - self._not_found):
             aliases = {known[one].identity: one for one in sought & known.keys()} | {one: one for one in sought}
             places |= dict(self._search(aliases, gone, is_first=is_first))
+            lost = {one: known[one] for one in sought & known.keys() - places.keys()}
+            places |= {one: at for one, hideout in lost.items() if (at := self._successor(hideout))}
         self._not_found, held = sought - places.keys(), {gone[one] for one in places}
         places = {one: at for one, at in places.items() if not is_within(parent_of(gone[one]), held)}
         for one, at in places.items():
@@ -133,6 +136,17 @@ class Displaced:
             saved = [at for at in namesakes[name_of(gone[one])] if self._may_be_saved(gone[one], at, is_first=is_first)]
             if len(saved) == 1 or closed:  # More than one are a build's, or a package manager's.
                 yield one, saved[0] if len(saved) == 1 else child_of(closed, gone[one])
+
+    def _successor(self, hideout: Hideout) -> str:
+        """No scan may have seen it saved there, and then given a longer name, such as `doc.old`."""
+        directory, name = parent_of(path := os.fsdecode(hideout.path)), name_of(path)
+        with suppress(OSError):
+            for other in sorted(os.listdir(self._on_disk(directory))):
+                identity = identity_at(self._on_disk(at := child_of(directory, other)))
+                is_hidden = at not in self._nodes or self._nodes[at].skip
+                if is_hidden and is_part(name, other) and identity and birth_of(identity) > birth_of(hideout.identity):
+                    return at
+        return ""
 
     def _may_be_saved(self, path: str, at: str, *, is_first: bool) -> bool:
         """While the folder is watched, the move is about the last change to its directory."""

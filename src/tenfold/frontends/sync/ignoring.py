@@ -13,6 +13,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
+from tenfold.frontends.sync.content import open_file
 from tenfold.frontends.sync.patterns import Patterns
 from tenfold.frontends.sync.trees import child_of, name_of, parent_of
 
@@ -85,11 +86,11 @@ def read_lists(top: Path) -> Lists:
                 if stat.S_ISLNK(mode := os.lstat(top / name).st_mode):
                     lists[name] = "it is a symlink, which is never followed"
                 elif stat.S_ISREG(mode):
-                    with open(top / name, "rb") as file:
+                    with open_file(str(top / name)) as file:
                         data = file.read(MAX_LIST_BYTES + 1)
                     lists[name] = data if len(data) <= MAX_LIST_BYTES else f"it is over {MAX_LIST_BYTES // 1000} kB"
         except OSError as error:
-            lists[name] = f"it cannot be read: {error.strerror}"
+            lists[name] = f"it cannot be read: {error.strerror or error}"
     return lists
 
 

@@ -21,16 +21,22 @@ from tenfold.frontends.sync.content import open_file
 from tenfold.frontends.sync.system import identity_at
 from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, name_of, parent_of
 
-MOST_MARKS, MARKED_BYTES = 16, 4096
+MOST_MARKS, MARKED_BYTES = 16, 16 << 10
+_COMMENTS = b"#", b"/", b"*", b"%", b";"
 _Trait = tuple[str, object, bool]
 
 
 def marks_of(place: str) -> tuple[int, ...]:
-    """Short hashes of a file's first lines. Of a symlink or an unreadable file, none."""
+    """Short hashes of a sample of the lines with which a file starts. Of a symlink or an unreadable file, none."""
+    return tuple(sorted(_lines_of(place))[:MOST_MARKS])
+
+
+def _lines_of(place: str) -> set[int]:
+    """Without those that unrelated files share, such as a licence or a bracket."""
     with suppress(OSError), open_file(place, buffering=0) as file:
-        lines = filter(None, map(bytes.strip, file.read(MARKED_BYTES).splitlines()))
-        return tuple(dict.fromkeys(map(zlib.crc32, lines)))[:MOST_MARKS]
-    return ()
+        lines = map(bytes.strip, file.read(MARKED_BYTES).splitlines())
+        return {zlib.crc32(line) for line in lines if len(line) > 3 and not line.startswith(_COMMENTS)}
+    return set()
 
 
 class Likeness:
@@ -65,7 +71,7 @@ class Likeness:
             return ""
         for trait in _traits(before, identity, is_directory):
             for former in self._by_trait.get(trait, ()):
-                if trait[0] == "longer name" and not _is_part(name_of(former), name_of(path)):
+                if trait[0] == "longer name" and not is_part(name_of(former), name_of(path)):
                     continue
                 if self._has_left(former, path, before, trait[0]) and not self._is_other(trait):
                     return former
@@ -73,7 +79,7 @@ class Likeness:
 
     def _former_by_lines(self, path: str) -> str:
         """Half of a left-out file's marks are enough, since it has been edited."""
-        marks = marks_of(str(self._top / path)) if self._replaced else ()
+        marks = _lines_of(str(self._top / path)) if self._replaced else ()
         shared = Counter(former for mark in marks for former in self._replaced.get(mark, ()))
         return next((at for at, count in shared.most_common() if 2 * count >= len(self._marks[at])), "")
 
@@ -96,7 +102,7 @@ class Likeness:
         if trait not in ("inode", "time") or footing_of(now) == footing_of(was):
             return False
         # A new mount may have given its number to any file, so the names must be alike too.
-        is_like = trait == "time" or is_directory or _is_part(os.path.splitext(name)[0], name_of(path))
+        is_like = trait == "time" or is_directory or is_part(os.path.splitext(name)[0], name_of(path))
         return self._same_inodes or (is_like and birth_of(now) != birth_of(was))
 
     def _is_other(self, trait: _Trait) -> bool:
@@ -104,7 +110,7 @@ class Likeness:
         return trait[0] == "time" and any(birth_of(other) == trait[1] for other in self._others)
 
 
-def _is_part(part: str, name: str) -> bool:
+def is_part(part: str, name: str) -> bool:
     """A plain word must be whole: `log` is part of `log.1` and `old_log2`, but not of `blog.md`."""
     return part in (re.findall(r"[^\W\d_]+", name) if part.isalpha() else name)
 
