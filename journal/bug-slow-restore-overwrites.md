@@ -14,8 +14,8 @@ folder turns out to be emptied or restored. After a restore has shown, old files
 newer than the backup are not followed for an hour.
 
 Making such a save a conflict at once was rejected: choosing a conflict copy by renaming it over the original usually
-goes back in time too, and would never end. Giving the name back to the newer version was rejected, since the older may
-have been meant, and would then be the one that is lost.
+goes back in time too, and would never end. The newer version gets its name back only if the file has just what the
+backup has. Anything else may have been meant, so the newer then comes back beside it.
 
 **Cost:** Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on
 purpose and emptying the folder within the hour, with no edit between, cannot be told from a slow emptying, so that file

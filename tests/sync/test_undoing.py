@@ -97,7 +97,17 @@ def test_a_restore_that_reaches_the_record_late_loses_nothing(a, on_grid, backup
     assert on_grid() == OLD
     restore(backup / ".tenfold-sync", a / ".tenfold-sync", "by renaming")
     a.once()
-    assert a.files() == on_grid() and set(on_grid().values()) == {*OLD.values(), *NEW.values()}
+    assert a.files() == on_grid() == NEW
+
+
+def test_an_edit_of_the_older_file_meanwhile_stays_and_the_newer_comes_back_beside_it(a, root, on_grid, backup):
+    a.once()
+    shutil.copy2(backup / "plan", a / "plan")
+    a.once()
+    (root / "plan").put(b"edited")
+    restore(backup, a.top, "by renaming")
+    a.once()
+    assert a.files() == on_grid() and on_grid()["plan"] == b"edited" and NEW["plan"] in on_grid().values()
 
 
 async def test_nor_does_one_that_pauses_halfway_through_a_file(a, on_grid, backup, monkeypatch):
@@ -108,7 +118,7 @@ async def test_nor_does_one_that_pauses_halfway_through_a_file(a, on_grid, backu
         await a.once_in_process()
     restore(backup, a.top, "by renaming")
     a.once()
-    assert NEW["plan"] in a.files().values()
+    assert a.files() == on_grid() == NEW
 
 
 def test_a_restore_brings_back_nothing_that_its_backup_has(a, on_grid, backup):

@@ -111,8 +111,8 @@ class Origin:
         self.directory = directory
         self._write_mark(self._turn)
 
-    def note_trashing(self, key: str, *, is_version: bool = False) -> None:
-        self.recent.note(key, self._turn, is_version=is_version)
+    def note_trashing(self, key: str, version_of: str = "") -> None:
+        self.recent.note(key, self._turn, version_of)
 
     def check(self) -> None:
         """Raises if the record has been replaced since it was opened."""
@@ -137,7 +137,7 @@ class Origin:
             self._last_sign_at = system.now() if synced else -math.inf
             self._backed_up = {was.remote.identity for was in synced.values()}
             if synced:
-                self.recent.note_restored(self._restored_turn, synced.items())
+                self.recent.note_restored(self._restored_turn, synced)
             self._record.put(dict.fromkeys([*self._record.attempts, *self._differing(local)]))
             self._record.forget_missing(local)
         elif self._is_renumbered and notes.get("folder") != self._notes["folder"]:

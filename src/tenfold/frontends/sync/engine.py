@@ -15,7 +15,6 @@ from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, DeletedError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.sync import undoing
-from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.health import LOOKING, Pulse
 from tenfold.frontends.sync.lists_first import hold_for_lists, needs_lists
@@ -201,7 +200,7 @@ class Engine:
     async def _bring_back(self) -> None:
         """What went to the trash before the folder was seen to be emptied or restored. See `recent.py`."""
         recent, remote = self._folder.origin.recent, self.remote
-        if not (keys := recent.owed) or system.now() < self._bring_back_at or TOP not in remote.entries:
+        if not (owed := recent.owed) or system.now() < self._bring_back_at or TOP not in remote.entries:
             return
         self._workers.give([])
         if any(step.do is Do.REMOVE_REMOTE for step in self._workers.running):
@@ -209,12 +208,12 @@ class Engine:
         log.warning("the folder was emptied or restored, so what that has sent to the trash is brought back")
         try:
             await remote.check_shared(TOP, remote.entries[TOP])
-            await undoing.bring_back(remote, keys)
-        except (TenfoldError, ChangedError) as error:
+            await undoing.bring_back(remote, owed, self._folder, self.local)
+        except (TenfoldError, OSError) as error:
             self._unrestored, self._bring_back_at = error, system.now() + PASSING_PAUSE_S
         else:
             self._unrestored = None
-            recent.note_brought_back(keys)
+            recent.note_brought_back(owed)
 
     async def _be_patient(self, steps: list[Step]) -> None:
         self._patience.note_plan(steps, now := system.now())

@@ -23,7 +23,7 @@ MAX_LIST_BYTES = 250_000
 DEFAULT = "a default rule"
 CONFLICT = re.compile(r" \(conflict (from [^/]* \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)(?=[^/]*$)")
 
-_BY_RSYNC = re.compile(r"\.(.+)\.(?![a-z]+$)[0-9A-Za-z]{6}")
+BY_RSYNC = re.compile(r"\.(.+)\.(?![a-z]+$)[0-9A-Za-z]{6}")
 """What rsync calls a file while it writes it. A plain word at the end, as in `.env.sample`, is hardly ever random."""
 
 _DEFAULTS = rb"""
@@ -138,7 +138,7 @@ class Rules:
             if (rule := patterns.match(path, is_directory)) and rule.leaves_out:
                 return f"{name}, line {rule.number}: {rule.line[:200]}"
             taken_in |= bool(rule)
-        if not (taken_in or is_directory) and (written := _BY_RSYNC.fullmatch(name_of(path))):
+        if not (taken_in or is_directory) and (written := BY_RSYNC.fullmatch(name_of(path))):
             names = (child_of(parent_of(path), name) for name in (written[1], f".{written[1]}"))
             if reason := next(filter(None, (self._rule_for(name, False) for name in names)), ""):
                 return reason

@@ -10,7 +10,7 @@ the last. The trash then still has what they stood for.
 
 import hashlib
 import time
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -25,13 +25,16 @@ PAUSE_S = 3600.0
 """The longest pause within one emptying or restore."""
 
 
-class _Note(msgspec.Struct, array_like=True):
+class Note(msgspec.Struct, array_like=True):
     key: str
     time_s: float
     turn: int
     """The record's. See `copies.py`."""
-    is_version: bool = False
+    version_of: str = ""
+    """The identity of the file whose version this is. Empty for a deletion."""
     is_owed: bool = False
+    backed_up: str = ""
+    """The `mark_of` that file's content in the backup."""
 
 
 def key_of(path: str, node: Remote) -> str:
@@ -41,6 +44,10 @@ def key_of(path: str, node: Remote) -> str:
     return hashlib.sha256(f"/{fold(name_of(path))}/{node.identity}".encode() + _target(node)).hexdigest()[:24]
 
 
+def mark_of(digest: bytes) -> str:
+    return hashlib.sha256(digest).hexdigest()[:24]
+
+
 def _target(node: Remote) -> bytes:
     return b"" if node.identity else node.content
 
@@ -48,42 +55,46 @@ def _target(node: Remote) -> bytes:
 class Recent:
     def __init__(self, file: Path | None) -> None:
         self._file = file
-        self._run: list[_Note] = []
-        self._owed: list[_Note] = []
+        self._run: list[Note] = []
+        self._owed: list[Note] = []
         with suppress(OSError, msgspec.DecodeError):
             for line in file.read_bytes().splitlines() if file else ():
-                note = msgspec.json.decode(line, type=_Note)
+                note = msgspec.json.decode(line, type=Note)
                 (self._owed if note.is_owed else self._run).append(note)
         self._save()  # The last line may be unfinished.
 
     @property
-    def owed(self) -> set[str]:
-        return {note.key for note in self._owed}
+    def owed(self) -> dict[str, Note]:
+        return {note.key: note for note in self._owed}
 
-    def note(self, key: str, turn: int, *, is_version: bool = False) -> None:
+    def note(self, key: str, turn: int, version_of: str) -> None:
         self._end_after_pause()
-        self._run.append(note := _Note(key, time.time(), turn, is_version))
+        self._run.append(note := Note(key, time.time(), turn, version_of))
         if self._file:
             with suppress(OSError), open(self._file, "ab") as out:  # A device's folder may be read-only.
                 out.write(msgspec.json.encode(note) + b"\n")
 
     def note_work(self) -> None:
         """The member is using the folder, and so has meant the deletions so far."""
-        self._keep([note for note in self._run if note.is_version])
+        self._keep([note for note in self._run if note.version_of])
 
     def note_emptied(self) -> None:
-        self._owe(note for note in self._run if not note.is_version)
+        self._owe(note for note in self._run if not note.version_of)
 
-    def note_restored(self, turn: int, backed_up: Iterable[tuple[str, Synced]]) -> None:
+    def note_restored(self, turn: int, backed_up: Mapping[str, Synced]) -> None:
         """A restore did nothing before its backup was taken, and deletes nothing that this has."""
-        had = {key_of(path, was.remote) for path, was in backed_up} if self._run else set()
+        had = {key_of(path, was.remote) for path, was in backed_up.items()} if self._run else set()
+        contents = {was.remote.identity: was.local.content for was in backed_up.values()}
+        for note in self._run:
+            if note.version_of and note.version_of in contents:
+                note.backed_up = mark_of(contents[note.version_of])
         self._owe(note for note in self._run if note.turn >= turn and note.key not in had)
 
-    def note_brought_back(self, keys: set[str]) -> None:
+    def note_brought_back(self, keys: Container[str]) -> None:
         self._owed = [note for note in self._owed if note.key not in keys]
         self._save()
 
-    def _owe(self, notes: Iterable[_Note]) -> None:
+    def _owe(self, notes: Iterable[Note]) -> None:
         if not self._end_after_pause():
             for note in notes:
                 note.is_owed = True
@@ -95,7 +106,7 @@ class Recent:
             self._keep([])
         return has_ended
 
-    def _keep(self, run: list[_Note]) -> None:
+    def _keep(self, run: list[Note]) -> None:
         if len(run) < len(self._run):
             self._run = run
             self._save()

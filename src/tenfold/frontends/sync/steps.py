@@ -38,6 +38,7 @@ from tenfold.frontends.sync import databases, undoing
 from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.ignoring import BY_RSYNC
 from tenfold.frontends.sync.planner import Do, Step, after_comparing, has_changed, is_recreated, is_revived
 from tenfold.frontends.sync.recent import key_of
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
@@ -157,7 +158,7 @@ class Steps:
             if not step.remote or remote.content != step.remote.content:
                 raise ChangedError
             key = await undoing.keep(self._remote.holder(step.path), entry, incoming)
-        self._folder.origin.note_trashing(key, is_version=True)
+        self._folder.origin.note_trashing(key, remote.identity)
         self._suspicions.note_kept(step)
         self._check.place(step)
 
@@ -223,7 +224,8 @@ class Steps:
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
                 raise ChangedError
             self._check.place(step)
-            self._folder.origin.note_trashing(key_of(step.path, step.remote))
+            if not BY_RSYNC.fullmatch(entry.name):  # A restore's own scratch file is not to come back.
+                self._folder.origin.note_trashing(key_of(step.path, step.remote))
             with suppress(FileNotFoundError):  # Another device has removed it too.
                 if entry.kind is Kind.FILE and entry.counted:  # A link's file lives on elsewhere, with any edit.
                     await remove_unless_changed(holder, entry, step.remote.content.decode())

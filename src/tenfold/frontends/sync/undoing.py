@@ -4,10 +4,13 @@ A deletion goes to the trash anyway. A save does not. So before one that may be 
 replaces is put in the trash too, under a conflict name.
 """
 
+import asyncio
 import os
 import time
-from contextlib import suppress
+from collections.abc import Mapping
+from contextlib import aclosing, suppress
 from functools import partial
+from pathlib import Path
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -16,14 +19,16 @@ from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, 
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.trash import Restoring
 from tenfold.client.directory.walking import Item, Place, Walk
-from tenfold.errors import NotFoundError
-from tenfold.frontends.sync.content import digest_of, has_set_time, shares_block
-from tenfold.frontends.sync.folder import conflict_name
+from tenfold.client.read.snapshot import Snapshot, Stat
+from tenfold.errors import ConflictError, NotFoundError
+from tenfold.frontends.sync.content import ChangedError, digest_of, has_set_time, shares_block
+from tenfold.frontends.sync.folder import Folder, conflict_name
 from tenfold.frontends.sync.patience import goes_back
 from tenfold.frontends.sync.planner import Do, Step
-from tenfold.frontends.sync.recent import PAUSE_S, key_of
+from tenfold.frontends.sync.recent import PAUSE_S, Note, key_of, mark_of
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.remote import RemoteTree, node_of
+from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import Local
 from tenfold.frontends.sync.uploading import upload
 from tenfold.frontends.sync.workers import LARGE_BYTES
@@ -86,7 +91,7 @@ async def keep(holder: Directory, entry: Entry, place: str) -> str:
     return key_of(copy.name, node_of(copy))
 
 
-async def bring_back(remote: RemoteTree, keys: set[str]) -> None:
+async def bring_back(remote: RemoteTree, owed: Mapping[str, Note], folder: Folder, local: LocalTree) -> None:
     """Takes these out of the trash. One whose name is in use again stays there. It may be cut off and repeated."""
 
     async def holder_of(item: Item) -> Directory:
@@ -94,6 +99,9 @@ async def bring_back(remote: RemoteTree, keys: set[str]) -> None:
         return grid.directory(await place.mkdir(parents=True, exist_ok=True))
 
     async def restore(item: Item) -> None:
+        note = owed[_key_in_trash(item)]
+        if note.backed_up and await _put_back(remote, local, item.entry, note, folder.new_incoming()):
+            return
         with suppress(*_OVERTAKEN), remote.changing(holder := await holder_of(item)):
             if item.inside:  # Restoring a directory would also bring back what others have removed from it.
                 await holder.add_empty(item.name, Kind.DIRECTORY, item.entry.mode)
@@ -102,10 +110,48 @@ async def bring_back(remote: RemoteTree, keys: set[str]) -> None:
 
     walk = await Walk(grid := remote.grid).through([Place.of(remote.top.write_cap())])
     by_age = sorted((item for item in walk.items if item.label), key=lambda item: item.removed_us)
-    latest = {(*item.place.names, item.name): item for item in by_age if _key_in_trash(item) in keys}
+    latest = {(*item.place.names, item.name): item for item in by_age if _key_in_trash(item) in owed}
     for depth in sorted({len(names) for names in latest}):
         await each([item for names, item in latest.items() if len(names) == depth], restore, _AT_ONCE)
     remote.take_hints(None)  # Directories may have been made on the way.
+
+
+async def _put_back(remote: RemoteTree, local: LocalTree, kept: Entry, note: Note, scratch: str) -> bool:
+    """Makes a kept version its file's content again, if that has nothing but what the backup has."""
+
+    async def download(snapshot: Snapshot) -> Stat:
+        with open(scratch, "wb") as out:
+            async with aclosing(snapshot.stream()) as parts:
+                async for part in parts:
+                    await asyncio.to_thread(out.write, part)
+        return snapshot.stat
+
+    def is_from_backup(path: str, size: int) -> bool:
+        """It may have been sent when the restore was halfway through it."""
+        digest, here = digest_of(scratch, size), local.nodes.get(path)
+        is_restored = bool(here and mark_of(here.content) == note.backed_up)
+        return mark_of(digest) == note.backed_up or (is_restored and digest_of(local.on_disk(path), size) == digest)
+
+    path = next((at for at in remote.entries if remote.nodes[at].identity == note.version_of), None)
+    if path is None:
+        return False
+    check = partial(remote.check_shared, path, entry := remote.entries[path])
+    file = remote.grid.file(entry.write_cap)
+    try:
+        await check()
+        now = await file.look(download)
+        if not await asyncio.to_thread(is_from_backup, path, now.size):
+            return False
+        await remote.grid.file(kept.write_cap).look(download)
+        await check()
+        with open(scratch, "rb") as data, remote.doubting(note.version_of):
+            await file.replace(data, if_version=now.version, mtime_ns=kept.mtime_ns, after_upload=check)
+    except (ConflictError, NotFoundError, ChangedError):
+        return False
+    finally:
+        Path(scratch).unlink(missing_ok=True)
+    remote.suspect(note.version_of, unannounced=True)
+    return True
 
 
 def _key_in_trash(item: Item) -> str:
