@@ -82,9 +82,14 @@ async def test_a_new_file_is_not_held_up_by_its_own_attempt_in_the_era_before(wo
 
 
 def test_a_reader_that_ignores_eras_is_caught():
-    bug = edit("protocol.membership.eras:least_sequence", "* ERA_SEQUENCES", "* 0")
-    with bug(), pytest.raises(AssertionError):
-        simulated(converges=False)(a_new_file_reopens_the_group)()
+    async def script(world):
+        file, _ = await lose_a_save(world)
+        await new_file(world)
+        with edit("protocol.membership.eras:least_sequence", "* ERA_SEQUENCES", "* 0")():
+            assert await read_from(world, file, world.servers) is None
+
+    with pytest.raises(AssertionError, match="v1"):
+        simulated(converges=False)(script)()
 
 
 @simulated(converges=False)

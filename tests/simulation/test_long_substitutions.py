@@ -5,9 +5,12 @@ import asyncio
 import pytest
 
 from tenfold.admin.groups import Losses
+from tenfold.errors import TenfoldError
 from tenfold.server.membership import key_notes
+from tests.simulation.machines import outcome
 from tests.simulation.test_carried_shares import carried, saved_meanwhile
 from tests.simulation.test_eras import empty, unrecorded
+from tests.simulation.test_membership_schedules import stored_everywhere
 from tests.simulation.test_returning_disks import put_back
 from tests.simulation.world import simulated
 
@@ -106,3 +109,17 @@ async def test_ten_missing_disks_are_reported_until_they_return_or_are_given_up(
             await asyncio.sleep(5)
     assert not (await losses(world)).warning and not any(map(carried, disks))
     assert await unrecorded(world, new, "read") == content
+
+
+@pytest.mark.parametrize("missing", [7, 8, 9])
+@simulated(converges=False)
+async def test_an_edit_that_failed_while_disks_were_missing_does_not_block_its_file_afterwards(world, missing):
+    file, holders = await stored_everywhere(world, content := b"one\n" * 25_000)
+    await file.append(b"two")
+    await switch_off(holders[:missing])
+    disks = {server: server.snapshot() for server in holders[:missing]}
+    await empty(world, disks)
+    await more_files(world)
+    assert isinstance(await outcome(file.append(b"three")), TenfoldError)
+    await put_back(world, disks)
+    assert await unrecorded(world, file, "read") in (content + b"two", content + b"twothree")

@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership import adoption
 from tenfold.protocol.membership.rollback import Age, SignedPoint
@@ -116,6 +118,10 @@ class DiskCheck:
             await local.files.learn(index, partial(self._with_logged, index, logged))
 
     def _with_logged(self, index: bytes, logged: FileState, before: FileState) -> FileState:
+        """No substitute has acknowledged a version of an earlier era, and a doubt about one could block the file."""
+        least = self._local.guard.logged_from(index)
+        copies = tuple(copy for copy in logged.copies if copy.header.sequence >= least)
+        logged = replace(logged, copies=copies, doubts=tuple(one for one in logged.doubts if one.sequence >= least))
         after = adoption.adopt(before, index, [logged])
         for header in adoption.unsettled(before, after, [logged]):
             doubts.open_lost_case(self._local.store, header)

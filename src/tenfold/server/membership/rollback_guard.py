@@ -264,9 +264,12 @@ class RollbackGuard:
 
     def logs(self, index: bytes, state: FileState) -> bool:
         """Whether the file has changed on a substitute folder, in a new era."""
-        eras = [era for group, era in self._logged_eras() if group.holds(index)]
         highest = accept.highest(state)
-        return bool(self.is_logging and eras and highest and highest.sequence >= min(eras) * ERA_SEQUENCES)
+        return bool(self.is_logging and highest and 0 < self.logged_from(index) <= highest.sequence)
+
+    def logged_from(self, index: bytes) -> int:
+        """The first sequence number of the earliest era that is logged for a file's group, or 0."""
+        return min((era for group, era in self._logged_eras() if group.holds(index)), default=0) * ERA_SEQUENCES
 
     def _log(self, index: bytes, state: FileState) -> None:
         if self.logs(index, state) and (raw := state.encode()) != self._absent[-1].logged.get(index):

@@ -15,6 +15,7 @@ from tenfold.peers.fetch import Fetcher, compute
 from tenfold.peers.gathering import FetchError
 from tenfold.protocol.file import accept, fences, grants
 from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.membership import eras
 from tenfold.protocol.wire.messages import (
     MAX_RUN_CHUNKS,
     MAX_SPANS,
@@ -127,7 +128,10 @@ class Writes:
             else:
                 rule = await self._rule_for(peer, request, header, state)
             before, state = await shares.change(index, rule)
-            reply = Stored(self._standing(index, request.stamp), accept.acknowledges(state, header, share))
+            standing = self._standing(index, request.stamp)
+            # The disk that this one stands in for is told nothing of earlier eras.
+            is_in_reach = eras.reaches_back(standing, header.sequence)
+            reply = Stored(standing, is_in_reach and accept.acknowledges(state, header, share))
             if not reply.acknowledged and (rival := accept.highest(state, header)):
                 reply.highest = rival.raw
             reply.contended = self._turns.is_contended(index, header.session)
