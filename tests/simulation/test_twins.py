@@ -389,3 +389,15 @@ def test_a_planted_bug_drops_an_edit(bug):
     with BUGS[bug]():
         seed = next(seed for seed in range(20) if fails(seed))
     assert not fails(seed)
+
+
+@simulated(seeds=range(3))
+async def test_twins_have_been_judged_by_the_time_that_one_has_ten_shares(world):
+    """Until then the four that had the higher first must all answer."""
+    cap, holders, starved = await split(world, 6, higher=False)
+    starved.release()
+    device = world.device()
+    while (await device.run(check(device.grid.peers, cap.index))).shares < 10:
+        await asyncio.sleep(0.1)
+    holders[9].kill()
+    assert await (await device.open(cap)).read() == b"__B"

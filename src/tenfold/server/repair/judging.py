@@ -9,8 +9,14 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import accept, recovery, twins
+from tenfold.protocol.file.state import FileState
 from tenfold.server.repair.jobs import Job
 from tenfold.server.serving.shares import Shares
+
+
+def is_early(job: Job, inquiry: Inquiry, state: FileState) -> bool:
+    """Whether a notice may yet decide between twins that this server has not judged."""
+    return not state.twin_votes().lost and inquiry.started_at < job.twins_since + LATE_S
 
 
 async def judge(shares: Shares, job: Job, inquiry: Inquiry) -> bool:
@@ -21,7 +27,7 @@ async def judge(shares: Shares, job: Job, inquiry: Inquiry) -> bool:
         return False
     job.twins_since = min(job.twins_since, inquiry.started_at)
     recorded = state.twin_votes().lost
-    if not recorded and inquiry.started_at < job.twins_since + LATE_S:
+    if is_early(job, inquiry, state):
         raise Refusal(Reason.BUSY, "two copies of a device have saved, and a notice may yet say which was confirmed")
     witnesses = [inquiry.answers[key] for key in inquiry.counted]
     if lost := twins.losers(rivals, witnesses):

@@ -19,7 +19,7 @@ from tenfold.server.limits.budget import Transfers
 from tenfold.server.membership import Membership, doubts
 from tenfold.server.repair.filler import Filler
 from tenfold.server.repair.jobs import LATE_BASE_S, REVIEW_S, Job, Jobs
-from tenfold.server.repair.judging import judge
+from tenfold.server.repair.judging import is_early, judge
 from tenfold.server.repair.miscoded import condemning, is_miscoded
 from tenfold.server.repair.patch import Patch
 from tenfold.server.serving.shares import Shares
@@ -124,10 +124,17 @@ class Mender:
         return failure
 
     def _awaits_votes(self, job: Job, inquiry: Inquiry) -> bool:
-        """The twin that comes here first gets this server's vote, so a few answers should not choose it."""
-        if job.failures >= _IN_FLIGHT_TRIES or job.is_awaited(self._now()) or not recovery.twinned(inquiry.heard):
+        """The twin that comes here first gets this server's vote, so a few answers should not choose it.
+
+        A second one waits until it can be judged. A file that has ten shares can then do without any holder.
+        """
+        if job.spare or job.is_awaited(self._now()) or not (rivals := recovery.twinned(inquiry.heard)):
             return False
-        return any(key not in inquiry.answers for key in self._others(self._membership.seat(job.index).holders))
+        state = self._store.head(job.index)
+        if any(copy.header in rivals for copy in state.copies):
+            return is_early(job, inquiry, state)
+        holders = self._others(self._membership.seat(job.index).holders)
+        return job.failures < _IN_FLIGHT_TRIES and any(key not in inquiry.answers for key in holders)
 
     async def _keep_up_while(
         self, job: Job, work: Coroutine[None, None, None], failure: Exception | None
