@@ -11,7 +11,8 @@ old text, and its save later displaced a confirmed one.
 witnesses are such a poll. The claim is checked as well as the notice, or the refused save would still outrank the other side's.
 
 Each further liar adds a witness to the old view, so three take all ten holders or a poll with three to spare. Then every request to a group with one holder away would poll 21
-servers, and 14 of them would have to be up. That was not done: `tests/simulation/test_two_grids.py` has an expected failure with two liars.
+servers, and 14 of them would have to be up. That was tried for saves, and ended the loss with two liars. It was not kept. Every claim waited for the slowest of ten holders, and a grid of
+13 or 14 could not save with nine honest servers up. In a storm most groups lack a holder, so most saves would also send twice the requests. `tests/simulation/test_two_grids.py` has expected failures with two liars.
 
 **Cost.** From 13 servers on, each round waits for its eighth answer. With three holders silent, it polls, and a file is unavailable if most of the council is away too.
 

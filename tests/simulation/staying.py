@@ -64,12 +64,7 @@ class StayWatch:
         """Only a notice or seven acknowledgements outvote liars, and with twins only a save that has returned does."""
         self._shown.append(shown)
         history, version = self._world.history, shown.header.version
-        changed_hands = any(holder.number for holder in survey.peers.groups.view(survey.index).holders)
-        has_waited = shown.end_s - shown.start_s > OVERDUE_S - 0.5
-        is_found = sum(version.id in answer.staying for answer in survey.answers.values()) >= READ_QUORUM
-        forgot = (changed_hands and (has_waited or is_found)) or any(server.disks for server in self._world.servers)
-        claimed = any(answer.claimed > version.sequence for answer in survey.answers.values())
-        unsure = version != survey.choice.floor and (history.liars or (forgot and claimed))
+        unsure = version != survey.choice.floor and history.liars
         if unsure or (history.siblings and (history.liars or shown.heard < QUORUM)):
             self._excused.add(shown.header.id)
 

@@ -1,0 +1,47 @@
+# What seven of ten, and four, cannot decide
+
+Each entry gives two histories that look the same to whoever must answer, and that need different answers. More rounds do not help, since the servers that know are silent
+or lie. The brief counts seven acknowledgements as a save, whether or not the writer lived to send its notice. The expected failures are in `tests/simulation/test_open_limits.py`
+and `test_two_grids.py`.
+
+| What is seen | One history | The other | What Tenfold does |
+|---|---|---|---|
+| Four holders show version 1, and six are silent | 1 is current, and six are down. The brief demands an answer | 2 is saved on those six and on one of the four, which lies | Returns 1 |
+| One or two of seven show 2, and three are silent | Its writer died after two messages | It is on those, on the silent three and on two or three liars, and was saved | Waits. Two shares cannot be read, and 1 may be old |
+| Four of ten knew 2 in time, and six got it late | All are honest, and a read must not wait for ever | One of the four lies, so a sleeping rival has seven denials | Returns 2 |
+| Six of ten show 2, and four are silent | Four died during the save. 2 will stay, and may have been saved | The four have a twin of 2, which a read on their side shows | Returns 2 |
+| Four show 2, and six are silent | 2 was saved | It is only on the four, and one will lose its disk | Returns 2 |
+| Seven of fourteen servers answer, with version 1 | The other seven are down | Six are cut off and replaced, one lies, and it and the other seven have saved 2 | Returns 1 |
+| Six sources deny a file, and a seventh shows it | The seventh invented it | Three missed its creation and three lie | A joiner keeps the header |
+| A member says that four holders ignore it, and they answer their fellows | They do | The member wants them deposed | Leaves them until they are revoked |
+
+Where Tenfold returns a version, "unavailable" would be safe in both histories. It would also be the answer whenever the first one is true, which takes no liar and
+no copied device. For the fourth and fifth rows [that was tried](bug-shown-edit-dropped-on-ten.md), and hid whole trees when four servers failed. For the sixth
+[it was tried too](bug-one_liar_two_grids.md). That row was run in the simulator on 13, 14 and 15 servers, and gave an old read only on 14: on 13 the other side could not save.
+
+## Weighed or tried in vain
+
+**Count only a notice as a save.** The second row would then be decided, since a save that has returned shows its notice in any seven answers. But a 0.4.0 device returns without one,
+`watch` gives a version on seven acknowledgements, and the brief promises those.
+
+**Fence every version that rests on four.** Eight [fences](bug-shown-edit-dropped-after-new-holder.md) would not survive one liar among them, and ten would leave the file unreadable with one holder down.
+
+**Build on three shares from two servers.** It was tried. One liar can offer any share of an edit that needs no data, so it could then spread an edit that every other holder had refused:
+three cases of `test_refused_edits.py` failed. A save that has returned has its notice, and then any three shares do.
+
+**Drop headers when unconfirmed versions pile up.** A holder would deny what it may have acknowledged. The pile blocks saves only while the holders also cannot fetch from each other. With repair running,
+the first save after it succeeded at once, also with three holders down (`test_staying.py`).
+
+## Leads that led nowhere
+
+These were read in the code, and not run.
+
+| Lead | Why it loses nothing |
+|---|---|
+| A losing twin is never repaired | A save that has returned cannot lose. One from a 0.4.0 device loses only to a liar, and then has seven shares less the liars', so it takes five faults to leave it two |
+| A stand-in inherits a liar's votes | Votes decide only where no notice does. It could add one denial of a 0.4.0 device's twin |
+| A joiner with a floor takes a late write below it | It does not acknowledge that version, and its floor keeps every reader from it |
+| No holder knows the former ones after two moves | A former holder that has shares [tells the present ones](bug-retired-shares-out-of-sight.md) |
+| One liar lists four shares, and counts as four overloaded servers | `Gathering` counts servers |
+| `delete(missing_ok=True)` returns from an unfinished deletion | [It saves its own](bug-returned-deletion-undone.md) |
+| A power cut takes `device.db` back | That is a [restored folder](bug-copy_passes_for_successor.md). Each row has a checksum |
