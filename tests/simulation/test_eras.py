@@ -12,7 +12,7 @@ from tenfold.protocol.wire.group_messages import Endorse, Endorsed
 from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.machines import outcome
-from tests.simulation.planted import edit
+from tests.simulation.planted import swap
 from tests.simulation.test_doubts import written_to
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere
 from tests.simulation.world import simulated
@@ -85,7 +85,7 @@ def test_a_reader_that_ignores_eras_is_caught():
     async def script(world):
         file, _ = await lose_a_save(world)
         await new_file(world)
-        with edit("protocol.membership.eras:least_sequence", "* ERA_SEQUENCES", "* 0")():
+        with swap("protocol.membership.eras.ERA_SEQUENCES", 0)():
             assert await read_from(world, file, world.servers) is None
 
     with pytest.raises(AssertionError, match="v1"):
