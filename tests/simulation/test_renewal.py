@@ -9,6 +9,7 @@ from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.placement import COUNCIL_SIZE
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import Poll
+from tenfold.server.server import Server
 from tests.simulation.loop import Loop
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
@@ -82,3 +83,25 @@ async def test_a_timer_that_fires_a_little_early_costs_no_group_its_turn(world):
     world.patches.enter_context(mock.patch.object(Loop, "call_later", early))
     await revoke(world, world.servers[:1])
     await world.until(lambda: is_renewed(world), 45)
+
+
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_a_new_holder_renews_its_slot_while_it_still_copies_shares(world):
+    copy_group, copying = Server._copy_group, []
+
+    async def slow_once_joined(server, group, *arguments):
+        if server.membership.seat_of(group).witness:
+            copying.append(server)
+            await asyncio.sleep(1000)
+        await copy_group(server, group, *arguments)
+
+    world.patches.enter_context(mock.patch.object(Server, "_copy_group", slow_once_joined))
+    for server in world.servers:
+        server.kill()
+    world.calm()
+    file = await world.device().create(b"")
+    leaver, holder, *_ = world.holders(file)
+    await leaver.run(leaver.server.membership.leave())
+    await world.until(lambda: copying)
+    await revoke(world, [next(server for server in world.servers if server not in (leaver, *world.holders(file)))])
+    await world.until(lambda: all(one.generation for one in view_on(holder, file).holders), 60)

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Collection
+from contextlib import suppress
 
 from tenfold.base.waiting import wait
 from tenfold.format.chunks import HASH_BYTES
@@ -61,6 +62,7 @@ class Duty:
         self._aged_at = seat.local.host.now()
         self._onlooker = False
         self._copying: asyncio.Future[None] | None = None
+        self._settling: Invitation | None = None
         self.task = seat.local.spawn(self._run())
 
     def invite(self, inviter: bytes, request: Invite) -> None:
@@ -131,7 +133,7 @@ class Duty:
         if self._local.leaving and seat.awaits_disks and seat.slot != NO_SLOT:
             for key in seat.holders:  # Nobody can take a slot over until a new era has begun.
                 self._local.send(key, Reopen(seat.group.lo.to_bytes(2).ljust(HASH_BYTES, b"\0")), lambda _: None)
-        if seat.invitation:
+        if seat.invitation and seat.invitation is not self._settling:
             await self._accept(seat.invitation)
         if seat.slot != NO_SLOT and not seat.witness:
             await self._rejoin()
@@ -219,16 +221,35 @@ class Duty:
             if seat.slot != NO_SLOT or seat.view.holders[invitation.slot].rank != invitation.incumbent.rank:
                 raise Setback("the slot has changed hands")
             await self._join(invitation.slot, answers)
-            if not invitation.urgent:
-                # What was saved during the first copy must be here too before the next slot moves.
+        except BaseException:
+            self._end(invitation)
+            raise
+        if invitation.urgent:
+            self._end(invitation)
+        else:
+            self._settling = invitation
+            settling = self._local.spawn(self._settle(invitation))
+            self.task.add_done_callback(lambda _: settling.cancel())
+
+    async def _settle(self, invitation: Invitation) -> None:
+        """What was saved during the first copy must be here too before the next slot moves.
+
+        That may take long, and the holder must go on with its duty meanwhile, such as shutting revoked keys out.
+        """
+        try:
+            with suppress(Setback):
                 await self._copy_shares(invitation.slot)
         finally:
-            if seat.invitation is invitation:
-                seat.invitation = self._inviters.end_turn(joined=seat.slot != NO_SLOT)
-                if seat.invitation:
-                    seat.wake.set()
-                if seat.slot == NO_SLOT:
-                    self._changed(seat.group)
+            self._end(invitation)
+
+    def _end(self, invitation: Invitation) -> None:
+        seat = self.seat
+        if seat.invitation is invitation:
+            seat.invitation = self._inviters.end_turn(joined=seat.slot != NO_SLOT)
+            if seat.invitation or invitation is self._settling:
+                seat.wake.set()
+            if seat.slot == NO_SLOT:
+                self._changed(seat.group)
 
     async def _copy_shares(self, slot: int) -> None:
         copying = self._copying = asyncio.ensure_future(
@@ -237,7 +258,8 @@ class Duty:
         try:
             await asyncio.wait([copying])
         finally:
-            self._copying = None
+            if self._copying is copying:
+                self._copying = None
             copying.cancel()
         if not copying.cancelled() and (error := copying.exception()):
             raise Setback(f"copying failed: {error!r}")

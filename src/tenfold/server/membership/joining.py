@@ -144,7 +144,7 @@ async def join(seat: Seat, slot: int, era: int = 0, answered: Collection[bytes] 
     seat.count_disks(told)
     afresh = seat.has_lost_disks(told)
     if afresh:
-        needed_era = seat.loss.next_era(seat.view, slot, invited=seat.invitation is not None)
+        needed_era = seat.loss.next_era(seat.view, slot, invited=bool(seat.invitation) and seat.slot == NO_SLOT)
     else:
         needed_era = 0 if held else seat.view.era
     if term.tenure.era < needed_era:
