@@ -169,8 +169,7 @@ def test_the_trash_gives_way_for_taking_over_a_revoked_members_file(shared_grid)
     publish(shared_grid)
     wait_for(lambda: former("ls", top, code=None).returncode)
     usage(member)  # That fetches the roster.
-    member("append", f"{top}/ledger", "-", "--once", "till:1", stdin=b"paid", code=None)
-    member("append", f"{top}/ledger", "-", "--once", "till:1", stdin=b"paid")
+    member("append", f"{top}/ledger", "-", stdin=b"paid")
     assert member("get", f"{top}/ledger").stdout == bytes(1_000_000) + b"paid"
 
 

@@ -42,3 +42,19 @@ async def test_an_outdated_count_of_a_large_grid_costs_no_more_of_the_trash(worl
 
     top, device = await filled(world, 30), world.device(timeout_s=60)
     await device.run(save(device.grid))
+
+
+@pytest.mark.parametrize(("files", "size"), [(1, 2 * PART), (70, 1)], ids=["one", "more than the line takes"])
+@simulated(converges=False)
+async def test_the_first_save_to_a_revoked_members_file_is_confirmed(world, files, size):
+    async def append(grid):
+        grid.path(top)
+        async with asyncio.timeout(60):
+            await asyncio.gather(*(grid.file(cap).append(b"paid") for cap in caps))
+        return {await grid.file(cap).read() for cap in caps}
+
+    owner, content = world.device(name="departing"), world.random.randbytes(size)
+    caps = [(await owner.run(owner.grid.create(content))).cap for _ in range(files)]
+    world.amend(revoked=(owner.identity.signer.key,))
+    top, device = await filled(world, 10), world.device()
+    assert await device.run(append(device.grid)) == {content + b"paid"}

@@ -415,7 +415,8 @@ class File(Reader):
 
     @cached_property
     def _saver(self) -> Saver:
-        return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch, self._conflicts.keep)
+        signer, make_room = self.cap.write_cap().signer, None if self.cap.directory else self._make_room
+        return Saver(self._finder, signer, self._announcer, self._scratch, self._conflicts.keep, make_room)
 
     @cached_property
     def _room(self) -> Room:

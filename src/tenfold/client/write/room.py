@@ -29,10 +29,7 @@ class Room:
         self._rooms_made = 0
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
-        """A refused first version may yet take effect, but is safe to repeat. Any other such edit is not.
-
-        Room is made for that one too, since the file takes no save at all while it cannot be taken over.
-        """
+        """A refused first version may yet take effect, but is safe to repeat. Any other such edit is not."""
 
         def in_order(draft: Draft) -> Awaitable[object]:
             if self._making and not itself:
@@ -51,12 +48,10 @@ class Room:
                 if self._making:
                     await self._made.wait()
             except (RefusedError, OutcomeUnknownError) as error:
-                refusal = error if isinstance(error, RefusedError) else error.__cause__
+                refusal = error if isinstance(error, RefusedError) else error.__cause__ if edit.creates else None
                 if not (isinstance(refusal, RefusedError) and refusal.short_bytes):
                     raise
                 if not await self._has_room(refusal) or self._saved_turn > turn:  # It must not follow a later edit.
-                    raise
-                if refusal is not error and not edit.creates:
                     raise
             else:
                 self._saved_turn = max(self._saved_turn, turn)

@@ -20,6 +20,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Results, apply_all
 from tenfold.client.write.line import Batch, State
 from tenfold.client.write.multipart import upload_of
+from tenfold.client.write.room import MakeRoom
 from tenfold.client.write.spool import Spool
 from tenfold.client.write.upload import Delivery, SmallUpload, Upload, wire_bytes
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
@@ -105,8 +106,16 @@ class _Save(Struct, eq=False):
 
 
 class Saver:
-    def __init__(self, finder: Finder, signer: Signer, announcer: Announcer, scratch: Path | None, keep: Keep) -> None:
-        self._keep = keep
+    def __init__(
+        self,
+        finder: Finder,
+        signer: Signer,
+        announcer: Announcer,
+        scratch: Path | None,
+        keep: Keep,
+        make_room: MakeRoom | None,
+    ) -> None:
+        self._keep, self._make_room = keep, make_room
         self._finder = finder
         self._peers = finder.peers
         self._host = finder.peers.host
@@ -218,6 +227,12 @@ class Saver:
                 raise
             except UnavailableError as error:
                 save.error, event = error, Event.UNANSWERED
+            except RefusedError as refusal:
+                save.leave()  # The saves that make room need the line.
+                # Taking a file over needs room even for the version that would settle a refused edit.
+                if not (save.refusal and refusal.short_bytes and self._make_room and await self._make_room(refusal)):
+                    raise
+                save.refusal, event = None, Event.OVERTAKEN
             if event is Event.OVERTAKEN and step in (Step.BUILD, Step.WRITE):
                 save.work_s = self._host.now() - save.attempt.started_at
             step = NEXT[step][event]
