@@ -16,6 +16,7 @@ from typing import NamedTuple
 from tenfold.cli.ends import End, GridEnd, Item, LocalEnd
 from tenfold.cli.places import PLACE, SALVAGE, on_grid, shown, source_at
 from tenfold.cli.progress import progress_bar
+from tenfold.cli.unfinished_copies import copying
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory, Upload
@@ -65,12 +66,17 @@ async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
     inside = await target.is_directory()
     if not inside and (len(sources) > 1 or (arguments.target.endswith("/") and not await sources[0].is_directory())):
         raise NotDirectoryError(f"{target.label} is not a directory")
-    if inside and isinstance(target, GridEnd):
-        await target.load([source.name for source in sources])
-    with progress_bar() as progress, ExitStack() as sparing:
+    with progress_bar() as progress, ExitStack() as stack:
+        if arguments.recursive and grid.folder and len(sources) == 1 and await sources[0].is_directory():
+            places = [
+                text if _is_on_grid(text) else os.path.abspath(text) for text in (*arguments.sources, arguments.target)
+            ]
+            inside &= not stack.enter_context(copying(grid.folder, places, target_exists=inside))
+        if inside and isinstance(target, GridEnd):
+            await target.load([source.name for source in sources])
         for source in sources:  # One that is in the trash must not give way to its own copy.
             for cap in source.caps if isinstance(source, GridEnd) else ():
-                sparing.enter_context(grid.trash.sparing(cap))
+                stack.enter_context(grid.trash.sparing(cap))
         await Copy(progress, recursive=arguments.recursive, salvage=arguments.salvage).run(
             sources, target, inside=inside
         )
