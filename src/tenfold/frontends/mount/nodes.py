@@ -21,6 +21,7 @@ from tenfold.frontends.mount.ahead import FRESH_S, Ahead, Place, Subject, subjec
 from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.kernel import ROOT_ID
+from tenfold.frontends.mount.namesakes import Namesakes
 from tenfold.frontends.mount.node import BEHIND_LINK, Node, inode_number
 from tenfold.frontends.mount.view import NOTHING
 
@@ -33,6 +34,7 @@ class Nodes:
     def __init__(self, grid: Grid, cap: Cap) -> None:
         self.grid = grid
         self.ahead = Ahead(grid)
+        self._namesakes = Namesakes(grid)
         top = Entry.for_cap("", cap)
         self.root = Node(ROOT_ID, top, None, "", top.kind, inode_number(top, top.kind, None))
         self._known = {ROOT_ID: self.root}
@@ -246,7 +248,7 @@ class Nodes:
         if entry.kind is not Kind.DIRECTORY:
             return entry.kind
         inside_itself = any(above.entry.cap == entry.cap for above in parent.upwards())
-        elsewhere = await self._count_names(entry) > 1 if _is_counted(entry) else not entry.owned
+        elsewhere = await self._namesakes.has_any(parent.cap, entry) if _is_counted(entry) else not entry.owned
         return Kind.SYMLINK if inside_itself or elsewhere else entry.kind
 
     def outdate(self, parent: Node, name: str) -> None:

@@ -76,6 +76,7 @@ class Operations:
         if not node:
             self.files.note_missing(request.caller)
             raise os_error(errno.ENOENT)
+        self._spellings.note_found(request.caller, folder, name)
         return self._entry(node)
 
     async def getattr(self, request: Request) -> Reply:
@@ -129,6 +130,7 @@ class Operations:
 
     async def unlink(self, request: Request) -> None:
         place = self._place(request, _name(request.body))  # `tar` removes a name before it unpacks the other form.
+        self._spellings.check_removal(request.caller, *place)
         await self._nodes.check_path(place[0], request.caller)
         await self._names.remove(*place, request.caller)
         self._spellings.forget(*place)

@@ -30,7 +30,7 @@ class LockedVersions:
         """By token."""
 
     def lock(self, token: str, top: Key, environ: WSGIEnvironment) -> None:
-        self._locks[token] = _Lock(top, environ.get("HTTP_DEPTH") != "0", _client(environ), {})
+        self._locks[token] = _Lock(top, environ.get("HTTP_DEPTH") != "0", client_of(environ), {})
 
     def keep_only(self, is_held: Callable[[str], object]) -> None:
         for token in list(self._locks):
@@ -43,7 +43,7 @@ class LockedVersions:
 
     def see(self, versions: Versions, environ: WSGIEnvironment) -> None:
         """A GET seldom has a token. Another program's, such as a thumbnailer's, shows the holder nothing."""
-        reader = _client(environ) if environ["REQUEST_METHOD"] == "GET" else None
+        reader = client_of(environ) if environ["REQUEST_METHOD"] == "GET" else None
         for lock in [*self._shown_by(environ), *(lock for lock in list(self._locks.values()) if lock.client == reader)]:
             lock.seen |= {key: version for key, version in versions.items() if lock.covers(key)}
 
@@ -58,7 +58,7 @@ class LockedVersions:
         return list(filter(None, map(self._locks.get, environ.get("wsgidav.ifLockTokenList", ()))))
 
 
-def _client(environ: WSGIEnvironment) -> object:
+def client_of(environ: WSGIEnvironment) -> object:
     return tuple(map(environ.get, ("REMOTE_ADDR", "wsgidav.user_name", "HTTP_USER_AGENT")))
 
 

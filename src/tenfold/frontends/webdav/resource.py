@@ -26,6 +26,7 @@ from tenfold.frontends.webdav.history import History
 from tenfold.frontends.webdav.locking import LockedVersions, Versions
 from tenfold.frontends.webdav.lookup import Lookup
 from tenfold.frontends.webdav.properties import Properties
+from tenfold.frontends.webdav.spellings import Spellings
 from tenfold.frontends.webdav.uploads import Uploads, key_of
 
 _NOT_IN_XML = re.compile("[\0-\x1f\ufffe\uffff]")
@@ -41,6 +42,7 @@ class Served(DAVProvider):  # type: ignore[misc]
         self.writable = isinstance(cap, WriteCap)
         self.uploads = Uploads(grid.twin.folder)
         self.history = History()
+        self.spellings = Spellings()
         self.lookup = Lookup(grid.twin, cap)
         self.locked = LockedVersions()
         assert grid.twin.folder

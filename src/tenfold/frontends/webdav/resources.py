@@ -69,6 +69,7 @@ class Provider(Served):
             if status.startswith("2") and environ[MTIME_NS] is not None:
                 headers = [*headers, ("X-OC-Mtime", "accepted")]
             if status.startswith("2"):
+                self.spellings.note_found(environ)
                 with suppress(DAVError, TenfoldError):  # The holder must then read the file before it saves.
                     self._note_versions(environ, status, dict(headers))
             return start_response(status, headers, error)
@@ -77,6 +78,7 @@ class Provider(Served):
             if environ["REQUEST_METHOD"] == "DELETE" and self.writable:
                 # Before the lookup, which an upload may hold up until it ends.
                 self.uploads.check_deletable(key_of(environ["PATH_INFO"]))
+                self.spellings.check_deletable(environ)
             if environ["REQUEST_METHOD"] != "PUT":
                 check_if_header(self, environ)
                 yield from handler(environ, respond)

@@ -1,0 +1,66 @@
+"""No program loses files because a name looks like a spare one, or a directory looks like a link."""
+
+import os
+
+import pytest
+
+from tenfold.client.directory import moving
+from tenfold.client.directory.register import Register
+from tenfold.errors import TenfoldError, UnavailableError
+from tests.mount.mounting import needs_fuse, sh
+from tests.mount.test_webdav import dav, start_dav  # noqa: F401
+
+COMPOSED, DECOMPOSED = "caf\u00e9", "cafe\u0301"
+
+
+@needs_fuse
+@pytest.mark.parametrize("below", ["", "/menu"])
+def test_rsync_does_not_remove_a_file_whose_name_has_only_changed_its_form(here, tmp_path, below):
+    for top, name in ((here.path, DECOMPOSED), (tmp_path / "source", COMPOSED)):
+        (file := top / (name + below)).parent.mkdir(exist_ok=True)
+        file.write_text("text")
+        os.utime(file, (1, 1))
+    assert "File exists" in sh(f"rsync -rt --delete-after source/ '{here.path}'", tmp_path, code=23)
+    assert sh(f"cat {COMPOSED}{below}; rm -r {DECOMPOSED}; ls", here.path) == "text"
+
+
+@pytest.mark.parametrize(("below", "depth"), [("", "0"), ("/menu", "1")])
+def test_a_webdav_client_cannot_delete_a_file_that_it_has_found_under_the_other_form(dav, root, below, depth):  # noqa: F811
+    if below:
+        (root / DECOMPOSED).mkdir()
+    (root / (DECOMPOSED + below)).create(b"text")
+    assert dav("PROPFIND", COMPOSED, Depth=depth, User_Agent="rclone").status == 207
+    assert dav("DELETE", DECOMPOSED + below, User_Agent="rclone").status == 409
+    assert dav("PROPFIND", DECOMPOSED, Depth=depth, User_Agent="another").status == 207
+    assert dav("DELETE", DECOMPOSED + below, User_Agent="another").status == 204
+
+
+@pytest.fixture
+def photos(root):
+    for name in ("live/photos", "archive"):
+        (root / name).mkdir(parents=True)
+    (root / "live/photos/picture").create(b"x")
+    return root / "live/photos"
+
+
+async def cut_off(*arguments):
+    raise UnavailableError("cut off")
+
+
+@needs_fuse
+def test_a_directory_whose_move_did_not_get_to_its_new_name_is_still_a_directory(here, grid, root, photos, monkeypatch):
+    monkeypatch.setattr(moving, "_receive", cut_off)
+    monkeypatch.setattr(Register, "remove", cut_off)
+    with pytest.raises(TenfoldError):
+        photos.rename(root / "archive/photos")
+    assert len(grid.thread.run(Register(grid.twin, photos.entry()).tokens)) == 2
+    assert sh("find live -type f", here.path) == "live/photos/picture"
+
+
+@needs_fuse
+def test_removing_one_of_the_two_names_that_a_move_has_left_spares_the_files(here, root, photos, monkeypatch):
+    monkeypatch.setattr(moving, "_drop", cut_off)
+    with pytest.raises(TenfoldError):
+        photos.rename(root / "archive/photos")
+    assert sh("ls archive; rm -r live/photos; ls live", here.path) == "photos"
+    assert (root / "archive/photos/picture").open().read() == b"x"
