@@ -18,8 +18,9 @@ A truncation that waited for all of the other's pages stalled against that one's
 **Cost.** Only such programs pay: six that fought over three pages made about 40% as many calls as on one inode.
 
 **Still open.** The kernel ignores a smaller size if the inode changed while it asked. Just after one holder has shortened the file, and while others
-use it, another's read can therefore end with zeros up to the edge of the page. It showed twice in 100 s of six processes that did little else. The next
-read was right, and so was the saved file. FUSE has no message that lowers a size.
+use it, another's read can therefore go on past the end, with zeros. It showed twice in 100 s of six processes that did little else. The next
+read was right, and so was the saved file. FUSE has no message that lowers a size, and having the mount `stat` its own file could leave it unkillable.
+`test_a_read_ends_where_another_holder_has_cut_the_file` is expected to fail.
 
 **Tests.** `tests/mount/test_shared_pages.py`, and in `test_locked_content.py`,
 `test_one_holders_mapped_page_does_not_undo_the_same_bytes_that_another_has_synced`.

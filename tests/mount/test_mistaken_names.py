@@ -17,7 +17,7 @@ COMPOSED, DECOMPOSED = "caf\u00e9", "cafe\u0301"
 @pytest.mark.parametrize("below", ["", "/menu"])
 def test_rsync_does_not_remove_a_file_whose_name_has_only_changed_its_form(here, tmp_path, below):
     for top, name in ((here.path, DECOMPOSED), (tmp_path / "source", COMPOSED)):
-        (file := top / (name + below)).parent.mkdir(exist_ok=True)
+        (file := top / (name + below)).parent.mkdir(parents=True, exist_ok=True)
         file.write_text("text")
         os.utime(file, (1, 1))
     assert "File exists" in sh(f"rsync -rt --delete-after source/ '{here.path}'", tmp_path, code=23)
@@ -63,4 +63,14 @@ def test_removing_one_of_the_two_names_that_a_move_has_left_spares_the_files(her
     with pytest.raises(TenfoldError):
         photos.rename(root / "archive/photos")
     assert sh("ls archive; rm -r live/photos; ls live", here.path) == "photos"
+    assert (root / "archive/photos/picture").open().read() == b"x"
+
+
+@needs_fuse
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="nothing records where a killed move's other name is")
+def test_removing_the_old_name_spares_the_files_before_the_mount_has_seen_the_new_one(here, root, photos, monkeypatch):
+    monkeypatch.setattr(moving, "_drop", cut_off)
+    with pytest.raises(TenfoldError):
+        photos.rename(root / "archive/photos")
+    sh("rm -r live/photos", here.path)
     assert (root / "archive/photos/picture").open().read() == b"x"

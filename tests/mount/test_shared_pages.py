@@ -4,11 +4,16 @@ import fcntl
 import mmap
 import os
 import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.live_grid import wait_for
 from tests.mount.mounting import at_once, needs_fuse
+from tests.mount.test_faults import servers  # noqa: F401
 from tests.mount.test_locked_content import opened, sharing  # noqa: F401
+from tests.operations.test_cooperative import Member
 
 pytestmark = needs_fuse
 
@@ -88,3 +93,30 @@ def test_holders_that_read_and_write_across_one_edge_of_a_page_at_once_all_finis
     at_once(work, 0, 1, 2)
     os.fsync(descriptors[0])
     assert (stored.read(0, 3), stored.read(PAGE - 2, 4)) == (bytes([49] * 3), b"both")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel drops a smaller size if a write overtakes it")
+def test_a_read_ends_where_another_holder_has_cut_the_file(servers, start_mount, opened):  # noqa: F811
+    def is_waiting():
+        with open(f"/proc/self/task/{reader}/syscall") as call:
+            return call.read().split()[3:5] == [hex(20 * PAGE), hex(end - 20 * PAGE)]  # The read's length and offset.
+
+    mount, descriptors, end = start_mount(servers.home, "home:"), [], 1000 * PAGE
+    colleague, top = Member(servers, "colleague"), servers.cli("cap", "write", "home:").text
+    for filler in (b"a", b"b"):
+        colleague("put", "-", f"{top}/file", stdin=filler * end)
+        descriptors.append(opened(mount / "file").fileno())
+    for descriptor in descriptors:
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+    os.ftruncate(descriptors[0], end - PAGE)
+    os.fsync(descriptors[0])
+    with ThreadPoolExecutor(1) as thread:
+        reader = thread.submit(threading.get_native_id).result()
+        servers.pause(*range(10))
+        try:
+            reading = thread.submit(os.pread, descriptors[1], 20 * PAGE, end - 20 * PAGE)
+            wait_for(is_waiting)
+            os.pwrite(descriptors[1], bytes(PAGE), 0)
+        finally:
+            servers.resume(*range(10))
+    assert len(reading.result()) == 19 * PAGE
