@@ -3,6 +3,8 @@
 import shutil
 import time
 
+import pytest
+
 from tests.audit import network
 from tests.audit.outside import each, wait_until
 from tests.audit.scripting import MIB, File, append_and_die, back_up, forget, on_forty, script
@@ -303,7 +305,10 @@ def repair_onto_added_servers(grid, watch, random):
     assert file.is_whole() and file.reads()
     grid.kill(*file.holders[3:6])
     watch.start()
-    watch.within(20, "a save on seven, three of them new", file.write)
+    watch.within(20, "a read with seven of thirteen up", file.reads)
+    grid.start(file.holders[0])  # The six that are away and one liar could otherwise be a second grid.
+    watch.start()
+    watch.within(20, "a save with eight up, three of them new", file.write)
     assert file.reads()
 
 
@@ -367,7 +372,7 @@ def rot(grid, watch, random):
 
 @script(10)
 def swapped_disks(grid, watch, random):
-    """Servers that start on each other's folders, or with none, end up with their own shares."""
+    """Servers refuse each other's folders. With those emptied, or with none, they end up with their own shares."""
     file = File(grid, random)
     one, two, three = file.holders[:3]
     grid.kill(one, two, three)
@@ -375,6 +380,10 @@ def swapped_disks(grid, watch, random):
     file.save()
     for index in backups:
         grid.restore(index, backups[index])
+    for index in backups:
+        with pytest.raises(AssertionError, match="belongs to server"):
+            grid.start(index)
+        grid.wipe(index)
     shutil.rmtree(grid.disk(three))
     grid.start(one, two, three)
     watch.start()
