@@ -50,12 +50,41 @@ async def test_a_repeat_names_a_version_only_if_nothing_has_followed_the_edit(wo
     def call():
         return getattr(file, how)(b"mine", if_version=before.version, once="editor:1")
 
-    assert await call() == await call()
+    first, again = await call(), await call()
+    assert again.version == (first.version if how == "replace" else "0" * 64)  # An append's record has its offset.
     await (await opened(world, file.cap)).write(0, b"M")
     repeat = await call()
     assert repeat.repeated
     with pytest.raises(ConflictError):
         await file.replace(b"mine again", if_version=repeat.version)
+
+
+@simulated()
+async def test_a_repeated_append_with_a_fresh_condition_does_not_name_a_colleagues_version(world):
+    file = await created(world, b"")
+    seen = await file.append(b"mine", once="till:1")
+    await (await opened(world, file.cap)).write(0, b"M")
+    repeat = await file.append(b"mine", if_version=seen.version, once="till:1")
+    assert (repeat.repeated, repeat.offset) == (True, 0)
+    with pytest.raises(ConflictError):
+        await file.replace(b"mine, edited", if_version=repeat.version)
+
+
+@simulated()
+async def test_an_edit_that_awaits_a_cancelled_task_cancels_no_other(world):
+    file = await created(world, b"")
+
+    async def wait_in_vain(draft):
+        (task := asyncio.create_task(asyncio.sleep(1))).cancel()
+        await task
+
+    async def together():
+        calls = file.file.append(b"a"), file.file.append(b"b"), file.file.edit(wait_in_vain), file.file.append(b"c")
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    results = await file.device.run(together())
+    assert [isinstance(result, asyncio.CancelledError) for result in results] == [False, False, True, False]
+    assert await file.device.run(file.file.read()) == b"abc"
 
 
 @simulated()

@@ -1,9 +1,13 @@
 """How long an operation goes on trying."""
 
 import asyncio
+from collections.abc import Awaitable
+from typing import TypeVar
 
 from tenfold.net import budget
 from tenfold.net.host import Host
+
+T = TypeVar("T")
 
 _FIRST_PAUSE_S = 0.01
 _LONGEST_PAUSE_S = 0.5
@@ -22,6 +26,7 @@ class Patience:
         self._host = host
         self._timeout_s = timeout_s
         self._extra_s = 0.0
+        self._furthest = 0
         self.renew()
 
     def renew(self) -> None:
@@ -30,9 +35,22 @@ class Patience:
         self._overloaded_s = _OVERLOADED_S[0]
         self._failures = 0
 
+    def note_progress(self, done: int) -> None:
+        """How far an attempt got. One that only repeats the work of an earlier one has made no progress."""
+        if done > self._furthest:
+            self._furthest = done
+            self.renew()
+
     def excuse(self, waited_s: float) -> None:
-        """Time spent behind this device's other operations was not spent on an outage."""
+        """Time spent at work, or behind this device's other operations, was not spent on an outage."""
         self._deadline += waited_s
+
+    async def excusing(self, work: Awaitable[T]) -> T:
+        """Only if the work succeeds."""
+        began_at = self._host.now()
+        result = await work
+        self.excuse(self._host.now() - began_at)
+        return result
 
     def allow(self, extra_s: float) -> None:
         """There is reason to wait up to this much longer than usual."""

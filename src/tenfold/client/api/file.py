@@ -453,14 +453,14 @@ class File(Reader):
 
     async def _save(self, edit: Edit, if_version: str | None, once: str | None = None) -> Stat:
         if if_version is not None:
-            edit.apply = _only_on(if_version := _version_in(if_version), edit.apply)
+            edit.apply = _only_on(_version_in(if_version), edit.apply)
             edit.alone = True
         if once is not None:
             edit.apply = only_once(once, edit.apply, lambda index: self._open(VerifyCap(index)).own_header())
         try:
             result, stat = await self._apply(edit)
         except AlreadyApplied as earlier:
-            return earlier.result(self.last_seen or earlier.base, if_version)
+            return earlier.result(self.last_seen or earlier.base)
         return dataclasses.replace(stat, offset=result.offset) if isinstance(result, Landed) else stat
 
     async def _apply(self, edit: Edit) -> tuple[object, Stat]:

@@ -149,6 +149,7 @@ class Reader(Follower):
         return (0, _DIRECTORY_CHUNKS) if self.cap.directory else NO_HINT
 
     async def _before_retry(self, snapshot: Snapshot, patience: Patience, error: FetchError) -> None:
+        patience.note_progress(snapshot.fetched_chunks)
         if patience.spent():
             raise error
         if isinstance(error, OverloadedError):

@@ -109,6 +109,7 @@ class Snapshot:
         self.contents = contents
         self.held_by: Container[bytes] = ()
         """The servers that are known to have this version."""
+        self.fetched_chunks = 0
         self._key = contents.read_key
         fetcher.known = contents.tree
 
@@ -218,10 +219,11 @@ class Snapshot:
                 return
 
     async def _fetch(self, first: int, count: int) -> bytes:
-        if count > INLINE_CHUNKS and (opened := await self.fetcher.opened(first, count, self._key)):
-            return opened
-        shares = await self.fetcher.records(first, count)
-        return await compute(self.fetcher.peers.host, count, lambda: self._open(first, shares))
+        if not (count > INLINE_CHUNKS and (opened := await self.fetcher.opened(first, count, self._key))):
+            shares = await self.fetcher.records(first, count)
+            opened = await compute(self.fetcher.peers.host, count, lambda: self._open(first, shares))
+        self.fetched_chunks += count
+        return opened
 
     def _clip(self, offset: int, length: int | None) -> int:
         available = max(0, self.size - offset)

@@ -134,8 +134,12 @@ async def apply_all(edits: list[Edit], draft: Draft) -> Results:
                 result = await (_while_wanted(edit, own) if len(edits) > 1 else edit.apply(own))
             results.each.append((result, None))
             edit.checking = draft.checking
-        except (FetchError, asyncio.CancelledError, GeneratorExit, KeyboardInterrupt):
+        except (FetchError, GeneratorExit, KeyboardInterrupt):
             raise
+        except asyncio.CancelledError as failure:
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise
+            results.each.append((None, failure))  # Only something that it awaited was cancelled.
         except BaseException as failure:  # Even `sys.exit` may only be due to a base that is out of date.
             results.each.append((None, failure))
     return results

@@ -54,14 +54,13 @@ class AlreadyApplied(Exception):
     def __init__(self, base: Stat, place: int) -> None:
         self.base, self._place = base, place
 
-    def result(self, current: Stat, if_version: str | None) -> Stat:
-        """It names the current version only if that is the edit's own. `if_version` would overwrite any later one."""
+    def result(self, current: Stat) -> Stat:
+        """It names the current version only if that is the edit's own. `if_version` would overwrite any later one.
+
+        An append's record has its offset instead, so nothing shows which version is its own.
+        """
         offset = self._place if self._place >= 0 else None
-        if offset is None:
-            is_own = current.unchanged_since(-1 - self._place)
-        else:
-            is_own = (if_version or "")[:32] == Header.parse(current.header).parent.hex()[:32]  # See `version_text`.
-        if not is_own:
+        if offset is not None or not current.unchanged_since(-1 - self._place):
             current = Stat(current.size, current.sequence, NO_ID.hex(), current.modified_ns)
         return dataclasses.replace(current, offset=offset, repeated=True)
 

@@ -296,7 +296,7 @@ class Saver:
             floor = self._finder.floor if attempt.descends_from(self._finder.floor) else NO_VERSION
             earlier = batch.attempts.results_in(attempt.base_header, floor)
             refused = Results([(None, save.refusal)] * len(batch.edits)) if save.refusal else None
-            attempt.results = earlier or refused or await apply_all(batch.edits, draft)
+            attempt.results = earlier or refused or await save.patience.excusing(apply_all(batch.edits, draft))
             if attempt.results.all_failed and self._may_end_unsaved(save):
                 return Event.NO_CHANGE
             if earlier or attempt.results.all_failed:
@@ -304,12 +304,12 @@ class Saver:
             for twin in () if draft.deleted else attempt.displaced:
                 await self._keep_twin(save, twin, draft)
             if base and draft.kept_chunks and self._highest_failed > self._finder.floor.sequence:
-                await self._finder.check_readable(base)  # Perhaps the servers that lack it could not get it.
-                save.patience.excuse(self._host.now() - attempt.started_at)
+                # Perhaps the servers that lack it could not get it.
+                await save.patience.excusing(self._finder.check_readable(base))
             attempt.upload = upload_of(self._peers, draft, self._finder.contents(), save.delivered)
             if not new_bytes:
                 await self._enter_line(save, attempt.upload.wire_bytes)
-            await attempt.upload.seal()
+            await save.patience.excusing(attempt.upload.seal())
         except FetchError as error:
             if follows:  # The fetch may have overtaken the base on its way. Once that is saved, the claim still stands.
                 if await self._is_reached(batch):
@@ -328,15 +328,13 @@ class Saver:
         return is_first_slow and type(error) is FetchError and timing.responsive(self._finder.links()) >= WRITE_QUORUM
 
     async def _keep_twin(self, save: _Save, twin: Snapshot, draft: Draft) -> None:
-        began_at = self._host.now()
         try:
-            await self._keep(twin, draft)
+            await save.patience.excusing(self._keep(twin, draft))
         except FetchError:
             self._finder.note_failure(twin)  # If too few others have it, the next attempt goes on without.
             if twin.fetcher.let_down and not save.losses:
                 raise Overtaken from None
             raise
-        save.patience.excuse(self._host.now() - began_at)
 
     async def _enter_line(self, save: _Save, length: int) -> None:
         asked_at = self._host.now()
