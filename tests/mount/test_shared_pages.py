@@ -99,24 +99,23 @@ def test_holders_that_read_and_write_across_one_edge_of_a_page_at_once_all_finis
 def test_a_read_ends_where_another_holder_has_cut_the_file(servers, start_mount, opened):  # noqa: F811
     def is_waiting():
         with open(f"/proc/self/task/{reader}/syscall") as call:
-            return call.read().split()[3:5] == [hex(20 * PAGE), hex(end - 20 * PAGE)]  # The read's length and offset.
+            return call.read().split()[3:5] == [hex(PAGE), hex(last)]  # The read's length and offset.
 
-    mount, descriptors, end = start_mount(servers.home, "home:"), [], 1000 * PAGE
+    mount, descriptors, last = start_mount(servers.home, "home:"), [], 1000 * PAGE
     colleague, top = Member(servers, "colleague"), servers.cli("cap", "write", "home:").text
     for filler in (b"a", b"b"):
-        colleague("put", "-", f"{top}/file", stdin=filler * end)
+        colleague("put", "-", f"{top}/file", stdin=filler * (last + PAGE))
         descriptors.append(opened(mount / "file").fileno())
     for descriptor in descriptors:
         fcntl.flock(descriptor, fcntl.LOCK_SH)
-    os.ftruncate(descriptors[0], end - PAGE)
-    os.fsync(descriptors[0])
     with ThreadPoolExecutor(1) as thread:
         reader = thread.submit(threading.get_native_id).result()
         servers.pause(*range(10))
         try:
-            reading = thread.submit(os.pread, descriptors[1], 20 * PAGE, end - 20 * PAGE)
+            os.ftruncate(descriptors[0], last + 1)
+            reading = thread.submit(os.pread, descriptors[1], PAGE, last)
             wait_for(is_waiting)
             os.pwrite(descriptors[1], bytes(PAGE), 0)
         finally:
             servers.resume(*range(10))
-    assert len(reading.result()) == 19 * PAGE
+    assert reading.result() == b"b"
