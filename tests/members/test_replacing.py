@@ -1,10 +1,13 @@
 """What `tenfold mv -f` replaces goes to the trash."""
 
+import os
+
 import pytest
 
 from tenfold.client.directory.replacing import LARGEST_COPY_BYTES
 from tenfold.client.directory.trashed import trash_cap
 from tests.members.household import Household, cut_off
+from tests.operations.test_cooperative import Member
 
 
 def test_the_command_keeps_it(shared_grid):
@@ -52,11 +55,13 @@ async def test_a_link_may_have_the_only_key_of_its_file():
     assert await home.files() == {"f": "text", "link": "text"}
 
 
-async def test_a_full_quota_does_not_prevent_the_rename():
-    home = await Household.make("put old text", "put new other")
-    home.world.quotas["ann"] = home.world.used_bytes("ann")
-    await home.do("force new old")
-    assert await home.files() == {"old": "other"}
+def test_a_full_quota_does_not_prevent_the_move(shared_grid):
+    member = Member(shared_grid, "mover", quota="1 MB")
+    top = member("mkdir").text
+    for name, content in ("old", os.urandom(900_000)), ("new", b"other"):
+        member("put", "-", f"{top}/{name}", stdin=content)
+    member("mv", "-f", f"{top}/new", f"{top}/old")
+    assert (member("ls", top).text, member("get", f"{top}/old").text) == ("old", "other")
 
 
 @pytest.mark.xfail(strict=True, reason="only a copy can go to the trash, and that would hold the rename up")

@@ -1,6 +1,7 @@
 """The commands that list and arrange directories."""
 
 import argparse
+import asyncio
 import json
 import stat
 import time
@@ -19,6 +20,9 @@ from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.replacing import keep_replaced
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.frontends.replaced import info_of
+
+_COPIES_AT_ONCE = 4
+"""Each is held in memory."""
 
 
 def add_mkdir(parser: argparse.ArgumentParser) -> None:
@@ -107,10 +111,13 @@ async def _mv(grid: Grid, arguments: argparse.Namespace) -> None:
     if len({fold(target.name) for target in targets.values()}) < len(targets):
         raise BadInputError("two of the sources have the same name, perhaps in different Unicode forms")
 
+    copying = asyncio.Semaphore(_COPIES_AT_ONCE)
+
     async def move(source: GridPath) -> None:
         target = targets[source]
         if arguments.force:
-            await keep_replaced(source, target)
+            async with copying:
+                await keep_replaced(source, target)
         if not await source.rename(target, replace=arguments.force) and arguments.force:
             # A rename between hard links of one file does nothing, which must not pass for a move.
             left, there = await each([source, target], GridPath.find)

@@ -26,7 +26,7 @@ async def keep_replaced(source: GridPath, target: GridPath) -> None:
     if not (moved and old) or Kind.DIRECTORY in (moved.kind, old.kind) or moved.names_same(old):
         return
     _, holder = await each([source, target], GridPath.holder)
-    with preparing():
+    with suppress(RefusedError), preparing():
         if not old.counted:
             await holder.edit(lambda rows: rows.trash(old))
         elif not await has_other_names(holder.session, old):
@@ -48,7 +48,6 @@ async def _trash_copy(holder: Upkeep, old: Entry) -> None:
         return  # Replacing a file that is lost must succeed.
     if content:
         copy = Entry.for_cap(old.name, WriteCap(session.peers.host.random.randbytes(KEY_BYTES)), old.mode, owned=True)
-        with suppress(RefusedError), preparing():
-            async with holder.expecting(copy) as arrival:
-                await arrival.file.create(content, None, new_key=True)
-                await holder.edit(trash)
+        async with holder.expecting(copy) as arrival:
+            await arrival.file.create(content, None, new_key=True)
+            await holder.edit(trash)
