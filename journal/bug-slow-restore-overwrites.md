@@ -10,7 +10,7 @@ runs `cp -p old f` or `rm f`. Those must be followed, so no wait is long enough.
 
 **Fix:** Both are followed, and undone once the folder knows. Before a save that may be a restore's, the grid's version is
 copied into the trash. The device's folder notes those copies and the deletions, and they are brought back when the
-folder turns out to be emptied or restored. After a restore has shown, old files and the deletion of files that are
+folder turns out to be emptied or restored. After a restore has shown, the backup's contents and the deletion of files that are
 newer than the backup are not followed for an hour.
 
 Making such a save a conflict at once was rejected: choosing a conflict copy by renaming it over the original usually
@@ -19,6 +19,7 @@ backup has. Anything else may have been meant, so the newer then comes back besi
 
 **Cost:** Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on
 purpose and emptying the folder within the hour, with no edit between, cannot be told from a slow emptying, so that file
-comes back too. A restore that gives new times is missed for a file of over 1 MiB that the same process saved last.
+comes back too. An editor's undo and a `git checkout` pay that upload too. A restore that gives new times is missed if the
+record has no hash of the old content, as for a backup from before the upgrade: it is then an edit in every way.
 
 **Test:** `tests/sync/test_undoing.py`.

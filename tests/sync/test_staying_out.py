@@ -318,3 +318,11 @@ def test_a_shared_licence_does_not_keep_a_new_file_out(tmp_path):
     (folder := Scanned(tmp_path)).offered()
     (tmp_path / "version.py").unlink(), (tmp_path / "new.py").write_bytes(licence + b"import os\n")
     assert folder.offered() == {licence + b"import os\n"}
+
+
+def test_what_the_member_moves_out_of_a_left_out_directory_is_synced(a, on_grid):
+    a.write({LIST: b"/drafts", "drafts/report": b"finished", "drafts/diary": SECRET})
+    a.once()
+    (a / "drafts/report").rename(a / "report")
+    a.once()
+    assert on_grid() == {LIST: b"/drafts", "report": b"finished"}

@@ -170,3 +170,18 @@ async def test_a_restore_that_goes_on_long_after_the_record_deletes_nothing(a, b
         local.scan([""])
         folder.origin.forget_doubtful(local.nodes, ())
         assert folder.record.synced.keys() == {"", *NEW}  # So only the deletion of what the backup has is followed.
+
+
+@pytest.mark.parametrize("whose", ["a colleague's", "the member's"])
+def test_after_a_restore_the_backups_content_is_no_edit_of_a_colleagues_version(a, backup, whose):
+    a.top = backup
+    with closing(Folder(a.top, a.home)) as folder:
+        local = LocalTree(a.top, folder.record.synced)
+        for content in OLD["plan"], NEW["plan"], OLD["plan"]:
+            a.write({"plan": content}), os.utime(a / "plan", (2**32, 2**32)), local.scan([""])
+            was = folder.record.synced["plan"]
+            is_fetch = content == NEW["plan"] and whose == "a colleague's"
+            folder.origin.forget_doubtful(local.nodes, {"plan"} if is_fetch else ())
+            if content == NEW["plan"]:
+                folder.record.put({"plan": Synced(local.nodes["plan"], was.remote)})
+        assert ("plan" in folder.record.synced) == (whose == "the member's")

@@ -2,8 +2,11 @@
 
 import pytest
 
+from tenfold.frontends.sync.planner import Do
 from tests.live_grid import tenfold as run
+from tests.sync.test_copies import die
 from tests.sync.test_left_out import LIST, SECRET
+from tests.sync.test_races import planned
 
 
 @pytest.fixture(autouse=True)
@@ -20,6 +23,16 @@ def test_a_colleague_who_removes_a_line_gets_no_file_that_is_made_later(a, root,
     a.once()
     assert on_grid().keys() - {LIST} == {"x", "public.key"}
     assert a.status()["kept_out"] == {"new.key": f"{LIST}, line 1: *.key", "private": f"{LIST}, line 3: /private"}
+
+
+async def test_nor_does_one_who_renames_the_list_as_the_folder_is_killed(a, root, on_grid):
+    (root / LIST).rename(root / "old list")
+    async with planned(a, Do.MOVE_LOCAL) as folder:
+        folder.record.move = lambda *paths: die()
+    a.once()
+    a.write({"new.key": SECRET})
+    a.once()
+    assert on_grid().keys() == {"old list", "x"}
 
 
 def test_the_colleagues_own_files_arrive_and_can_be_edited(a, root, on_grid):

@@ -30,10 +30,10 @@ from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.recent import PAUSE_S, Recent
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.system import identity_of, write_in_place
-from tenfold.frontends.sync.trees import TOP, Local, Synced
+from tenfold.frontends.sync.trees import TOP, UNKNOWN, Local, Synced
 
-MISSING_S = 10.0
-"""For so long after the last sign of a restore, any file that goes is its doing. See `Origin._restored_since`."""
+MISSING_S, OLDER_S = 10.0, 600.0
+"""For so long after the last sign of a restore, any file that goes or gets an old time is its doing."""
 _MARK_BYTES, _TURN_BYTES = 256, 20
 
 
@@ -93,8 +93,8 @@ class Origin:
         self._is_copy = is_behind or bool(differ & {"folder", "database"} and not self._is_renumbered)
         self._restored_turn = self._turn
         self._turn = max(self._turn, mark.turn) if is_behind else self._turn
-        self._backed_up: set[str] = set()
-        """The identities on the grid of what a restored record had."""
+        self._backed_up: dict[str, bytes] = {}
+        """What a restored record had, by its identity on the grid. The content is forgotten once it is edited here."""
         self.recent = Recent(self._mark.with_suffix(".recent") if self._mark else None)
         self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -math.inf
         self.spare = Spare(self._mark.with_suffix(".left-out"), self._is_copy) if self._mark else None
@@ -135,7 +135,7 @@ class Origin:
             self._record.put({path: None for path in self._differing(local) if self._may_be_older(path, local[path])})
         if self._last_sign_at is None:
             self._last_sign_at = system.now() if synced else -math.inf
-            self._backed_up = {was.remote.identity for was in synced.values()}
+            self._backed_up = {was.remote.identity: was.local.content for was in synced.values()}
             if synced:
                 self.recent.note_restored(self._restored_turn, synced)
             self._record.put(dict.fromkeys([*self._record.attempts, *self._differing(local)]))
@@ -143,7 +143,7 @@ class Origin:
         elif self._is_renumbered and notes.get("folder") != self._notes["folder"]:
             self._record.forget_missing(local)
         elif self._is_copy and (since_s := system.now() - self._last_sign_at) < PAUSE_S:
-            self._record.put(dict.fromkeys(self._restored_since(local, busy, is_fresh=since_s < MISSING_S)))
+            self._record.put(dict.fromkeys(self._restored_since(local, busy, since_s)))
         if not synced and not any(node.kind is Kind.FILE for node in local.values()):
             self.recent.note_emptied()  # With its record.
         for key, value in self._notes.items():
@@ -159,16 +159,17 @@ class Origin:
             self._turn += 1
             self._show_turn()
 
-    def _restored_since(self, local: Mapping[str, Local], busy: Container[str], *, is_fresh: bool) -> list[str]:
+    def _restored_since(self, local: Mapping[str, Local], busy: Container[str], since_s: float) -> list[str]:
         """What a restore may have done after it put the record back.
 
-        It brings old contents, and deletes the files that were made after its backup. Each of those is spared once.
+        However long it pauses, it brings its backup's contents, and deletes what was made since. That is spared once.
         """
-        synced = self._record.synced
+        synced, is_fresh = self._record.synced, since_s < MISSING_S
         gone = {at: synced[at] for at in synced.keys() - local.keys() if at not in busy}
         renamed = {was.local.identity for was in gone.values()}  # As when a conflict copy is chosen.
-        differing = (at for at in self._differing(local) if at not in busy and local[at].identity not in renamed)
-        older = [at for at in differing if local[at].stamp and self._is_old(local[at], synced[at])]
+        differing = [at for at in self._differing(local) if at not in busy and local[at].identity not in renamed]
+        older = [at for at in differing if local[at].stamp and self._is_old(local[at], synced[at], since_s)]
+        edited = {synced[at].remote.identity for at in {*differing} - {*older}}
         present = {node.identity for node in local.values()} if gone else set()
         missing = [
             at
@@ -177,11 +178,12 @@ class Origin:
         ]
         if older or (missing and not is_fresh):
             self._last_sign_at = system.now()
-        self._backed_up.update(gone[at].remote.identity for at in missing)
+        self._backed_up |= dict.fromkeys(edited.union(gone[at].remote.identity for at in missing), UNKNOWN)
         return older + missing
 
-    def _is_old(self, node: Local, was: Synced) -> bool:
-        return modified_ns(node.stamp) < self._opened_ns or self._record.has_had(was.remote.identity, node.content)
+    def _is_old(self, node: Local, was: Synced, since_s: float) -> bool:
+        is_back = self._backed_up.get(was.remote.identity) == node.content != was.local.content
+        return is_back or (since_s < OLDER_S and modified_ns(node.stamp) < self._opened_ns)
 
     def _is_after_backup(self, was: Synced) -> bool:
         is_older = bool(was.local.stamp) and modified_ns(was.local.stamp) < self._opened_ns

@@ -38,14 +38,14 @@ from tenfold.frontends.sync import databases, undoing
 from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.ignoring import BY_RSYNC
+from tenfold.frontends.sync.ignoring import BY_RSYNC, is_list
 from tenfold.frontends.sync.planner import Do, Step, after_comparing, has_changed, is_recreated, is_revived
 from tenfold.frontends.sync.recent import key_of
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
-from tenfold.frontends.sync.times import LATEST_NS, of_directory
+from tenfold.frontends.sync.time_steps import TimeSteps
 from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, parent_of
 from tenfold.frontends.sync.undoing import Suspicions
 from tenfold.frontends.sync.uploading import upload
@@ -66,6 +66,7 @@ class Steps:
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
         self._suspicions = Suspicions(self._record)
+        times = TimeSteps(folder, local, remote)
         self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
             Do.SEND: self._send,
             Do.CONFIRM: self._confirm,
@@ -80,8 +81,8 @@ class Steps:
             Do.MOVE_ASIDE: self._move_aside,
             Do.MODE_REMOTE: self._mode_remote,
             Do.MODE_LOCAL: self._mode_local,
-            Do.TIME_REMOTE: self._time_remote,
-            Do.TIME_LOCAL: self._time_local,
+            Do.TIME_REMOTE: times.on_grid,
+            Do.TIME_LOCAL: times.in_folder,
             Do.SET_ASIDE: self._set_aside,
             Do.MERGE: self._merge,
         }
@@ -270,36 +271,6 @@ class Steps:
             )
         self._record.put({step.path: Synced(step.local, replace(step.remote, executable=step.local.executable))})
 
-    async def _time_remote(self, step: Step) -> None:
-        assert step.remote
-        entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
-        await self._remote.check_shared(step.path, entry)
-        if not (seen := self._remote.stats.get(step.remote.identity)):
-            raise ChangedError
-        mtime_ns = (found := self._as_planned(step)).st_mtime_ns
-        with self._remote.changing(holder):
-            held_ns = max(-LATEST_NS, min(mtime_ns, LATEST_NS))
-            entry = await holder.set_attributes(entry.name, mtime_ns=held_ns, stat=seen, same_as=entry)
-        self._note_times(step, found, entry, held_ns)
-
-    def _as_planned(self, step: Step) -> os.stat_result:
-        assert step.local
-        self._check.place(step)
-        found = os.lstat(self._local.on_disk(step.path))
-        if step.local.kind is Kind.FILE:
-            is_same = stamp_of(found) == step.local.stamp
-        else:
-            is_same = (found.st_mtime_ns, found.st_ctime_ns) == self._local.directory_times.get(step.path)
-        if not is_same:
-            raise ChangedError
-        return found
-
-    def _note_times(self, step: Step, found: os.stat_result, entry: Entry, remote_ns: int) -> None:
-        times = Times(found.st_mtime_ns, remote_ns)
-        if entry.kind is Kind.DIRECTORY:
-            times = of_directory(found.st_mtime_ns, found.st_ctime_ns, entry, keeps_ctime=self._folder.keeps_ctime)
-        self._record.put_times({step.path: times})
-
     async def _flush(self) -> None:
         """Puts an attempt on disk before it can take effect. Steps that get here together share that."""
         await asyncio.sleep(0)
@@ -479,6 +450,8 @@ class Steps:
         await self._check.movable(step.path)
         self._check.place(step)
         source, target = self._local.on_disk(step.path), self._new_place(step.to)
+        if is_list(step.path) and (was := step.synced):  # Its lines must not seem to be removed by the member.
+            self._record.put({step.path: Synced(was.local, replace(was.remote, content=UNKNOWN))})
         try:
             self._folder.add(source, target)
         except FileExistsError:
@@ -495,19 +468,6 @@ class Steps:
         executable = _set_execute(place, step.remote.executable)
         await _make_durable(place)
         self._record.put({step.path: Synced(replace(step.local, executable=executable, settled=False), step.remote)})
-
-    async def _time_local(self, step: Step) -> None:
-        assert step.remote
-        await self._check.around(step, step.path)
-        entry = self._remote.entry(step.path, step.remote)
-        if (mtime_ns := self._remote.time_of(step.path)) is None:
-            raise ChangedError
-        found, place = self._as_planned(step), self._local.on_disk(step.path)
-        with suppress(PermissionError, OverflowError):  # Only its owner may, and not every disk holds every time.
-            os.utime(place, ns=(found.st_atime_ns, mtime_ns))
-        found = os.lstat(place)
-        await _make_durable(place)
-        self._note_times(step, found, entry, mtime_ns)
 
     async def _set_aside(self, step: Step) -> None:
         assert step.local

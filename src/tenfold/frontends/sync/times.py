@@ -22,8 +22,6 @@ from tenfold.frontends.sync.workers import paths_of
 
 GRID_NS, COARSE_NS = 1000, 2 * 10**9
 """The grid keeps a save's time to the microsecond, and FAT to 2 s."""
-LATEST_NS = 2**63 - 1
-"""A directory holds no later time."""
 
 
 class _Side(NamedTuple):

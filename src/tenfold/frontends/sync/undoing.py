@@ -21,7 +21,7 @@ from tenfold.client.directory.trash import Restoring
 from tenfold.client.directory.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import ConflictError, NotFoundError
-from tenfold.frontends.sync.content import ChangedError, digest_of, has_set_time, shares_block
+from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, digest_of, has_set_time, shares_block
 from tenfold.frontends.sync.folder import Folder, conflict_name
 from tenfold.frontends.sync.patience import goes_back
 from tenfold.frontends.sync.planner import Do, Step
@@ -31,7 +31,6 @@ from tenfold.frontends.sync.remote import RemoteTree, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import Local
 from tenfold.frontends.sync.uploading import upload
-from tenfold.frontends.sync.workers import LARGE_BYTES
 
 _AT_ONCE = 16
 _OVERTAKEN = EntryExistsError, NoSuchEntryError, NotDirectoryError, NotFoundError
@@ -57,8 +56,7 @@ class Suspicions:
             return False
         if goes_back(new, step.synced) or (is_open and _is_rewritten(place, new, old)):
             return True
-        # `cp -r` gives old contents new times. So does an editor's undo, which must not send all of a large file.
-        return self._record.has_had(identity, new.content) and not (is_own and old.size > LARGE_BYTES)
+        return self._record.has_had(identity, new.content)  # `cp -r` gives old contents new times.
 
     def note_kept(self, step: Step) -> None:
         assert step.remote and step.synced
@@ -70,9 +68,11 @@ class Suspicions:
 
 def _is_rewritten(place: str, new: Local, old: Local) -> bool:
     """A restore may be halfway through the file. A log only grows, and a disk image keeps most of its blocks."""
-    return new.size < old.size or not (
-        shares_block(new.content, old.content) or digest_of(place, old.size) == old.content
-    )
+    if new.size < old.size:
+        return True
+    if old.size >= BLOCK_BYTES:
+        return not shares_block(new.content, old.content)
+    return digest_of(place, old.size) != old.content
 
 
 def is_work(step: Step) -> bool:

@@ -12,7 +12,7 @@ from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.planner import Do, Step
 from tenfold.frontends.sync.trees import above, is_within
 
-LANES = {"new": 24, "large": 4, "removals": 16, "changes": 8, "open": 16}
+LANES = {"new": 24, "large": 4, "removals": 16, "changes": 8, "open": 16, "times": 8}
 """Each kind of step has its own workers, so that a heap of new photos or open logs holds up no document's save."""
 LARGE_BYTES = 1 << 20
 FIRST_PAUSE_S, PASSING_PAUSE_S, LASTING_PAUSE_S = 1.0, 20.0, 120.0
@@ -109,6 +109,8 @@ class Workers:
             return "removals"
         if step.do in (Do.SEND, Do.ADD_REMOTE) and step.path in self._open_files:
             return "open"
+        if step.do in (Do.TIME_LOCAL, Do.TIME_REMOTE):
+            return "times"
         if step.synced:
             return "changes"
         return "large" if step.local and step.local.size > LARGE_BYTES else "new"
