@@ -326,3 +326,14 @@ def test_what_the_member_moves_out_of_a_left_out_directory_is_synced(a, on_grid)
     (a / "drafts/report").rename(a / "report")
     a.once()
     assert on_grid() == {LIST: b"/drafts", "report": b"finished"}
+
+
+def test_a_scan_that_is_ahead_of_the_notices_is_put_right(tmp_path):
+    (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(SECRET)
+    (folder := Scanned(tmp_path)).offered()
+    save(tmp_path / ".env", b"nothing like it")
+    (tmp_path / ".env").rename(tmp_path / "first").rename(tmp_path / "second")
+    for old, new in (".env", "first"), ("first", "second"):
+        folder.offered(old)
+        folder.tree._watcher._on_rename(old, new)
+    assert not folder.offered("second")

@@ -213,7 +213,7 @@ class Exclusions:
         before = child_of(self._moved[parent], name_of(path)) if parent in self._moved else path
         stray = self._strays.get(identity, "")
         if known == path:
-            known = next((at for at in former_paths if at in self._noted and self._noted[at].identity), path)
+            known = next((at for at in former_paths if at in self._noted), path)
         if rule := self.rules.rule_for(path, is_directory):
             self._released.discard(path)
             if known == path and not stray and path not in self._noted and is_temporary(path, is_directory):

@@ -131,8 +131,8 @@ class LocalTree:
         except OSError as error:
             self._skip(TOP, _unreadable(error))
         self.exclusions.end(self.nodes)
-        for path in list(self._watcher.renames):
-            if is_within(path, wanted) and not os.path.lexists(self.on_disk(path)):
+        for path in list(self._watcher.renames) if TOP in wanted else ():
+            if not os.path.lexists(self.on_disk(path)):
                 self._watcher.renames.pop(path, None)
         self.exclusions.keep_hideouts(self.displaced.show(self.exclusions.hideouts, afresh=TOP in wanted))
         if TOP in wanted:

@@ -90,8 +90,8 @@ class Timekeeper:
 
 
 def of_directory(mtime_ns: int, ctime_ns: int, entry: Entry, *, keeps_ctime: bool) -> Times:
-    """What is recorded: when its time was last set, which shows even if a program has put the same time back."""
-    return Times(ctime_ns if keeps_ctime else mtime_ns, entry.ctime_ns)
+    """What is recorded. Each number changes whenever its time is set, even if a program puts the same time back."""
+    return Times(mtime_ns + (ctime_ns if keeps_ctime else 0), entry.ctime_ns)
 
 
 def _differ(first: int | None, second: int | None, grain_ns: int) -> bool:
