@@ -185,3 +185,15 @@ def test_after_a_restore_the_backups_content_is_no_edit_of_a_colleagues_version(
             if content == NEW["plan"]:
                 folder.record.put({"plan": Synced(local.nodes["plan"], was.remote)})
         assert ("plan" in folder.record.synced) == (whose == "the member's")
+
+
+def test_a_file_that_the_restore_adds_is_no_sign_of_the_member_at_work(a, on_grid, backup):
+    (backup / "deleted since").write_bytes(b"old")
+    a.once()
+    (a / "new").unlink()
+    a.once()
+    shutil.copy2(backup / "deleted since", a / "deleted since")
+    a.once()
+    restore(backup / ".tenfold-sync", a / ".tenfold-sync", "by renaming")
+    a.once()
+    assert on_grid() == NEW | {"deleted since": b"old"}

@@ -32,11 +32,6 @@ def modified_ns(stamp: str) -> int:
     return int(stamp.split(":")[1])
 
 
-def has_set_time(stamp: str) -> bool:
-    """Whether it has been given its time, or has not been written since it was renamed, some seconds later."""
-    return abs(int(stamp.split(":")[2]) - modified_ns(stamp)) > 2 * 10**9
-
-
 def open_file(place: str, buffering: int = -1) -> IO[bytes]:
     """For reading. Raises `ChangedError` if something else has taken its name, such as a pipe, which would block."""
     try:

@@ -74,9 +74,10 @@ class Recent:
             with suppress(OSError), open(self._file, "ab") as out:  # A device's folder may be read-only.
                 out.write(msgspec.json.encode(note) + b"\n")
 
-    def note_work(self) -> None:
-        """The member is using the folder, and so has meant the deletions so far."""
-        self._keep([note for note in self._run if note.version_of])
+    def note_work(self, time_s: float) -> None:
+        """The member was using the folder then, and so has meant the deletions before that."""
+        if self._run and time_s > self._run[0].time_s:
+            self._keep([note for note in self._run if note.version_of or note.time_s > time_s])
 
     def note_emptied(self) -> None:
         self._owe(note for note in self._run if not note.version_of)

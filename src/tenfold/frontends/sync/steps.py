@@ -164,8 +164,7 @@ class Steps:
         self._check.place(step)
 
     def _note_work(self, step: Step) -> None:
-        if undoing.is_work(step):
-            self._folder.origin.recent.note_work()
+        self._folder.origin.recent.note_work(undoing.worked_s(step))
 
     async def _agree_on_save(self, step: Step, entry: Entry, sent: Local, saved: Remote) -> None:
         self._remote.announce(saved.identity)

@@ -21,7 +21,7 @@ from tenfold.client.directory.trash import Restoring
 from tenfold.client.directory.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import ConflictError, NotFoundError
-from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, digest_of, has_set_time, shares_block
+from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, digest_of, modified_ns, shares_block
 from tenfold.frontends.sync.folder import Folder, conflict_name
 from tenfold.frontends.sync.patience import goes_back
 from tenfold.frontends.sync.planner import Do, Step
@@ -75,11 +75,13 @@ def _is_rewritten(place: str, new: Local, old: Local) -> bool:
     return digest_of(place, old.size) != old.content
 
 
-def is_work(step: Step) -> bool:
-    """Whether a move, or the sending of a closed file, shows the member at work. A restore sets its files' times."""
+def worked_s(step: Step) -> float:
+    """When a move, or the sending of a closed file, shows the member at work. A restored file has an earlier time."""
     if "/." in f"/{step.path}":  # rsync writes to hidden names.
-        return False
-    return step.do is Do.MOVE_REMOTE or bool(step.local and step.local.stamp and not has_set_time(step.local.stamp))
+        return 0
+    if step.do is Do.MOVE_REMOTE:
+        return time.time()
+    return modified_ns(step.local.stamp) / 1e9 if step.local and step.local.stamp else 0
 
 
 async def keep(holder: Directory, entry: Entry, place: str) -> str:
