@@ -6,7 +6,8 @@
 
 **Cause.** `ReadWritePaths` required the folder that the unit was to make.
 
-**Fix.** The path is optional. I did not run it under systemd.
+**Fix.** The path is optional. Run under systemd 252 in a virtual machine, the unit starts as an ordinary user, restarts after a kill, stops cleanly,
+makes the folder on a new disk, and waits for a disk that is mounted late.
 
 **Cost.** Installed units must be printed again.
 

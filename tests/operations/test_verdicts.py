@@ -2,7 +2,9 @@
 
 import asyncio
 
-from tenfold.admin.doctor import _blockage
+from msgspec.structs import replace
+
+from tenfold.admin.doctor import _blockage, _problem, _witnesses
 from tenfold.admin.groups import find_blockage, is_hung
 from tenfold.admin.overview import Overview
 from tenfold.admin.status_page.render import verdict
@@ -103,3 +105,15 @@ async def test_a_council_that_cannot_be_polled_needs_its_lost_keys_and_no_revoca
     await asyncio.sleep(60)
     tone, _, advice = await reports(world)
     assert tone == "bad" and "tenfold coop recall" in advice and lost[0].name in advice
+
+
+@simulated(servers=30)
+async def test_many_servers_that_each_renew_one_slot_are_no_problem(world):
+    await asyncio.sleep(5)
+    answers = {}
+    for at, server in enumerate(world.servers):
+        status = await server.run(server.server.reporter.status())
+        groups = (await server.run(server.server.reporter.get_groups(None, GetGroups()))).groups
+        answers[server.key] = replace(status, ready=at > 5), groups
+    [finding] = _witnesses([status for status, _ in answers.values()], find_blockage(world.roster, answers))
+    assert "6 servers are catching up" in finding.text and finding != _problem(finding.text)

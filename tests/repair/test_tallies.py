@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tenfold.protocol.wire.sync_messages import GetStates
 from tests.simulation.world import simulated
 
 
@@ -30,3 +31,16 @@ async def test_holders_that_are_away_are_counted_while_files_keep_arriving(world
         await device.create(b"new")
         await asyncio.sleep(0.5)
     assert counts(world) == {8: 61}
+
+
+@simulated()
+async def test_files_are_counted_while_the_holder_that_counts_them_has_yet_to_hear_of_them(world):
+    device = world.device()
+    files = [await device.create(b"new") for _ in range(20)]
+    await asyncio.sleep(30)
+    counter = world.holders(files[0])[0]
+    world.hold(GetStates, sources=[counter])
+    counter.wipe()
+    counter.start()
+    await asyncio.sleep(30)
+    assert not counter.standing(files[0]).witness and counts(world) == {9: 20}

@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.admin.groups import Losses
 from tenfold.errors import TenfoldError
+from tenfold.protocol.wire.group_messages import Endorse
 from tenfold.server.membership import key_notes
 from tests.simulation.machines import outcome
 from tests.simulation.test_carried_shares import carried, saved_meanwhile
@@ -123,3 +124,16 @@ async def test_an_edit_that_failed_while_disks_were_missing_does_not_block_its_f
     assert isinstance(await outcome(file.append(b"three")), TenfoldError)
     await put_back(world, disks)
     assert await unrecorded(world, file, "read") in (content + b"two", content + b"twothree")
+
+
+@simulated(converges=False)
+async def test_survivors_do_not_report_lost_disks_while_the_others_join_a_new_era(world):
+    file, holders = await stored_everywhere(world, b"old")
+    await empty(world, holders[:7])
+    joining = world.hold(Endorse, where=lambda request: request.holding)
+    making = asyncio.ensure_future(world.device(timeout_s=30).create(b"new"))
+    await world.until(lambda: all(view.era == 1 for view in world.views(file)))
+    await asyncio.sleep(2)
+    assert not any(server.server.membership.seat(file.cap.index).awaits_disks for server in holders[7:])
+    joining.release()
+    await making

@@ -58,7 +58,8 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
             servers = [server for server in answers if not server.retired]
             statuses = [answers[server] for server in servers]
             blockage = await census.blockage(book.roster, answers)
-            for finding in _grid(servers, statuses), *_witnesses(statuses), *_hung(answers), *_room(answers, blockage):
+            witnesses = _witnesses(statuses, blockage)
+            for finding in _grid(servers, statuses), *witnesses, *_hung(answers), *_room(answers, blockage):
                 yield finding
             async for finding in _ports(census, [server for server in servers if answers[server]]):
                 yield finding
@@ -137,7 +138,7 @@ async def _ports(census: Census, answering: list[ServerEntry]) -> AsyncIterator[
             yield _note(f"{way} does not get through to {_names(shut, NAMED_SERVERS)}; their volunteers must open it")
 
 
-def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
+def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Finding]:
     """Servers that answer but cannot catch up leave files unavailable."""
     if (losses := Losses.of(statuses)).warning:
         yield (_problem if losses.headline else _note)(losses.warning)
@@ -152,7 +153,7 @@ def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
     if not all(ready):
         text = f"{ready.count(False)} servers are catching up, and do not count until they have"
         advice = "if that lasts, too many of their peers are away or emptied: tell the cooperative"
-        yield _note(text) if ready.count(False) <= LIARS else _problem(f"{text}; {advice}")
+        yield _problem(f"{text}; {advice}") if ready.count(False) > LIARS and blockage.thin else _note(text)
 
 
 def _hung(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:

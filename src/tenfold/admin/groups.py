@@ -110,6 +110,8 @@ class Blockage(NamedTuple):
     unsavable: int = 0
     full: int = 0
     """The groups that have fewer than four witnesses, fewer than seven, and fewer than seven with room."""
+    thin: int = 0
+    """As `unsavable`, without counting on servers that have just started."""
 
 
 def find_blockage(roster: Roster, answers: Mapping[bytes, tuple[Status, list[GroupStatus]]]) -> Blockage:
@@ -132,12 +134,12 @@ def find_blockage(roster: Roster, answers: Mapping[bytes, tuple[Status, list[Gro
             needed.update(silent)
             counts.update(groups=1, unpolled=unpolled)
         able = [answers[key][0] for key, one in reports[group].items() if one.witness or _is_starting(answers[key][0])]
+        counts.update(thin=sum(status.witness for status in told) < WRITE_QUORUM)
         counts.update(unreadable=len(able) < READ_QUORUM, unsavable=len(able) < WRITE_QUORUM)
         counts.update(full=len(able) >= WRITE_QUORUM > sum(not what_is_full(status) for status in able))
     servers = [key for key, _ in needed.most_common()]
-    return Blockage(
-        counts["groups"], servers, bool(counts["unpolled"]), counts["unreadable"], counts["unsavable"], counts["full"]
-    )
+    shortages = (counts[kind] for kind in ("unreadable", "unsavable", "full", "thin"))
+    return Blockage(counts["groups"], servers, bool(counts["unpolled"]), *shortages)
 
 
 def _is_starting(status: Status) -> bool:

@@ -20,7 +20,7 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.membership.view import ERAS, MAX_FORMER, NO_SLOT, Council, Standing, Tenure, Term, View
 from tenfold.protocol.wire.group_messages import Poll, Seen
-from tenfold.server.membership.disk_loss import DiskLoss, Phase
+from tenfold.server.membership.disk_loss import OPENING_S, DiskLoss, Phase
 from tenfold.server.membership.local import Local
 from tenfold.store.store import DiskFullError, Store, StoreError
 
@@ -105,6 +105,7 @@ class Seat(Known):
         """The term under which this run has caught up, while its tenure lasts."""
         self.moved_at = -math.inf
         """When a slot last changed hands, or its holder began a new tenure."""
+        self._era_began_at = -math.inf
         self.rests = [succession.Rest()] * TOTAL_SHARES
         self.informed = False
         self.polled_in = -1
@@ -196,9 +197,10 @@ class Seat(Known):
         return self.loss.phase(self.view) is Phase.WAITING
 
     def count_disks(self, answers: Answers) -> None:
-        """Holders that are merely away settle nothing, either way."""
+        """Holders that are merely away settle nothing, either way. Nor do those that are still joining a new era."""
         if self.has_lost_disks(answers):
-            self.loss.note_lost(self.view)
+            if not self.witness or self.local.host.now() > self._era_began_at + OPENING_S:
+                self.loss.note_lost(self.view)
         elif len(quorum.holders_among(self.view, answers)) >= READ_QUORUM:
             self.loss.note_sound()
 
@@ -236,6 +238,8 @@ class Seat(Known):
         self._store(view=view, former=former[:MAX_FORMER], homes=succession.homes_after(before, preferred, self.homes))
         self.local.views.note(self.group, view)
         now = self.local.host.now()
+        if view.era > before.era:
+            self._era_began_at = now
         if view.holders != before.holders:
             self.moved_at = now
         for slot, key in enumerate(view.servers):

@@ -7,6 +7,9 @@ compared only with the files that this server has had for longer than a count ta
 import math
 from collections import deque
 from collections.abc import Collection
+from statistics import median_low
+
+from msgspec.structs import replace
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.file import danger
@@ -44,7 +47,9 @@ class Tallies:
             own = tally_of(self._store, seat.group)
             present = [key for key in self._membership.present(seat.holders).values() if key not in silent]
             settled = min([own.files, *(then.get(seat.group, 0) for _, then in self._own_counts)])
-            told = filter(None, (self._tallies.get(key, {}).get(seat.group) for key in present))
+            told = list(filter(None, (self._tallies.get(key, {}).get(seat.group) for key in present)))
+            if told and not seat.witness:  # It may have yet to hear of most files.
+                own = replace(own, files=max(own.files, median_low(tally.files for tally in told)))
             lacking = [max(0, max(settled, tally.files) - tally.current) for tally in (own, *told)]
             lacking += [own.files] * (TOTAL_SHARES - 1 - len(present))
             counts = [sum(pair) for pair in zip(counts, danger.estimate(own.files, lacking), strict=True)]
