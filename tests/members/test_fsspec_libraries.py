@@ -1,7 +1,9 @@
 """What fsspec builds on a file system saves its changes, or says why it has not."""
 
+import contextlib
 import subprocess
 import sys
+from functools import partial
 
 import fsspec
 import numpy
@@ -11,7 +13,7 @@ from fsspec.implementations.zip import ZipFileSystem
 import tenfold
 from tenfold.client.directory.path import GridPath
 from tests.members.test_fsspec import filesystem, top  # noqa: F401
-from tests.members.test_fsspec_saving import fs, path, refuse  # noqa: F401
+from tests.members.test_fsspec_saving import fs, path, refuse, text_for  # noqa: F401
 
 
 @pytest.fixture
@@ -88,3 +90,15 @@ def test_a_recursive_copy_passes_over_a_missing_source_but_not_a_missing_target(
     assert (fs.exists(f"{top}/a"), fs.cat(f"{top}/b")) == (False, b"old")
     with pytest.raises(FileNotFoundError):
         fs.copy(path, "nowhere:copy", recursive=True)
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+@pytest.mark.parametrize("by_address", [False, True])
+def test_a_file_is_not_saved_if_a_writer_on_top_fails_to_finish(fs, path, shared_grid, by_address, mode, compression):  # noqa: F811
+    opener = partial(fsspec.open, home=str(shared_grid.home)) if by_address else fs.open
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        file = stack.enter_context(opener(f"tenfold://{path}", mode, compression=compression))
+        stack.callback({}.pop, "the footer")
+        file.write(text_for(mode))
+    assert fs.cat(path) == b"old"

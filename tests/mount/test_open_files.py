@@ -10,7 +10,9 @@ import pytest
 from tenfold.errors import DeletedError
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import OpenFile
+from tenfold.frontends.mount.names import Names
 from tenfold.frontends.mount.nodes import Nodes
+from tenfold.frontends.mount.pages import Pages
 from tests.live_grid import wait_for
 from tests.mount.mounting import needs_fuse, sh
 
@@ -263,3 +265,30 @@ def test_a_program_goes_on_working_in_a_directory_that_another_device_has_moved(
         assert sh(script, f"/proc/{os.getpid()}/fd/{folder}").split() == ["aa", "c", "d", "h", "s"]
     with pytest.raises(OSError, match=os.strerror(errno.ENOENT)):
         (here / "work/a").read_bytes()
+
+
+def test_a_file_whose_save_failed_replaces_no_other_even_after_the_kernel_has_forgotten_it(grid, root):
+    """These are the kernel's steps when it runs short of memory."""
+
+    async def fail_forget_and_rename():
+        nodes = Nodes(grid.twin, await root.twin.cap())
+        try:
+            folder = await nodes.look_up(nodes.root, "work", 1)
+            draft = await nodes.look_up(folder, "draft", 1)
+            draft.incomplete = True
+            for node in (draft, folder):
+                nodes.tell_kernel(node)
+                nodes.forget(node.id, 1)
+            folder = await nodes.look_up(nodes.root, "work", 1)
+            for name in ("draft", "good"):
+                await nodes.look_up(folder, name, 1)
+            await Names(nodes, Files(nodes, Pages(None))).rename(folder, "draft", folder, "good", 1, replace=True)
+        finally:
+            await nodes.close()
+
+    (root / "work").mkdir()
+    for name in ("draft", "good"):
+        (root / "work" / name).create(name.encode())
+    with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+        grid.thread.run(fail_forget_and_rename)
+    assert (root / "work/good").open().read() == b"good"

@@ -198,6 +198,9 @@ class Replacement(io.BufferedIOBase):
 
     __del__ = _dealloc_warn = abandon
 
+    def __exit__(self, kind: object, failure: BaseException | None, traceback: object) -> None:
+        close_after(failure, self.close)
+
     def close(self) -> None:
         """fsspec, pandas and text wrappers close a file in the same way whether or not their work failed."""
         if self.closed:
@@ -210,6 +213,17 @@ class Replacement(io.BufferedIOBase):
         super().close()
         if self._autocommit or self._failure:
             self.commit()
+
+
+def close_after(failure: BaseException | None, close: Callable[[], object]) -> None:
+    """For an `__exit__`. An `ExitStack` passes on what an inner exit has raised, without being in its handler."""
+    if failure is None or failure is sys.exception():
+        close()
+        return
+    try:
+        raise failure
+    except BaseException:
+        close()
 
 
 def _is_orderly(exception: BaseException) -> bool:

@@ -8,11 +8,13 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from fsspec.compression import compr, register_compression
+from fsspec.core import OpenFile
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.mapping import FSMap
 
 from tenfold.frontends.fsspec.closing import closed_at_exit, has_opened_ours, is_ours
 from tenfold.frontends.fsspec.writing import Compressing
+from tenfold.frontends.streams import close_after
 
 _WRITING = ("w", "x", "a")
 
@@ -35,7 +37,7 @@ def close_through_compressors() -> None:
 
 @functools.cache
 def adapt_classes() -> None:
-    plain_close, plain_clear = ZipFileSystem.close, FSMap.clear
+    plain_close, plain_clear, plain_exit = ZipFileSystem.close, FSMap.clear, OpenFile.__exit__
 
     @functools.wraps(plain_close)
     def close(archive: ZipFileSystem) -> None:
@@ -56,4 +58,10 @@ def adapt_classes() -> None:
             system.rm(top, recursive=True)
             system.mkdir(top)
 
-    ZipFileSystem.close, FSMap.clear = close, clear
+    def leave(opener: OpenFile, *raised: Any) -> None:
+        if raised and any(map(is_ours, opener.fobjects)):
+            close_after(raised[1], opener.close)
+        else:
+            plain_exit(opener, *raised)
+
+    ZipFileSystem.close, FSMap.clear, OpenFile.__exit__ = close, clear, leave

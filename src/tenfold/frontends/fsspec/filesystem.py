@@ -42,7 +42,7 @@ from tenfold.frontends.fsspec.connections import shared_grid
 from tenfold.frontends.fsspec.files import CachedReader, VersionReader
 from tenfold.frontends.fsspec.patterns import Paths
 from tenfold.frontends.fsspec.queries import Queries
-from tenfold.frontends.fsspec.writing import WholeFiles, open_stream
+from tenfold.frontends.fsspec.writing import Text, WholeFiles, open_stream
 from tenfold.frontends.local import open_output, pour
 from tenfold.frontends.local_names import LocalNames
 from tenfold.frontends.replaced import by_name, info_of
@@ -365,6 +365,12 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         return place
 
     # ---- File objects ----
+
+    def open(self, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+        if "b" in mode or mode[:1] not in ("w", "x"):
+            return super().open(path, mode, *arguments, **options)
+        text = {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
+        return Text(super().open(path, mode.replace("t", "") + "b", *arguments, **options), **text)
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         place = self._blocking_at(path)

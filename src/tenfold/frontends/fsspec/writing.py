@@ -11,7 +11,7 @@ from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import Data
 from tenfold.errors import BadInputError
-from tenfold.frontends.streams import Editor, Replacement
+from tenfold.frontends.streams import Editor, Replacement, close_after
 
 WRITE_BUFFER_BYTES = 64 * 1024
 
@@ -102,6 +102,14 @@ class Compressing(io.BufferedIOBase):
             super().close()
 
     __del__ = _dealloc_warn = abandon
+
+    def __exit__(self, kind: object, failure: BaseException | None, traceback: object) -> None:
+        close_after(failure, self.close)
+
+
+class Text(io.TextIOWrapper):
+    def __exit__(self, kind: object, failure: BaseException | None, traceback: object) -> None:
+        close_after(failure, self.close)
 
 
 class WholeFiles(Transaction):  # type: ignore[misc]

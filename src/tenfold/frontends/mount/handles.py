@@ -51,9 +51,11 @@ class OpenFile:
 
     def is_followed(self, view: View) -> bool:
         """Whether a program only reads the view, and all who write to it append. Under a lock it must stay as it is."""
+        if self.ranges.locks or len(self.nodes_on(view)) > 1:
+            return False
         handles = [handle for handle in self.handles if handle.view is view]
         writers = [handle for handle in handles if handle.writes]
-        return len(writers) < len(handles) and all(one.appends for one in writers) and not self.ranges.locks
+        return len(writers) < len(handles) and all(one.appends for one in writers)
 
     def merge(self, view: View, into: View) -> None:
         """Those who had the first view, which has no unsaved changes, go on with the second."""

@@ -184,7 +184,7 @@ class Locking:
             if view.changed_ns:
                 raise os_error(errno.ESTALE)
             view.move_to(newest)
-        await self._pages.drop(shared.nodes_on(view))
+        await self._pages.renew(shared.nodes_on(view))
 
     async def _share_view(self, handle: Handle, lock: Lock) -> None:
         """Joins the view of those who hold locks already. An `fcntl` lock covers all of its process's descriptors."""
@@ -204,7 +204,7 @@ class Locking:
                     raise os_error(errno.ESTALE)
                 else:
                     continue
-            await self._pages.drop(shared.nodes_on(target))
+            await self._pages.renew(shared.nodes_on(target))
 
     def _note_change(self, handle: Handle) -> None:
         self._changed.set()

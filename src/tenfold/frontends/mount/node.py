@@ -82,6 +82,11 @@ class Node:
         return bool(self.parent and self.parent.children.get(self.key) is self)
 
     @property
+    def holds_incomplete(self) -> bool:
+        """Then it must be remembered, even once the kernel has forgotten it."""
+        return self.incomplete or any(child.holds_incomplete for child in self.children.values())
+
+    @property
     def is_due(self) -> bool:
         return not self.removed and not self.believes(self.measured_at)
 

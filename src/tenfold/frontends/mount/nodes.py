@@ -63,7 +63,7 @@ class Nodes:
             # The kernel forgets a node at once if it finds it in the place of another, and then asks again.
             if node.entry.cap and node.stat.version and not node.is_gone:
                 self.ahead.stats.note(_subject(node), node.measured_at, node.stat)
-            if not node.view:
+            if not (node.view or node.holds_incomplete):
                 node.detach()
 
     def directory(self, folder: Node) -> Directory:

@@ -269,7 +269,8 @@ class Operations:
 
     async def _opened(self, handle: Handle, flags: int, caller: int) -> bytes:
         node, handle.process, handle.appends = handle.node, process_of(caller), self._bypasses_cache(flags)
-        await self.files.pages.drop(handle.other_nodes)
+        if handle.other_nodes:
+            await self.files.pages.renew(handle.shared.nodes_on(handle.view))
         if flags & os.O_TRUNC:
             try:
                 await self.files.change(handle, 0, None)

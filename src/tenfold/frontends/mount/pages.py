@@ -105,8 +105,12 @@ class Pages:
         """The kernel first sends what programs have written to their mappings. So the file's turn must be free."""
         for node in dict.fromkeys(nodes):
             await self._channel.invalidate(node.id)
-            if node.view:
-                await self._channel.extend(node.id, node.view.size)
+
+    async def renew(self, nodes: list[Node]) -> None:
+        """For nodes whose view has become another, which may be larger."""
+        await self.drop(nodes)
+        for node in nodes:
+            await self._channel.extend(node.id, node.view.size if node.view else 0)
 
     @contextlib.asynccontextmanager
     async def reading(self, handle: Handle, offset: int, length: int, *, cached: bool) -> AsyncIterator[None]:
