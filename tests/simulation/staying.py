@@ -22,8 +22,6 @@ from tests.simulation.machines import SimDevice
 from tests.simulation.taps import kind_of
 
 QUORUM = 7
-READ_QUORUM = 4
-OVERDUE_S = 3.0
 
 
 class Shown(NamedTuple):
