@@ -35,9 +35,9 @@ def test_no_schedule_drops_one_that_was_shown_and_ten_always_decide():
 
 
 BUGS = {
-    "a verdict needs no fence": ("reading._stays", "is_fenced or one.claimed <= version.sequence", "True"),
+    "a verdict needs no fence": ("reading._stays", "trusts_verdicts or one.claimed <= version.sequence", "True"),
     "one that knows neither twin decides": ("twins._firm_denials", "header.version, met", "header.version, witnesses"),
-    "a writer gives way to four copies": ("twins._beats", "_firm_denials(high, witnesses)", "4"),
+    "a writer gives way at once": ("twins._beats", "(overdue or len(witnesses) == TOTAL_SHARES)", "True"),
 }
 
 
@@ -52,6 +52,11 @@ def test_a_writer_that_hears_seven_does_not_drop_what_ten_have_shown():
     answers = holders("1 1 1 12 12 12 21/02 0 0 2")
     assert choice(answers, overdue=True, writing=False) == triplet(1)
     assert choice(answers[3:], overdue=True) in (None, triplet(1))
+
+
+def test_three_liars_that_put_up_no_fence_do_not_hide_the_higher_twin():
+    answers = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("01/0 " * 4 + "1/0 " * 3 + "1 " * 3)]
+    assert choice(answers, overdue=True, writing=False) == triplet(1)
 
 
 def test_a_twin_that_comes_after_two_were_judged_has_not_won():

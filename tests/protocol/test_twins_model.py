@@ -33,7 +33,7 @@ BUGS = {
         "dropped before its notice was overdue",
     ),
     "the higher always wins": (
-        rule("_beats", "_firm_denials(low, witnesses) >= READ_QUORUM", "True"),
+        rule("_beats", "if is_outvoted:", "if True:"),
         "dropped among honest holders",
     ),
     "seven answers are enough for the lower": (

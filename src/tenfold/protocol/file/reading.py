@@ -344,11 +344,11 @@ def _stays(
     if len({server for server, _ in sources(counted, version)}) < READ_QUORUM:
         return False
     is_fenced = sum(answer.fenced == version.id for answer in latest.values()) >= FENCE_QUORUM
-    # A rival that has claimed may have done so before the verdict, and chosen the other twin.
+    trusts_verdicts = is_fenced or _wins_for_every_rival(header, list(latest.values()), late)
     backers = [
         key
         for key, one in latest.items()
-        if twins.backs(one, header, by_verdict=is_fenced or one.claimed <= version.sequence)
+        if twins.backs(one, header, by_verdict=trusts_verdicts or one.claimed <= version.sequence)
     ]
     # A small grid has no stand-ins to make seven, so there only a twin on the holders that are away could undo it.
     if len(backers) < WRITE_QUORUM and not (heard < WRITE_QUORUM and are_poll(backers)):
@@ -359,6 +359,20 @@ def _stays(
     in_time = {answer.server for answer in knowing if sources([answer], version) and answer.shows_in_time(version)}
     overtaken = {answer.server for answer in counted if answer.claimed > version.sequence} - in_time
     return len(in_time) >= READ_QUORUM and (TOTAL_SHARES if more else heard) - len(overtaken) < WRITE_QUORUM
+
+
+def _wins_for_every_rival(header: Header, answers: Sequence[Answer], late: set[bytes]) -> bool:
+    """Whether even a claim that came before the verdicts must have led to this twin.
+
+    It is the highest, too few are silent to have a higher one's shares, and four had it first and in time.
+    """
+    others = (other for answer in answers for other in answer.known.values())
+    if len(answers) < FENCE_QUORUM or any(
+        other.version > header.version and twins.are_twins(other, header) for other in others
+    ):
+        return False
+    timely = (answer for answer in answers if answer.server not in late and header.id not in answer.unsure)
+    return sum(twins.backs(answer, header, by_verdict=False) for answer in timely) >= READ_QUORUM
 
 
 def findings(answers: Sequence[Answer], least_sequence: int = 0) -> dict[bytes, bool]:

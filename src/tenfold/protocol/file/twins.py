@@ -14,15 +14,16 @@ Nor has the stand-in for one that is away: it *abstains*, and the holder takes i
 1. A notice decides.
 2. Four holders have recorded the outcome of these rules, which repair does once it cannot change any more.
 3. Seven denials rule a twin out. If they rule out both, the higher wins.
-4. A writer gives up its own unconfirmed attempt for a twin that four hold, if four had another before that attempt.
+4. A writer gives up its own unconfirmed attempt for a twin that four had first, unless rule 6 would choose the attempt.
+   It first waits for every holder that may still answer.
 5. Until the notice is overdue, wait.
 6. The higher wins if four had another before the lower. A saved one has those four even among three liars.
 7. If all ten have answered without that, the lower wins if four deny the higher. Otherwise either may have been saved.
    Once no stand-in abstains, the missing votes are lost for good, and the higher wins.
 8. Otherwise wait for more holders, or for those that are away.
 
-A rival may choose before the holders judge, from fewer answers, and write much later. So a reader shows a twin only if
-seven had it first, or their verdicts came before any claim, or they have fenced it. `model/triplets.py` checks that.
+A rival may choose before the holders judge, from fewer answers, and write much later. So a reader counts a verdict that
+may have come after a claim only if no rival could have chosen otherwise, or behind fences: see `model/triplets.py`.
 
 So one liar, or four lost disks, can have a confirmed twin displaced. No rule avoids that, since the very
 same answers fit a save of either. So the next writer first copies the `displaced` twins to files of their own.
@@ -159,11 +160,13 @@ def _beats(
         return True
     if against_higher >= WRITE_QUORUM:
         return False
-    if higher.id in own and min(_holders(lower, witnesses), _firm_denials(high, witnesses)) >= READ_QUORUM:
+    is_outvoted = _firm_denials(low, witnesses) >= READ_QUORUM
+    may_give_up = higher.id in own and not is_outvoted and (overdue or len(witnesses) == TOTAL_SHARES)
+    if may_give_up and min(_holders(lower, witnesses), _firm_denials(high, witnesses)) >= READ_QUORUM:
         return False
     if not (overdue or lower.id in own):
         return None
-    if _firm_denials(low, witnesses) >= READ_QUORUM:
+    if is_outvoted:
         return True
     if len(witnesses) < TOTAL_SHARES:
         return None
