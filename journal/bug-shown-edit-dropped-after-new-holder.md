@@ -10,6 +10,8 @@ A read showed the append, and the rival then woke and saved without it.
 **Fix.** Such a holder reports that it is unsure, and does not count among the four. That alone would leave the file unreadable until the next save. So holders
 that see the case fence the version: they refuse new writes under the claims made so far. Eight fences leave the rival's version on too few servers.
 
+At first a holder was also unsure if it had only learnt of the claim at a restart. The audit's `twins_and_liars` then found a file unavailable. A holder whose disk is current now records that it granted nothing.
+
 **Weighed in vain.** Raising the holder's highest version would refuse repair too. A fence that follows each new claim could starve a slow writer, so a holder fences a version once.
 Seven fences are too few: the model finds the drop.
 

@@ -153,6 +153,13 @@ def test_the_search_finds_a_dropped_version_behind_seven_fences(monkeypatch):
     assert any(dropped(case) for case in cases("vc", "cv", "cvf", "cvtf"))
 
 
+def test_a_holder_whose_disk_may_have_lost_a_grant_is_unsure_of_what_is_below_an_adopted_claim():
+    before, now = state_after(0, "vc"), standing(0, "")
+    for tenure, unsure in ((0, 0), []), (None, [UNFINISHED.id]):
+        after = accept.with_adopted_claim(before, accept.with_claim(before, CLAIMS["C"]), tenure)
+        assert grants.unsure(after.grant, after.claimed, after.headers(), after.floor(), now) == unsure
+
+
 def test_a_holder_that_has_the_rivals_version_puts_up_no_fence():
     state = accept.with_copy(state_after(0, "cv"), Copy(RIVAL, 0, 0))
     assert fences.put_up(state, UNFINISHED, CLAIMS["c"]) is state

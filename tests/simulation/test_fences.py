@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.protocol.wire.messages import Look
 from tests.simulation.staying import read_afresh, sleep_and_die
+from tests.simulation.test_staying import unfinished
 from tests.simulation.world import simulated
 
 
@@ -57,3 +58,18 @@ async def test_once_it_is_fenced_four_holders_show_it_and_saves_go_on(world):
     await asyncio.sleep(10)
     await file.append(b"!")
     assert await file.read() == shown + b"!"
+
+
+@simulated()
+async def test_a_restart_does_not_make_holders_unsure_of_a_claim_that_they_never_granted(world):
+    file, hand, draft, starved = await unfinished(world, 4)
+    assert all([await hand.claim(server, 1000) for server in hand.holders[4:]])
+    for server in hand.holders[4:]:
+        await hand.send(draft, server)
+    for server in hand.holders:
+        server.kill(power=True)
+    for server in hand.holders[:7]:
+        server.start()
+    await asyncio.sleep(10)
+    assert await read_afresh(world, file.cap) == b"shown"
+    starved.release()

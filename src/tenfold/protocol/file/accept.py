@@ -333,6 +333,15 @@ def with_claim(state: FileState, claim: Claim) -> FileState:
     return replace(state, claim=claim) if claim.sequence > held else state
 
 
+def with_adopted_claim(before: FileState, after: FileState, tenure: tuple[int, int] | None) -> FileState:
+    """A joining server may have learnt of a claim. `tenure` is its slot and number, if its disk has missed no grant."""
+    if after.claim == before.claim:
+        return after
+    if not tenure:
+        return replace(after, grant=None, receipt=None)
+    return after if before.claim else replace(after, grant=grants.Grant(*tenure, 0, ()))
+
+
 def with_grant(state: FileState, claim: Claim, standing: Standing) -> FileState:
     """A claim ends this server's acknowledgement of its head, so keep a receipt: that version may have been saved."""
     head = state.head

@@ -23,7 +23,7 @@ class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     slot: int
     tenure: int
     sequence: int
-    """The highest number that it has granted as a witness in this tenure."""
+    """The highest number that it has granted as a witness in this tenure. Zero if it has only adopted a claim."""
     in_time: tuple[bytes, ...]
     """The ids of the unconfirmed versions that it knew then, and that were not late."""
     unsure: tuple[bytes, ...] = ()

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import Answers
-from tenfold.protocol.file.accept import with_votes_of, without_votes
+from tenfold.protocol.file.accept import with_adopted_claim, with_votes_of, without_votes
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import DIGEST_BYTES, LOST, has_votes, summarize
@@ -44,7 +44,7 @@ class Adoption:
         self._lost_on: dict[bytes, list[bytes]] = {}
         """For each file whose record this server has lost, the holders that have lost it, including this one."""
         self._former: bytes | None = None
-        self._returning = False
+        self._returning = self._takes_over = False
         self._inherited: set[bytes] = set()
         self._cost = 0
         self._pausing = asyncio.Lock()
@@ -56,6 +56,7 @@ class Adoption:
         """
         former = self._holders.get(key := self._view.servers[slot])
         self._former = key if former and former.memory is Memory.FILES and key != self._local.key else None
+        self._takes_over = True
         self._returning = self._seat.kept == slot and self._seat.memory is Memory.FILES
         await self.run()
         async for index, summary in table.scan(self._local.store, self._seat.group):
@@ -121,9 +122,13 @@ class Adoption:
         told = [states.get(key, _UNKNOWN) for key in self._sources.remaining if difference.theirs[key] != LOST]
         counts = self._local.key in self._holders and difference.own != LOST
 
+        slot, is_intact = self._seat.kept, counts and self._has_own_record and not self._takes_over
+        tenure = (slot, self._view.bids[slot].tenure.number) if is_intact else None
+
         def adopt(before: FileState) -> FileState:
             sources = told + [before] * counts
             after = adoption.adopt(before, difference.file, sources, all_verified=True)
+            after = with_adopted_claim(before, after, tenure)
             for header in adoption.unsettled(before, after, sources):
                 doubts.open_case(self._seat, header)
             if self._former in states:
