@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tenfold.errors import RefusedError
+from tenfold.errors import RefusedError, TenfoldError
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.server.repair.jobs import Job
@@ -92,6 +92,24 @@ async def test_a_name_can_be_removed_while_another_program_has_filled_disks(worl
     await asyncio.sleep(20)
     await device.run(path.remove(final=final))
     assert not await device.run(path.find())
+
+
+@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edit from any other")
+@simulated(converges=False)
+async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world):
+    device = world.device()
+    path = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "large"
+    file = await device.run(path.create(world.random.randbytes(4 << 20)))
+    await asyncio.sleep(70)
+    for server in world.servers[:4]:
+        server.kill()
+        server.drive.fill()
+        server.start()
+    await asyncio.sleep(20)
+    for at in range(0, 4 << 20, 16 << 10):
+        if isinstance(await outcome(device.run(file.write(at, b"edit"))), TenfoldError):
+            break
+    await device.run(path.remove(final=True))
 
 
 @simulated(converges=False)
