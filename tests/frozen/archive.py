@@ -39,7 +39,7 @@ async def store_of(folder, index):
 
 def stored_views(store):
     """What this release makes of each group's record."""
-    views = {group: seat._load(SimpleNamespace(store=store), group).view for group in seat.stored_groups(store)}
+    views = {group: seat._record(SimpleNamespace(store=store), group).view for group in seat.stored_groups(store)}
     return {
         f"{group.bits}/{group.prefix}": {
             "stamp": view.stamp,
