@@ -160,9 +160,12 @@ def test_a_holder_whose_disk_may_have_lost_a_grant_is_unsure_of_what_is_below_an
         assert grants.unsure(after.grant, after.claimed, after.headers(), after.floor(), now) == unsure
 
 
-def test_a_holder_that_has_the_rivals_version_puts_up_no_fence():
-    state = accept.with_copy(state_after(0, "cv"), Copy(RIVAL, 0, 0))
-    assert fences.put_up(state, UNFINISHED, CLAIMS["c"]) is state
+def test_a_fence_does_not_count_against_a_version_that_its_holder_had_before():
+    case = ("vcf",) * 3 + ("cvf",) * 4 + ("cvtf",)
+    assert read(case, overdue=True) == UNFINISHED
+    heard = [answer(slot, history) for slot, history in enumerate(case)]
+    heard[3] = replace(heard[3], copies=[*heard[3].copies, (RIVAL, 3)])
+    assert choose(heard, more=False, overdue=True, floor=BASE.version).verdict is Verdict.UNDECIDED
 
 
 def test_a_fence_is_stored_and_inherited_but_never_above_a_signed_claim():

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.protocol.wire.messages import Look
+from tests.simulation.by_hand import Hand
 from tests.simulation.staying import read_afresh, sleep_and_die
 from tests.simulation.test_staying import unfinished
 from tests.simulation.world import simulated
@@ -73,3 +74,41 @@ async def test_a_restart_does_not_make_holders_unsure_of_a_claim_that_they_never
     await asyncio.sleep(10)
     assert await read_afresh(world, file.cap) == b"shown"
     starved.release()
+
+
+async def fenced(world, file):
+    return sum(bool(state.fence) for state in (await world.states(file.cap.index)).values())
+
+
+@simulated(seeds=range(2))
+async def test_all_ten_fence_although_eight_will_do(world):
+    file, _, _ = await unsure(world)
+    await asyncio.sleep(40)
+    assert await fenced(world, file) == 10
+
+
+@simulated()
+async def test_a_rival_whose_write_only_two_have_taken_saves_while_two_others_are_down(world):
+    file, holders, wake = await unsure(world)
+    unfenced = world.hold(Look, sources=holders[:2])
+    await asyncio.sleep(40)
+    assert await fenced(world, file) == 8
+    for server in holders[7:9]:
+        server.kill()
+    wake()
+    await asyncio.sleep(20)
+    assert len(await read_afresh(world, file.cap)) == 17
+    unfenced.release()
+
+
+@simulated()
+async def test_it_is_settled_although_three_holders_have_the_writes_of_two_dead_rivals(world):
+    file, holders, _ = await unsure(world)
+    hand = Hand(world, file)
+    state = await holders[5].state(file.cap.index)
+    for above, servers in (1, holders[3:5]), (2, holders[5:6]):
+        draft = hand.sign(state.copies[0].header, b"rival", state.claim.sequence - 100 * above, saved=state.floor())
+        for server in servers:
+            await hand.send(draft, server)
+    await asyncio.sleep(40)
+    assert len(await read_afresh(world, file.cap) or b"") == 9

@@ -16,6 +16,7 @@ class Reason(enum.StrEnum):
     BAD_PROOF = "bad-proof"
     WRONG_SHARE = "wrong-share"
     STALE = "stale"
+    FENCED = "fenced"
     UNKNOWN_BASE = "unknown-base"
     INCOMPLETE = "incomplete"
     NOT_HELD = "not-held"

@@ -160,7 +160,7 @@ class Claims:
 
     def note_failed(self, delivery: Delivery, upload: Upload | None) -> None:
         self.unconfirmed.append(delivery.header.id)
-        if delivery.lasting_refusal():
+        if delivery.lasting_refusal() or delivery.is_fenced():
             self._refused.append(delivery.header.id)
         elif isinstance(upload, SmallUpload):
             self._unspread.append((delivery.header, upload))
@@ -295,6 +295,8 @@ class Claims:
                 if blocking.sequence - twins.SPAN < header.sequence <= blocking.sequence:
                     upload.send(delivery := Delivery(self._peers, header), None, more=False)
                     await delivery.outcome()
+                    if delivery.is_fenced():
+                        self._refused.append(header.id)
 
     def _setback(self, proposal: Proposal) -> Exception:
         if refusal := proposal.lasting_refusal():

@@ -12,7 +12,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.format import chunks, tree
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
 from tenfold.format.validate import Change
@@ -22,7 +22,7 @@ from tenfold.peers.fetch import Fetcher, compute
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import Round
 from tenfold.peers.timing import LATE_S
-from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.file.twins import tag_of
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Message, Propose, Refused, Stored, Write
@@ -95,6 +95,10 @@ class Delivery(Round):
         elif not self.complete:
             await self.linger()
         return self.complete and self.header.sequence >= self.least_sequence
+
+    def is_fenced(self) -> bool:
+        """Whether too many holders have given its claim up for it ever to be saved."""
+        return sum(isinstance(one, Refused) and one.reason == Reason.FENCED for one in self.replies.values()) > LIARS
 
     def is_decided(self) -> object:
         return self.complete or self.highest or self.hopeless

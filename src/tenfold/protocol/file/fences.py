@@ -19,29 +19,31 @@ from msgspec.structs import replace
 
 from tenfold.format.statements import Claim, Header
 from tenfold.protocol.file import accept, reading
-from tenfold.protocol.file.reading import Answer, Verdict
+from tenfold.protocol.file.reading import READ_QUORUM, Answer, Verdict
 from tenfold.protocol.file.state import Fence, FileState
-from tenfold.protocol.file.twins import SPAN
 
 
 def needed_for(answers: Sequence[Answer], least_sequence: int = 0) -> Header | None:
-    """The version that these answers would show to stay if they had all fenced it."""
+    """The version that these answers would show to stay if they had all fenced it.
+
+    Once four have, the rest follow. Otherwise a rival's write could be left on just them, which may block the file.
+    """
     choose = partial(reading.choose, more=False, overdue=True, least_sequence=least_sequence)
     choice = choose(answers)
-    if not (choice.verdict is Verdict.UNDECIDED and (header := choice.header)):
+    if not (header := choice.header):
         return None
+    if choice.verdict is Verdict.FOUND:
+        return header if READ_QUORUM <= sum(one.fenced == header.id for one in answers) < len(answers) else None
     return header if choose([replace(one, fenced=header.id) for one in answers]).verdict is Verdict.FOUND else None
 
 
 def put_up(state: FileState, header: Header, claim: Claim) -> FileState:
-    """Only once for a version, or a slow writer might never get through. Nor if a rival's version is here already.
+    """Only once for a version, or a slow writer might never get through.
 
     The holder keeps the claim too, so that it can tell a writer which number to beat.
     """
-    known = state.headers()
-    if header not in known or any(other.sequence >= header.sequence + SPAN for other in known):
-        return state
-    if claim.sequence <= state.floor().sequence or (state.fence and state.fence.version == header.id):
+    is_up = state.fence and state.fence.version == header.id
+    if is_up or header not in state.headers() or claim.sequence <= state.floor().sequence:
         return state
     sequence = max(claim.sequence, state.fence.sequence if state.fence else 0)
     return replace(accept.with_claim(state, claim), fence=Fence(sequence, header.id))
@@ -58,4 +60,4 @@ def inherited(state: FileState, source: FileState) -> FileState:
 def keeps_out(state: FileState, header: Header) -> bool:
     if not state.fence or header.sequence > state.fence.sequence + accept.PROMISED:
         return False
-    return header not in state.headers() and header.saved.sequence < state.fence.sequence
+    return all(copy.header != header for copy in state.copies) and header.saved.sequence < state.fence.sequence

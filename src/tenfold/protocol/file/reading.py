@@ -217,9 +217,9 @@ def choose(
     """Pick the version to read or build on. `more` says that answers may still come, and `floor` is known to be saved.
 
     `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved", and `refused`
-    those of them that four holders had no room for. `returned` is what this reader's last read gave: it does not wait
-    again for better evidence of that. The witnesses' era begins at `least_sequence`. Witnesses that `are_poll` cannot
-    be replaced without one of them.
+    those of them that four holders had no room for, or fenced out. `returned` is what this reader's last read gave: it
+    does not wait again for better evidence of that. The witnesses' era begins at `least_sequence`. Witnesses that
+    `are_poll` cannot be replaced without one of them.
     """
     if end := final_deletion(answers):
         return Choice(Verdict.FOUND, end, end.version)
@@ -343,7 +343,7 @@ def _stays(
     # A doubt is no promise to go on knowing. It may yet be refuted, unless four have a share.
     if len({server for server, _ in sources(counted, version)}) < READ_QUORUM:
         return False
-    is_fenced = sum(answer.fenced == version.id for answer in latest.values()) >= FENCE_QUORUM
+    is_fenced = _is_fenced(header, list(latest.values()))
     trusts_verdicts = is_fenced or _wins_for_every_rival(header, list(latest.values()), late)
     backers = [
         key
@@ -359,6 +359,16 @@ def _stays(
     in_time = {answer.server for answer in knowing if sources([answer], version) and answer.shows_in_time(version)}
     overtaken = {answer.server for answer in counted if answer.claimed > version.sequence} - in_time
     return len(in_time) >= READ_QUORUM and (TOTAL_SHARES if more else heard) - len(overtaken) < WRITE_QUORUM
+
+
+def _is_fenced(header: Header, answers: Sequence[Answer]) -> bool:
+    """A fence does not count against a rival's version that was there before it."""
+    fenced = [answer for answer in answers if answer.fenced == header.id]
+    held = (other for answer in fenced for other in {other for other, _ in answer.copies})
+    rivals = Counter(
+        other for other in held if other.sequence >= header.sequence + twins.SPAN and other.parent != header.id
+    )
+    return len(fenced) - max(rivals.values(), default=0) >= FENCE_QUORUM
 
 
 def _wins_for_every_rival(header: Header, answers: Sequence[Answer], late: set[bytes]) -> bool:

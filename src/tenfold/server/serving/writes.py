@@ -244,7 +244,7 @@ class Writes:
         if accept.is_superseded(state, header):
             raise Refusal(Reason.STALE, "this server has held a newer version")
         if fences.keeps_out(state, header):
-            raise Refusal(Reason.STALE, "this claim has been given up for an unfinished save")
+            raise Refusal(Reason.FENCED, "this claim has been given up for an unfinished save")
         base = state.copy(request.base, request.share) if request.base else None
         if request.base and not base:
             raise Refusal(Reason.UNKNOWN_BASE, "this server does not hold the base")
