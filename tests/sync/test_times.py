@@ -98,3 +98,15 @@ def test_running_folders_follow_times(a, b):
     wait_for(lambda: times(b, *FILES, "d/e", "d") == {THEN})
     touch(b, LATER, "f", "d/e")
     wait_for(lambda: times(a, "f", "d/e") == {LATER})
+
+
+def test_an_unshare_changes_no_time(a, root):
+    (root / "team").mkdir()
+    a.cap += "/team"
+    a.write(FILES), touch(a, THEN, *FILES, "d/e", "d")
+    sync(a)
+    a.write({"f": b"edited"}), touch(a, LATER, "f")
+    sync(a)
+    (root / "team").unshare()
+    sync(a)
+    assert times(a, "d/e/x", "d/y", "d/e", "d") == {THEN} and times(a, "f") == {LATER}
