@@ -6,9 +6,9 @@
 
 **Cause:** A rename copies them up, which gives them a new time of birth.
 
-**Fix:** Whatever is older than the root of its mount is known again by likeness, as on exFAT. A lower layer that is
-younger than the upper directory is still missed.
+**Fix:** Whatever is older than the root of its mount is known again by likeness, as on exFAT. That missed a lower layer
+that is younger than the upper directory, so the time of the mount itself is now read from its work directory.
 
 **Cost:** As on exFAT, for those things only.
 
-**Test:** `tests/sync/test_staying_out.py`, the `overlaid` cases.
+**Test:** `tests/sync/test_staying_out.py`, the `overlaid` cases, and the one on a younger lower layer.

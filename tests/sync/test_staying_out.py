@@ -337,3 +337,16 @@ def test_a_scan_that_is_ahead_of_the_notices_is_put_right(tmp_path):
         folder.offered(old)
         folder.tree._watcher._on_rename(old, new)
     assert not folder.offered("second")
+
+
+def test_a_lower_layer_that_is_younger_than_the_overlays_root_stays_out_too(tmp_path, monkeypatch):
+    def birth(place, found):
+        return (7 if place.endswith("/work") else 9 if "renamed" in place else 5), 0
+
+    monkeypatch.setattr(system, "_birth", birth)
+    monkeypatch.setattr(system, "disks_of", lambda place: [["overlay", "overlay", f"rw,workdir={tmp_path}"]])
+    (tmp_path / "work").mkdir(), (top := tmp_path / "folder").mkdir(), (top / "private").mkdir()
+    (top / LIST).write_text("/private"), (top / "private/diary").write_bytes(SECRET)
+    (folder := Scanned(top)).offered()
+    (top / "private").rename(top / "renamed")
+    assert not folder.offered()

@@ -19,6 +19,7 @@ import os
 import time
 from collections.abc import Container, Iterable, Mapping
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,7 +32,7 @@ from tenfold.frontends.sync.displaced import Hideout
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, is_temporary, read_lists
 from tenfold.frontends.sync.likeness import Likeness, marks_of
 from tenfold.frontends.sync.record import UnwritableError
-from tenfold.frontends.sync.system import keeps_births, mount_above, mount_of
+from tenfold.frontends.sync.system import keeps_births, mount_of, mounted_since
 from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, birth_of, child_of, is_within, name_of, parent_of
 from tenfold.frontends.sync.withdrawn import EarlierList, Withdrawn
 
@@ -177,12 +178,15 @@ class Exclusions:
         fickle = set(noted)
         if old in ("", inode) and keeps_births(str(self._file.parent)):
             # Only what is older than its mount can be in a lower layer.
-            mounted = birth_of(root) if (root := mount_above(self._file.parent)) else 0
-            fickle = {path for path in noted if birth_of(noted[path][0]) < mounted}
+            fickle = {path for path in noted if birth_of(noted[path][0]) < self._mounted_since}
         others = [was.local.identity for was in list(self._synced.values())]
         marks = {path: self._noted[path].marks for path in noted if self._noted[path].marks}
         same_inodes = self._has_scanned or bool(mount and (inode, mount) == (old, old_mount))
         return Likeness(self._top, noted, marks, fickle, others, same_inodes=same_inodes)
+
+    @cached_property
+    def _mounted_since(self) -> float:
+        return mounted_since(self._file.parent)
 
     def keep_hideouts(self, hideouts: dict[str, Hideout]) -> None:
         self.hideouts, self._unsaved = hideouts, self._unsaved or hideouts != self.hideouts

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Protocol
 
 from tenfold.client.directory.names import fold
+from tenfold.frontends.sync.system import disks_of
 from tenfold.frontends.sync.trees import TOP, child_of
 
 _SHARED_DISKS = "nfs", "cifs", "smb", "fuse.", "9p", "virtiofs", "vboxsf", "ceph", "afs", "lustre", "gpfs", "drvfs"
@@ -131,8 +132,4 @@ NATIVE: type[Notifier] = Inotify if sys.platform == "linux" else WholeTree
 
 def _is_shared(top: Path) -> bool:
     """Linux hears only of what this machine changes."""
-    device = os.stat(top).st_dev
-    number = f"{os.major(device)}:{os.minor(device)}"
-    mounts = (line.split() for line in os.fsdecode(Path("/proc/self/mountinfo").read_bytes()).split("\n") if line)
-    kinds = (fields[fields.index("-") + 1] for fields in mounts if fields[2] == number)
-    return any(kind == "fuse" or kind.startswith(_SHARED_DISKS) for kind in kinds)
+    return any(kind == "fuse" or kind.startswith(_SHARED_DISKS) for kind, *_ in disks_of(top))

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from tenfold.base import system
 from tenfold.frontends.sync.content import ChangedError, open_file
-from tenfold.frontends.sync.trees import MOUNTED
+from tenfold.frontends.sync.trees import MOUNTED, birth_of
 
 _LIBC = None if sys.platform == "win32" else ctypes.CDLL(None, use_errno=True)
 _HERE, _NO_FOLLOW, _BIRTH, _MOUNT_ROOT = -100, 0x100, 0x800, 0x2000
@@ -25,7 +25,7 @@ _NOT_POSSIBLE = {*_NO_FILE, *_UNSUPPORTED, errno.EACCES, errno.EPERM}
 _STATX = struct.Struct("=I4xQ64xqI164x")
 """Which fields are filled in, the attributes, and the time of birth. See statx(2)."""
 _MOUNT_ID, _STATX_MOUNT = 0x4000, struct.Struct("=I140xQ")
-_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_BOOT_ID, _MOUNTS = Path("/proc/sys/kernel/random/boot_id"), Path("/proc/self/mountinfo")
 _FLOCK = struct.Struct("hhqqi0q" if sys.platform == "linux" else "qqihh")
 """Linux has the type first, and the BSDs have the range first. See fcntl(2)."""
 
@@ -50,10 +50,26 @@ def keeps_births(path: str) -> bool:
     return _birth(path, os.lstat(path))[0] is not None
 
 
-def mount_above(place: Path) -> str:
-    """The identity of the root of the mount that has this place, if the system tells."""
+def mounted_since(place: Path) -> float:
+    """A time of birth that nothing in a lower layer of overlayfs exceeds, as far as the system tells.
+
+    Overlayfs makes `work` anew at each mount. A container cannot see that, but its root is as new.
+    """
     identities = (identity_of(str(at), at.lstat()) for at in place.parents)
-    return next((identity for identity in identities if identity.endswith(MOUNTED)), "")
+    root = next((identity for identity in identities if identity.endswith(MOUNTED)), "")
+    options = (option for kind, _, text in disks_of(place) if kind == "overlay" for option in text.split(","))
+    works = [f"{option.partition('=')[2]}/work" for option in options if option.startswith("workdir=")]
+    return max(map(birth_of, filter(None, [root, *map(identity_at, works)])), default=0)
+
+
+def disks_of(place: Path) -> list[list[str]]:
+    """On Linux, the type, source and options of the file system that has this directory, for each of its mounts."""
+    if not _MOUNTS.exists():
+        return []
+    device = os.stat(place).st_dev
+    number = f"{os.major(device)}:{os.minor(device)}"
+    mounts = (line.split(" ") for line in os.fsdecode(_MOUNTS.read_bytes()).split("\n") if line)
+    return [fields[fields.index("-") + 1 :][:3] for fields in mounts if fields[2] == number]
 
 
 def mount_of(place: Path) -> str:
