@@ -194,3 +194,14 @@ def test_the_record_is_stored_and_goes_once_a_later_version_is_saved():
     state = state_after(0, "vc")
     assert FileState.decode(state.encode()).grant == state.grant == grants.Grant(0, 0, 40, (UNFINISHED.id,))
     assert accept.with_notice(state, version(42, saved=version(41))).grant is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="four honest holders would give the same answers")
+def test_what_a_read_returns_stays_although_one_holder_lies_that_it_knew_it_in_time():
+    told, true = ("vc",) * 4 + ("cv",) * 6, ("vc",) * 3 + ("cv",) * 7
+    assert not (read(told, overdue=True) == UNFINISHED and rival_can_drop(true))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rival's write could still reach the other three")
+def test_seven_holders_decide_where_one_is_unsure():
+    assert read(("vcf",) * 3 + ("cvf",) * 3 + ("cvtf",) + (SILENT,) * 3, overdue=True)
