@@ -224,6 +224,23 @@ def holds_only_an_empty_directory(world):
     return all(server.server.store.usage(MEMBER) == FILE_OVERHEAD_BYTES for server in world.servers)
 
 
+async def use_the_trash(world, top):
+    """The member's list of trashes exists from now on."""
+    await asyncio.sleep(10)  # What has lived only moments skips the trash.
+    device = world.device()
+    root = device.grid.path(top)
+    await device.run((root / "a" / f"{39:0100}").remove())
+    await device.run(root.empty_trash())
+
+
+async def assert_nothing_leaks(world, heir, top, final):
+    await heir.run(clear(heir.grid, top))
+    if not final:
+        await heir.run(heir.grid.path(top).empty_trash())
+    kept = FILE_OVERHEAD_BYTES * (1 if final else 2)  # The empty directory, and the empty list of trashes.
+    await world.until(lambda: all(server.server.store.usage(MEMBER) == kept for server in world.servers))
+
+
 @simulated(converges=False)
 async def test_far_over_quota_a_member_still_removes_names(world):
     device = world.device()
@@ -235,19 +252,22 @@ async def test_far_over_quota_a_member_still_removes_names(world):
     await world.until(lambda: holds_only_an_empty_directory(world))
 
 
+@pytest.mark.parametrize("final", [True, False])
 @simulated(converges=False, seeds=[*range(3), 32])
-async def test_a_device_that_dies_in_the_middle_of_a_save_leaves_nothing_behind(world):
+async def test_a_device_that_dies_in_the_middle_of_a_save_leaves_nothing_behind(world, final):
     """Its last messages reach only some of the servers, and it is never seen again."""
     maker, rng = world.device(), world.random
     top = await maker.run(plant(maker.grid))
+    if not final:
+        await use_the_trash(world, top)
     for change in (
         lambda root: (root / "new").create(bytes(FILE_BYTES)),
         lambda root: (root / "a/b/file").create(b"other", replace=True),
         lambda root: (root / "a/c/d").mkdir(parents=True),
         lambda root: (root / "link").link(root / "a/b/file"),
         lambda root: (root / "a/b").rename(root / "b"),
-        lambda root: (root / "a" / f"{0:0100}").remove(final=True),
-        lambda root: (root / "a").remove(recursive=True, final=True),
+        lambda root: (root / "a" / f"{0:0100}").remove(final=final),
+        lambda root: (root / "a").remove(recursive=True, final=final),
     ):
         device = world.device()
         device.latency_s = 0.05
@@ -259,26 +279,27 @@ async def test_a_device_that_dies_in_the_middle_of_a_save_leaves_nothing_behind(
         running.cancel()
         rule.lift()
     heir = world.device()
-    await heir.run(clear(heir.grid, top))
-    await world.until(lambda: holds_only_an_empty_directory(world))
+    await assert_nothing_leaks(world, heir, top, final)
 
 
+@pytest.mark.parametrize("final", [True, False])
 @simulated(converges=False)
-async def test_removing_while_four_disks_are_full_leaks_nothing(world):
+async def test_removing_while_four_disks_are_full_leaks_nothing(world, final):
     device = world.device()
     top = await device.run(plant(device.grid))
+    if not final:
+        await use_the_trash(world, top)
     for server in world.servers[:4]:
         server.drive.fill()
     file = device.grid.path(top) / "a/b/file"
-    error = await outcome(device.run(file.remove(final=True)))
-    await outcome(device.run((device.grid.path(top) / "a").remove(recursive=True, final=True)))
+    error = await outcome(device.run(file.remove(final=final)))
+    await outcome(device.run((device.grid.path(top) / "a").remove(recursive=True, final=final)))
     device.kill()
     world.calm()
     heir = world.device()
     if isinstance(error, RefusedError | UnavailableError):
         assert await heir.run((heir.grid.path(top) / "a/b/file").find())
-    await heir.run(clear(heir.grid, top))
-    await world.until(lambda: holds_only_an_empty_directory(world))
+    await assert_nothing_leaks(world, heir, top, final)
 
 
 @simulated(converges=False)
