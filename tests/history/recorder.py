@@ -138,8 +138,11 @@ def _note(call, stat):
 
 def _version_in(stat):
     """As servers know it. The text of one that only settled a failed edit has just half of its id."""
-    is_half = stat.last_change != stat.version
-    return stat.sequence, Header.parse(stat.header).id.hex() if is_half else stat.version
+    if stat.last_change == stat.version:
+        return stat.sequence, stat.version
+    whole = Header.parse(stat.header).id.hex()
+    assert whole != stat.last_change and stat.version == whole[:32] + stat.last_change[:32]
+    return stat.sequence, whole
 
 
 def version_of(version):
