@@ -8,7 +8,7 @@ from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.refusal import Reason
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
-from tenfold.protocol.wire.messages import Look, Refused, Write
+from tenfold.protocol.wire.messages import Announce, Look, Refused, Write
 from tenfold.protocol.wire.sync_messages import GetStates
 from tests.simulation.by_hand import Hand
 from tests.simulation.liars import Liar
@@ -103,14 +103,15 @@ async def test_a_version_that_four_had_before_a_rivals_claim_is_read_at_once_whe
     assert await reader.read() == b"unfinished!"
 
 
+@pytest.mark.parametrize("noticed", [False, True])
 @simulated()
-async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world):
+async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world, noticed):
     """The six are three liars and three that missed the save."""
     file, holders = await unrepaired_file(world)
     for server in holders[:3]:
         Liar(server, world.random, ["pretend"])
-    world.lose_notices()
-    world.hold(Write, targets=holders[3:6])
+    world.lose_notices(where=lambda _: not noticed)
+    world.hold(Write, Announce, targets=holders[3:6])
     await file.append(b"A")
     reader = await world.device().open(file.cap)
     first = world.hold(Look, targets=holders[6:])
@@ -123,8 +124,11 @@ async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world):
             reader.device.grid.peers.link(server.key).reset()
 
     await reader.device.run(fail_dials())
-    with pytest.raises(UnavailableError):  # Only four admit to the save, so it is not known to stay.
-        await reading
+    if noticed:
+        assert await reading == b"_A"
+    else:
+        with pytest.raises(UnavailableError):  # Only four admit to the save, so it is not known to stay.
+            await reading
     world.calm()
     assert await reader.read() == b"_A"
 
