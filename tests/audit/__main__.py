@@ -87,7 +87,7 @@ def check(options):
     print(f"the calm steps took {max((each.end for each in calm), default=0) - (calm[0].start if calm else 0):.0f} s")
     print(f"{turns.overlapping(operations)} versions were sent before the one ahead of them was confirmed")
     reads = [each for each in operations if (each.action, each.outcome) == ("read", "done")]
-    firm = staying.firm(reads, [each for each in operations if each.action == "narrow"], options.skew_s)
+    firm = staying.firm(reads, operations, options.skew_s)
     print(f"{len(firm)} of {len(reads)} reads had seven witnesses in reach for certain")
     print(f"{sum(bool(each.health and each.health['damaged']) for each in operations)} checks met incomplete shares")
     violations = checker.check(operations, options.skew_s)

@@ -71,7 +71,7 @@ class _File:
         self.writes = {operation.name: operation for operation in self.all if operation.action == "write"}
         self.saves, self.reads, self.follows, self.checks = map(self._done, ("write", "read", "follow", "check"))
         self.final = next((read for read in reversed(self.reads) if read.calm == "final"), None)
-        self.firm = staying.firm(self.reads, [each for each in operations if each.action == "narrow"], skew_s)
+        self.firm = staying.firm(self.reads, operations, skew_s)
 
     def _done(self, action):
         return [operation for operation in self.all if (operation.action, operation.outcome) == (action, "done")]

@@ -1,7 +1,7 @@
 """With seven witnesses in reach a read returns only a version that stays, and a second reader never sees less.
 
 A read is *firm* unless an exception in docs/reading.md may apply: it overlapped a spell in which more than three
-servers were harmed, or it took the 3 s after which a reader settles for less.
+servers were harmed, or there are liars and it took the 3 s after which a reader trusts four holders.
 """
 
 import bisect
@@ -14,11 +14,13 @@ from tests.audit.contents import FIRST
 SETTLES_S = 3
 
 
-def firm(reads, spells, skew_s):
+def firm(reads, operations, skew_s):
+    spells = [each for each in operations if each.action == "narrow"]
+    limit_s = SETTLES_S if any(each.action == "lie" for each in operations) else math.inf
     return [
         read
         for read in reads
-        if read.end - read.start < SETTLES_S
+        if read.end - read.start < limit_s
         and not any(spell.start - skew_s < read.end and read.start < spell.end + skew_s for spell in spells)
     ]
 
