@@ -15,5 +15,7 @@ which `check` and the audit tell apart. A list of the earlier stand-ins is bound
 
 **Cost.** A 0.4.0 device that is handed such a text reports a conflict.
 
+The audit on a grid that mixed both releases took the two texts of one version for two versions. It now compares their first 32 digits.
+
 **Test.** `tests/simulation/test_own_outcomes.py`: `test_a_retry_with_the_same_condition_works_after_any_number_of_refusals`, until now an
 expected failure. The history's recorder takes such a version's id from its header.

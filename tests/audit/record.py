@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 
 FILES = "files.json"
 FAR_WAYS = ("far", "sharer")
+_SHARED_DIGITS = 32
+"""Of a version. In one that only settled a failed edit, release 0.4.0 gives other digits after these."""
 
 
 @dataclass
@@ -94,5 +96,8 @@ def load(folder):
             if "same" in fields:
                 earlier = last.get(operation.file, [])[: fields.pop("same")]
                 last[operation.file] = fields["names"] = earlier + fields["names"]
+            for stamp in fields, *([health, *health["servers"]] if (health := fields.get("health")) else ()):
+                if stamp.get("version"):
+                    stamp["version"] = stamp["version"][:_SHARED_DIGITS]
             vars(operation).update(fields)
     return sorted(operations.values(), key=lambda operation: operation.start)
