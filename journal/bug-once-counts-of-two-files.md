@@ -15,5 +15,9 @@ entry would fill the record of a file that is often replaced, and refuse new nam
 **Left.** A header is bounded, so a name that makes no edit through nine such renames, or while 62 newer entries come, is forgotten. Its next
 number then gives an error, unless it repeats number 1.
 
+**A first layout was wrong.** It had the file's own entries first, and kept counts whose salt had gone. An independent tester of the fix showed that
+55 renames filled the record, and that a name which a 0.4.0 device then added at the end was cut off, so that its repeat was applied twice.
+Each salt now goes with its counts, and the file's own come last (`test_inherited_counts_do_not_pile_up_and_leave_the_end_to_the_files_own`).
+
 **Test.** `tests/simulation/test_replaced_files.py`: `test_a_file_with_counts_of_its_own_also_takes_over_those_of_the_one_that_it_replaces`,
 until now an expected failure, and the two after it.

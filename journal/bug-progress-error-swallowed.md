@@ -8,4 +8,7 @@ Found by an independent tester of saving, as a lead.
 
 **Fix.** The first exception cancels the save, and the call raises it. As with any cancelled call, the edit may still take effect.
 
+The fix at first left a new file charged for good if the callback of `grid.create` raised at 100%, as an independent tester of it showed.
+That file is now deleted, as after a cancelled call.
+
 **Test.** `tests/simulation/test_callers_objects.py`, the first. Both cases failed without the fix.

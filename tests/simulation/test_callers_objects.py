@@ -1,5 +1,6 @@
 """What a caller passes to a save: streams that are not quite files, and callbacks that raise."""
 
+import asyncio
 import io
 import mmap
 import tarfile
@@ -30,6 +31,20 @@ async def test_what_a_progress_callback_raises_ends_the_upload_and_reaches_the_c
         await getattr(file, how)(world.random.randbytes(LARGE), progress=progress)
     await file.append(b"next")
     assert await file.read() == b"next"
+
+
+@simulated(converges=False)
+async def test_a_creation_that_its_callback_ends_at_the_last_moment_leaves_nothing_charged(world):
+    device = world.device()
+
+    def progress(done, total):
+        if done == total:
+            raise StopError
+
+    with pytest.raises(StopError):
+        await device.run(device.grid.create(world.random.randbytes(LARGE), progress=progress))
+    await asyncio.sleep(60)
+    assert (await device.run(device.grid.usage())).used_bytes == 0
 
 
 @simulated()

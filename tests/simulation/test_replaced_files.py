@@ -5,7 +5,8 @@ import itertools
 
 import pytest
 
-from tenfold.client.write.once import MAX_NAMES
+from tenfold.client.write import once
+from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Write
 from tests.simulation.splicing import opened
@@ -22,10 +23,10 @@ class Log:
         self.cap = await device.run((self.folder / "log").cap())
         return self
 
-    async def rotate(self, once=None):
+    async def rotate(self, edit=None):
         new = await self.device.run((self.folder / "new").create(b""))
-        if once:
-            await self.device.run(new.append(b"own", once=once))
+        if edit:
+            await self.device.run(new.append(b"own", once=edit))
         await self.device.run((self.folder / "new").rename(self.folder / "log"))
 
 
@@ -78,7 +79,7 @@ async def test_a_file_with_counts_of_its_own_also_takes_over_those_of_the_one_th
     log = await Log().make(world)
     file = await opened(world, log.cap)
     await file.append(b"a", once="till:1")
-    await log.rotate(once="shop:1")
+    await log.rotate("shop:1")
     assert (await file.append(b"a", once="till:1")).repeated
     assert (await file.append(b"b", once="shop:1")).repeated
     assert not (await file.append(b"c", once="till:2")).repeated
@@ -92,7 +93,7 @@ async def test_a_files_own_count_holds_over_that_of_the_one_that_it_replaces(wor
     file = await opened(world, log.cap)
     for number in 1, 2, 3:
         await file.append(b"a", once=f"editor:{number}")
-    await log.rotate(once="editor:1")
+    await log.rotate("editor:1")
     assert not (await file.append(b"!", once="editor:2")).repeated
     assert await file.read() == b"own!"
 
@@ -103,10 +104,22 @@ async def test_a_count_in_use_outlasts_many_files_with_counts_of_their_own(world
     file = await opened(world, log.cap)
     for number in range(1, 13):
         assert not (await file.append(b"a", once=f"till:{number}")).repeated
-        await log.rotate(once="editor:1")
+        await log.rotate("editor:1")
         assert (await file.append(b"a", once=f"till:{number}")).repeated
-    for name in range(MAX_NAMES - 1):  # What it has inherited takes no room from new names.
+    for name in range(once.MAX_NAMES - 1):  # What it has inherited takes no room from new names.
         await file.append(b"", once=f"{name}:1")
+
+
+@simulated(converges=False)
+async def test_inherited_counts_do_not_pile_up_and_leave_the_end_to_the_files_own(world):
+    """Release 0.4.0 adds its names at the end, and counts every entry toward its limit."""
+    log = await Log().make(world)
+    file = await opened(world, log.cap)
+    for _ in range(12):
+        await log.rotate("editor:1")
+    record = Header.parse((await file.append(b"", once="editor:2")).header).section(Tag.ONCE)
+    numbers = [last for _, last, _ in once._entries_in(record)]
+    assert (len(numbers), numbers[-2:]) == (9, [0, 2])
 
 
 @simulated(converges=False)

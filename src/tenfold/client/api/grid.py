@@ -25,6 +25,7 @@ from tenfold.client.read.finder import Finder
 from tenfold.client.write.announcer import Announcer
 from tenfold.config.device import load_device
 from tenfold.config.keys import add_checksum
+from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES
@@ -67,7 +68,9 @@ class Grid:
         try:
             with contextlib.nullcontext() if cap else preparing():
                 await file.create(data, progress, new_key=not cap)
-        except asyncio.CancelledError:
+        except TenfoldError:
+            raise
+        except (asyncio.CancelledError, Exception):  # A `progress` callback may raise anything.
             if not cap:
                 self.chores.start(file.cap, "", lambda: file.delete(missing_ok=True))
             raise

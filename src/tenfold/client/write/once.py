@@ -33,7 +33,7 @@ _ENTRY = struct.Struct(">8sIq")
 """A salted hash of the name, its last number, and the offset at which that edit appended.
 
 For any other edit the last is -1 less the sequence number of its version. Release 0.4.0 wrote -1.
-An entry with the number 0 holds the salt of a replaced file."""
+An entry with the number 0 holds the salt of a replaced file, and follows that file's entries."""
 _ID = re.compile(r"(.+):([0-9]{1,9})")
 
 Apply = Callable[[Draft], Awaitable[object]]
@@ -69,46 +69,47 @@ class AlreadyApplied(Exception):
 class _Record:
     salt: bytes
     own: Counts = dataclasses.field(default_factory=dict)
-    older_salts: list[bytes] = dataclasses.field(default_factory=list)
-    older: Counts = dataclasses.field(default_factory=dict)
-    """From replaced files that had other salts. These give way to its own when the record is full."""
+    older: dict[bytes, Counts] = dataclasses.field(default_factory=dict)
+    """By salt, those of replaced files, the latest first. They give way to its own when the record is full."""
 
     @classmethod
     def parse(cls, section: bytes, read_key: bytes) -> "_Record":
         record = cls(_masked(section[:_SALT_BYTES], read_key))
         for name, last, place in _entries_in(section):
-            if not last:
-                record.older_salts.append(record._hidden(name + place.to_bytes(8, signed=True)))
+            if last:
+                record.own[name] = last, place
             else:
-                (record.older if record.older_salts else record.own)[name] = last, place
+                record.older[record._hidden(name + place.to_bytes(8, signed=True))], record.own = record.own, {}
         return record
 
     def section(self, read_key: bytes) -> bytes:
-        salts = ((salt[:8], (0, int.from_bytes(salt[8:], signed=True))) for salt in map(self._hidden, self.older_salts))
-        older = [*salts, *self.older.items()][: max(0, _NAMES_BESIDE_FORMER - len(self.own))] if self.older else []
-        entries = (_ENTRY.pack(name, *count) for name, count in (*self.own.items(), *older))
-        return _masked(self.salt, read_key) + b"".join(entries)
+        """Its own come last, where release 0.4.0 adds new names."""
+        entries: list[tuple[bytes, tuple[int, int]]] = []
+        for salt, counts in list(self.older.items())[:_MAX_OLDER_SALTS]:
+            if (room := _NAMES_BESIDE_FORMER - len(self.own) - len(entries) - 1) > 0:
+                hidden = self._hidden(salt)
+                entries += [*list(counts.items())[:room], (hidden[:8], (0, int.from_bytes(hidden[8:], signed=True)))]
+        packed = (_ENTRY.pack(name, *count) for name, count in (*entries, *self.own.items()))
+        return _masked(self.salt, read_key) + b"".join(packed)
 
     def take(self, name: str) -> tuple[bytes, int, int]:
         """The name's key, last number and place. Its count leaves the record, to be put among its own."""
         text = name.encode(errors="surrogatepass")
-        keys = [tagged_hash("once-name", salt + text)[:8] for salt in (self.salt, *self.older_salts)]
-        found = [counts.pop(key) for key in keys for counts in (self.own, self.older) if key in counts]
+        keys = [tagged_hash("once-name", salt + text)[:8] for salt in (self.salt, *self.older)]
+        found = [counts.pop(key) for key in keys for counts in (self.own, *self.older.values()) if key in counts]
         return keys[0], *(found[0] if found else (0, -1))
 
-    def raise_to(self, counts: Counts, *, as_own: bool) -> None:
+    def raise_to(self, counts: Counts, salt: bytes) -> None:
         """Take the higher counts of another file, whose sequence numbers mean nothing here."""
+        unknown = self.own if salt == self.salt else self.older.setdefault(salt, {})
         for name, (last, place) in counts.items():
-            is_own = name in self.own or (as_own and name not in self.older and len(self.own) < MAX_NAMES)
-            names = self.own if is_own else self.older
-            if last > names.get(name, (0, 0))[0]:
+            names = next((known for known in (self.own, *self.older.values()) if name in known), unknown)
+            if last > names.get(name, (0, 0))[0] and (name in names or len(names) < MAX_NAMES):
                 names[name] = last, max(place, -1)
 
     def inherit(self, former: "_Record") -> None:
-        salts = dict.fromkeys((*self.older_salts, former.salt, *former.older_salts))
-        self.older_salts = [salt for salt in salts if salt != self.salt][:_MAX_OLDER_SALTS]
-        self.raise_to(former.own, as_own=former.salt == self.salt)
-        self.raise_to(former.older, as_own=False)
+        for salt, counts in (former.salt, former.own), *former.older.items():
+            self.raise_to(counts, salt)
 
     def keep_in(self, draft: Draft) -> None:
         draft.sections[Tag.ONCE] = self.section(draft.spool.key)
@@ -154,7 +155,7 @@ def only_once(edit_id: str, apply: Apply, find: FindHeader) -> Apply:
 
     async def checked(draft: Draft) -> object:
         record = _Record.parse(draft.sections.get(Tag.ONCE, b""), draft.spool.key)
-        record.raise_to(await _former_counts(draft, find), as_own=not record.older_salts)
+        record.raise_to(await _former_counts(draft, find), next(iter(record.older), record.salt))
         key, last, place = record.take(name)
         if number <= last:
             raise AlreadyApplied(draft.base, place if number == last else -1)
