@@ -137,3 +137,22 @@ async def test_survivors_do_not_report_lost_disks_while_the_others_join_a_new_er
     assert not any(server.server.membership.seat(file.cap.index).awaits_disks for server in holders[7:])
     joining.release()
     await making
+
+
+@pytest.mark.parametrize("room_returns", [False, True])
+@simulated(converges=False)
+async def test_saves_wait_while_the_log_has_no_room_and_the_real_disks_still_count(world, room_returns):
+    old, new, content, disks = await saved_meanwhile(world, 8)
+    for server in disks:
+        server.key_drive.fill()
+    assert isinstance(await unrecorded(world, new, "append", b"?"), TenfoldError)
+    for server in disks:
+        assert (await server.run(server.server.reporter.status())).disk_stalled_ms > 10_000
+    if room_returns:
+        for server in disks:
+            server.key_drive.make_room()
+        await asyncio.sleep(5)
+        assert not isinstance(await unrecorded(world, new, "append", b"."), Exception)
+    await put_back(world, disks)
+    assert await unrecorded(world, old, "read") == b"old"
+    assert await unrecorded(world, new, "read") == content + b"." * room_returns

@@ -77,7 +77,7 @@ class Reporter:
             disk_bytes=store.used_bytes + store.free_bytes,
             list_bytes=store.row_bytes,
             list_limit_bytes=self._quota.max_row_bytes,
-            disk_stalled_ms=int(store.stalled_s * 1000),
+            disk_stalled_ms=int(max(store.stalled_s, membership.guard.stalled_s) * 1000),
             groups=len(groups),
             connections=len(self._connections.admitted),
             files_by_shares=repair.files_by_shares,

@@ -135,7 +135,7 @@ class Parts:
         self.accepted_bytes += size
 
     def _may_use_ballast(self, file: File, delta: Delta, size: int) -> bool:
-        """A name must be removed before its file is deleted, and that is a small edit in place. A quarter stays."""
+        """A name must be removed before its file is deleted, and that is a small edit in place. Deleting needs the rest."""
         if size <= self._allowance_bytes or size > SMALL_EDIT_BYTES or self.free_bytes >= size or self.volume.full:
             return False
         base = file.state.copy(delta.base or b"", delta.share)
@@ -143,7 +143,7 @@ class Parts:
         room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - self._promised_bytes
         if self.capacity_bytes is not None:
             room = min(room, self.capacity_bytes - self.used_bytes)
-        return bool(in_place) and room - size > ballast_for(self.packs.live_bytes) // 4
+        return bool(in_place) and room - size > ballast_for(self.packs.live_bytes) * 5 // 8
 
     # ---- Changes ----
 

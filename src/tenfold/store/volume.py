@@ -346,7 +346,9 @@ class Volume:
     async def fill_ballast(self, live_bytes: int) -> None:
         """Hold room for recording deletions after some other program has filled the disk."""
         wanted, held = ballast_for(live_bytes), self.ballast_bytes
-        if held * 2 <= wanted and max(held * 2, MIN_BALLAST_BYTES) <= (room := self.disk.free_bytes() // 4):
+        if (larger := held * 8 // 7) <= wanted and max(larger, MIN_BALLAST_BYTES) <= (
+            room := self.disk.free_bytes() // 4
+        ):
             self.ballast_bytes = wanted = min(wanted, room)
             with suppress(DiskFullError):
                 for offset in range(held, wanted, JOB_BYTES):

@@ -130,19 +130,22 @@ class KeyNotes:
             self._unwritten.append(framed(entry))
 
     async def write(self) -> None:
-        """Afterwards it outlives the process, but not yet a power cut. Only one call at a time."""
-        disk, name, offset, frames = self._disk, _LOGS[self._log], self._written_bytes, self._unwritten
-        record, self._written = self._record(), self.progress
-        self._written_bytes, self._unwritten = offset + sum(map(len, frames)), []
+        """Afterwards it outlives the process, but not yet a power cut. Only one call at a time. It may be repeated."""
+        disk, name, offset, unwritten = self._disk, _LOGS[self._log], self._written_bytes, self._unwritten
+        record, frames, self._written = self._record(), unwritten.copy(), self.progress
 
         def write() -> None:
+            disk.write(_RECORD, 0, record)
             if frames:
                 disk.write(name, offset, *frames)
-            disk.write(_RECORD, 0, record)
 
         await disk.run(write)
-        if frames and self._written_bytes > 2 * self._condensed_bytes + SLACK_BYTES:
-            await self._condense()
+        if frames and self._unwritten is unwritten:
+            self._written_bytes += sum(map(len, frames))
+            del unwritten[: len(frames)]
+            free_bytes = disk.free_bytes()
+            if 2 * self._condensed_bytes + min(SLACK_BYTES, free_bytes // 4) < self._written_bytes < free_bytes:
+                await self._condense()
 
     async def _condense(self) -> None:
         disk, missing, length = self._disk, self.missing, self._written_bytes

@@ -21,6 +21,7 @@ from tenfold.protocol.membership.rollback import Age, Missing, Point, Progress, 
 from tenfold.server.membership.key_notes import Changed, Joined, KeyNotes, Swapped
 from tenfold.store.disk import Disk
 from tenfold.store.store import DiskFullError, Store, StoreError
+from tenfold.store.volume import NO_SPACE, RETRY_S
 
 log = logging.getLogger(__name__)
 
@@ -73,6 +74,7 @@ class RollbackGuard:
         self._heard, self._files_changed = asyncio.Event(), asyncio.Event()
         self._noted_change = self._logged_to = self._found.files.changes
         self._writing = asyncio.Lock()
+        self._full_since: float | None = None
         self.logged = asyncio.Event()
         """Set when the log has grown or ended."""
         self.has_given_up = False
@@ -290,8 +292,8 @@ class RollbackGuard:
                 await asyncio.sleep(LOGGING_SYNC_GAP_S if self.is_logging else SYNC_GAP_S)
 
         try:
+            await self._write()
             async with self._writing:
-                await self._notes.write()
                 await self._notes.trim()
             await together((write(), sync()), 2)
         except OSError as error:
@@ -300,8 +302,27 @@ class RollbackGuard:
     async def _write(self) -> None:
         async with self._writing:
             self._unwritten.clear()
-            await self._notes.write()
+            while not await self._try_to_write():
+                await asyncio.sleep(RETRY_S)
         self._unsynced.set()
+
+    async def _try_to_write(self) -> bool:
+        """Saves wait for room, since giving the log up would cost all the files on the missing folder."""
+        try:
+            await self._notes.write()
+        except OSError as error:
+            if not (self.is_logging and error.errno in NO_SPACE):
+                raise
+            if self._full_since is None:
+                log.error("the server's own folder is full; waiting for room", extra={"cause": str(error)})
+                self._full_since = self._host.now()
+            return False
+        self._full_since = None
+        return True
+
+    @property
+    def stalled_s(self) -> float:
+        return 0.0 if self._full_since is None else self._host.now() - self._full_since
 
     async def _give_up(self, error: OSError) -> None:
         log.error("cannot keep notes in the server's own folder", extra={"cause": str(error)})
