@@ -11,6 +11,9 @@ then preferred that server's quotas and addresses, and undid a recall. Two copie
 One server, the same for everyone, gets a roster first and so decides a race. `publish` looks again afterwards, and `status` fails while there is a rival.
 The folder keeps its last 100 rosters, so that a merge keeps what only one side has changed.
 
+The first version let a key back in that one copy had recalled and shut out again, as an independent tester found. A recall now stands only if the other
+line's rosters are all at hand, and none has done that.
+
 **Cost.** Two more rounds for `publish`, and the folder `earlier/`.
 
 **Test.** `tests/operations/test_rival_rosters.py`

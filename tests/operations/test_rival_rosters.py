@@ -31,9 +31,25 @@ def test_what_only_one_copy_has_changed_outlasts_catching_up(keeper, tmp_path, s
     own, grid = (other, one) if swapped else (one, other)
 
     own.catch_up(grid.roster, grid.roster_raw)
-    assert own.server("mill").key not in own.roster.barred and own.server("mill").retired
+    assert own.server("mill").retired
+    assert (own.server("mill").key not in own.roster.barred) == swapped, "the other copy may have shut it out again"
     assert [own.roster.quotas[own.member(name).key] for name in ("Ida", "Kit")] == [2, 3]
     assert (own.server("barn").zone, own.server("barn").contact) == ("north", "Lee")
+
+
+@pytest.mark.parametrize("swapped", [False, True])
+def test_a_server_that_one_copy_has_shut_out_again_stays_out(keeper, tmp_path, swapped):  # noqa: F811
+    keeper.admit([offer("mill", 101)])
+    gone = [replace(keeper.server("mill"), retired=True)], [keeper.server("mill").key]
+    keeper.change_servers(*gone)
+    one, other = keeper, copy_of(keeper, tmp_path / "other")
+    for copy in one, other:
+        copy.recall("mill")
+    one.change_servers(*gone)
+    own, grid = (other, one) if swapped else (one, other)
+
+    own.catch_up(grid.roster, grid.roster_raw)
+    assert own.server("mill").key in own.roster.barred
 
 
 def test_a_stray_server_does_not_keep_a_roster_from_the_others(make_grid, tmp_path):

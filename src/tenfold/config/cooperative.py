@@ -183,7 +183,7 @@ class Cooperative:
                 serial = max(own.serial, grid.serial) + 1
                 rekeyed.append(member)
             device_keys[member] = Signer(self._device_seed(member, serial)).key
-        self._sign(balanced(merged(own, grid, device_keys, os.urandom(KEY_BYTES), self._earlier(parted, grid))))
+        self._sign(balanced(merged(own, grid, device_keys, os.urandom(KEY_BYTES), self._earlier(parted))))
         return rekeyed
 
     def _with_offers(self, offers: Sequence[Offer]) -> tuple[ServerEntry, ...]:
@@ -239,12 +239,11 @@ class Cooperative:
         write_private(self.path / ROSTER_FILE, raw)
         self.roster, self.roster_raw = roster, raw
 
-    def _earlier(self, serial: int, grid: Roster) -> Roster | None:
-        """The roster with that serial from which both this folder's and `grid` descend, if it has been kept."""
-        if not (path := self.path / EARLIER_FOLDER / f"roster-{serial:09}").exists():
-            return None
-        roster, _ = read_roster(path, self.roster.cooperative)
-        return roster if (serial, roster.mark) in self.roster.line & grid.line else None
+    def _earlier(self, since_serial: int) -> list[Roster]:
+        paths = (
+            self.path / EARLIER_FOLDER / f"roster-{serial:09}" for serial in range(since_serial, self.roster.serial)
+        )
+        return [read_roster(path, self.roster.cooperative)[0] for path in paths if path.exists()]
 
     def _keep_members(self, members: list[Member]) -> None:
         write_members(self.path / MEMBERS_FILE, members)

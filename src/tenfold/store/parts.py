@@ -135,7 +135,7 @@ class Parts:
         self.accepted_bytes += size
 
     def _may_use_ballast(self, file: File, delta: Delta, size: int) -> bool:
-        """A name must be removed before its file is deleted, and that is a small edit in place. Deleting needs the rest."""
+        """Removing a name is a small edit in place. Deleting, and cleaning up after that, need most of the ballast."""
         if size <= self._allowance_bytes or size > SMALL_EDIT_BYTES or self.free_bytes >= size or self.volume.full:
             return False
         base = file.state.copy(delta.base or b"", delta.share)

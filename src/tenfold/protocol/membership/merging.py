@@ -5,7 +5,7 @@ tell what that is, and the result shuts out whoever either shuts out. A server t
 on signing in the other, so it ends only with the result.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -21,14 +21,19 @@ def parted_at(one: Roster, other: Roster) -> int:
 
 
 def merged(
-    own: Roster, grid: Roster, device_keys: Mapping[bytes, bytes], salt: bytes, base: Roster | None = None
+    own: Roster, grid: Roster, device_keys: Mapping[bytes, bytes], salt: bytes, earlier: Sequence[Roster] = ()
 ) -> Roster:
-    """A roster that continues both, which parted at `base`. Where both may have changed a value, `grid` counts."""
+    """A roster that continues both. Where both may have changed a value, `grid` counts.
+
+    `earlier` are those of their ancestors that are at hand.
+    """
+    parted, common = parted_at(own, grid), own.line & grid.line
+    base = next((one for one in earlier if one.serial == parted and (parted, one.mark) in common), None)
     servers = [
         _entry(own.by_key.get(server.key, server), server, base.by_key.get(server.key) if base else None)
         for server in grid.servers
     ]
-    recalled = base.barred - (own.barred & grid.barred) if base else frozenset()
+    recalled = _recalled(base, own, grid, earlier) | _recalled(base, grid, own, earlier) if base else frozenset()
     quotas = {key: quota for key, quota in grid.quotas.items() if not base or base.quotas.get(key) != quota}
     for server in own.servers:
         if server.key not in grid.by_key:
@@ -52,6 +57,14 @@ def merged(
     return replace(
         roster, ancestors=tuple(sorted(own.line | grid.line)), traced_from=max(own.traced_from, grid.traced_from)
     )
+
+
+def _recalled(base: Roster, by: Roster, other: Roster, earlier: Sequence[Roster]) -> frozenset[bytes]:
+    """The keys that one line has let back in, if the other cannot have done so too and then shut them out again."""
+    at_hand = {(one.serial, one.mark): one for one in (*earlier, other)}
+    if not (since := other.line - base.line) <= at_hand.keys():
+        return frozenset()
+    return (base.barred - by.barred).intersection(*(at_hand[name].barred for name in since))
 
 
 def _entry(own: ServerEntry, grid: ServerEntry, base: ServerEntry | None) -> ServerEntry:
