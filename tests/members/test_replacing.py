@@ -55,13 +55,15 @@ async def test_a_link_may_have_the_only_key_of_its_file():
     assert await home.files() == {"f": "text", "link": "text"}
 
 
-def test_a_full_quota_does_not_prevent_the_move(shared_grid):
+def test_a_full_quota_neither_prevents_the_move_nor_costs_any_trash(shared_grid):
     member = Member(shared_grid, "mover", quota="1 MB")
     top = member("mkdir").text
-    for name, content in ("old", os.urandom(900_000)), ("new", b"other"):
+    for name, content in ("old", os.urandom(300_000)), ("new", b"other"), ("thesis", os.urandom(600_000)):
         member("put", "-", f"{top}/{name}", stdin=content)
+    member("rm", f"{top}/thesis")
     member("mv", "-f", f"{top}/new", f"{top}/old")
     assert (member("ls", top).text, member("get", f"{top}/old").text) == ("old", "other")
+    member("trash", "restore", f"{top}/thesis")
 
 
 @pytest.mark.xfail(strict=True, reason="only a copy can go to the trash, and that would hold the rename up")

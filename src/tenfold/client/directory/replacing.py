@@ -49,5 +49,5 @@ async def _trash_copy(holder: Upkeep, old: Entry) -> None:
     if content:
         copy = Entry.for_cap(old.name, WriteCap(session.peers.host.random.randbytes(KEY_BYTES)), old.mode, owned=True)
         async with holder.expecting(copy) as arrival:
-            await arrival.file.create(content, None, new_key=True)
+            await arrival.file.create(content, None, new_key=True, sections={})  # No trash gives way for it.
             await holder.edit(trash)

@@ -1,0 +1,9 @@
+# Near a full quota, `mv -f` deleted a removed tree to make room for its copy
+
+**Found by:** an independent tester of the fixes to names.
+
+**Cause:** The fix in `bug-rename-skips-trash.md` made its copy as an ordinary save, for which the trash gives way.
+
+**Fix:** Nothing gives way for that copy. Without room it is not made.
+
+**Test:** `tests/members/test_replacing.py`, `test_a_full_quota_neither_prevents_the_move_nor_costs_any_trash`.
