@@ -9,6 +9,6 @@
 **Fix:** A copy that makes its target keeps a note in the device's folder until it has got to its end. The same command then goes on
 with that copy.
 
-**Cost:** None. A repeat on another device, or with a read-only folder, still needs `SOURCE/.`.
+**Cost:** None. A repeat on another device, with a read-only folder, or onto a disk that keeps no times of birth, still needs `SOURCE/.`.
 
 **Test:** `tests/members/test_repeated_copies.py`.

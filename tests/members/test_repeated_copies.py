@@ -10,8 +10,9 @@ from tenfold.cli import copying
 from tenfold.errors import UnavailableError
 
 
+@pytest.mark.parametrize("replaced", [False, True], ids=["the same", "another directory"])
 @pytest.mark.parametrize("side", ["local", "grid"])
-def test_it_goes_on_where_it_was_and_a_later_copy_goes_inside(shared_grid, tmp_path, monkeypatch, side):
+def test_it_goes_on_only_in_the_directory_that_it_made(shared_grid, tmp_path, monkeypatch, side, replaced):
     async def cut_off(*_):
         raise UnavailableError("cut off")
 
@@ -33,7 +34,14 @@ def test_it_goes_on_where_it_was_and_a_later_copy_goes_inside(shared_grid, tmp_p
     monkeypatch.setattr(copying.Copy, "_copy_files", cut_off)
     with pytest.raises(UnavailableError):
         asyncio.run(begin())
+    if not replaced:
+        cli("cp", "-r", source, new)
+        assert names() == ["f"]
+    elif side == "grid":
+        cli("rm", new)
+        cli("mkdir", new)
+    else:
+        (tmp_path / "new").rename(tmp_path / "aside")
+        (tmp_path / "new").mkdir()
     cli("cp", "-r", source, new)
-    assert names() == ["f"]
-    cli("cp", "-r", source, new)
-    assert names() == ["f", "notes", "notes/f"]
+    assert names() == ["f"] * (not replaced) + ["notes", "notes/f"]

@@ -16,7 +16,7 @@ from typing import NamedTuple
 from tenfold.cli.ends import End, GridEnd, Item, LocalEnd
 from tenfold.cli.places import PLACE, SALVAGE, on_grid, shown, source_at
 from tenfold.cli.progress import progress_bar
-from tenfold.cli.unfinished_copies import copying
+from tenfold.cli.unfinished_copies import UnfinishedCopy
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory, Upload
@@ -66,19 +66,19 @@ async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
     inside = await target.is_directory()
     if not inside and (len(sources) > 1 or (arguments.target.endswith("/") and not await sources[0].is_directory())):
         raise NotDirectoryError(f"{target.label} is not a directory")
-    with progress_bar() as progress, ExitStack() as stack:
-        if arguments.recursive and grid.folder and len(sources) == 1 and await sources[0].is_directory():
-            places = [
-                text if _is_on_grid(text) else os.path.abspath(text) for text in (*arguments.sources, arguments.target)
-            ]
-            inside &= not stack.enter_context(copying(grid.folder, places, target_exists=inside))
-        if inside and isinstance(target, GridEnd):
-            await target.load([source.name for source in sources])
+    unfinished = None
+    if arguments.recursive and grid.folder and len(sources) == 1 and await sources[0].is_directory():
+        (text,) = arguments.sources
+        unfinished = UnfinishedCopy(grid.folder, text if _is_on_grid(text) else os.path.abspath(text), target)
+        inside = inside and not await unfinished.is_noted()
+    if inside and isinstance(target, GridEnd):
+        await target.load([source.name for source in sources])
+    with progress_bar() as progress, ExitStack() as sparing:
         for source in sources:  # One that is in the trash must not give way to its own copy.
             for cap in source.caps if isinstance(source, GridEnd) else ():
-                stack.enter_context(grid.trash.sparing(cap))
+                sparing.enter_context(grid.trash.sparing(cap))
         await Copy(progress, recursive=arguments.recursive, salvage=arguments.salvage).run(
-            sources, target, inside=inside
+            sources, target, inside=inside, unfinished=None if inside else unfinished
         )
 
 
@@ -130,7 +130,9 @@ class Copy:
         self._failure: TenfoldError | None = None
         self._skipped: list[tuple[End, Exception]] = []
 
-    async def run(self, sources: list[End], target: End, *, inside: bool) -> None:
+    async def run(
+        self, sources: list[End], target: End, *, inside: bool, unfinished: UnfinishedCopy | None = None
+    ) -> None:
         self._changes_grid = isinstance(target, GridEnd)
         jobs = []
         for source in sources:
@@ -143,10 +145,14 @@ class Copy:
         while jobs:
             self._levels.append([])
             jobs = [job for found in await each(jobs, self._visit, FILES_AT_ONCE) for job in found]
+            if unfinished and len(self._levels) == 1 and self._levels[0]:
+                await unfinished.note()
         await self._copy_files(await self._kept_apart())
         # Symlinks come late, so that nothing is written through one. A directory's time is set after its content.
         for late in (self._symlinks, *reversed(self._levels)):
             await each(late, self._finish, FILES_AT_ONCE)
+        if unfinished and not any(isinstance(why, UnavailableError) for _, why in self._skipped):
+            await unfinished.forget()
         if [end for end, _ in self._skipped] == sources[:1] == sources:
             raise self._skipped[0][1]
         if self._skipped:

@@ -1,33 +1,40 @@
 """Telling the repeat of a `cp -r SOURCE NEW` from a copy into a directory that was there before.
 
-The first run makes NEW, so the same words would then mean NEW/SOURCE. A note in the device folder says otherwise, from
-before NEW is made until a run has got to its end.
+The first run makes NEW, so the same words would then mean NEW/SOURCE. Until a run has got to its end, a note in the
+device folder says which directory it made. Another one that has the same path is no repeat.
 """
 
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
+from tenfold.cli.ends import End, GridEnd
 from tenfold.client.local.tickets import ticket_name
-from tenfold.errors import BadInputError
+from tenfold.frontends.sync.system import identity_at
 
 
-@contextmanager
-def copying(folder: Path, places: list[str], *, target_exists: bool) -> Iterator[bool]:
-    """Gives whether this is a repeat. `places` are the source and the target."""
-    note = folder / (ticket_name(folder, b"\0".join(map(os.fsencode, places))) + ".copying")
-    with suppress(OSError):  # The folder may be read-only.
-        if not target_exists:
-            note.touch(0o600)
-    try:
-        yield target_exists and note.exists()
-    except BadInputError:  # It got to its end, and has named what it could not copy.
-        _forget(note)
-        raise
-    _forget(note)
+class UnfinishedCopy:
+    def __init__(self, folder: Path, source: str, target: End) -> None:
+        self._folder, self._source, self._target = folder, source, target
 
+    async def is_noted(self) -> bool:
+        return bool((note := await self._note()) and note.exists())
 
-def _forget(note: Path) -> None:
-    with suppress(OSError):
-        note.unlink()
+    async def note(self) -> None:
+        with suppress(OSError):  # The folder may be read-only.
+            if note := await self._note():
+                note.touch(0o600)
+
+    async def forget(self) -> None:
+        with suppress(OSError):
+            if note := await self._note():
+                note.unlink()
+
+    async def _note(self) -> Path | None:
+        target = self._target
+        if not await target.is_directory():
+            return None
+        made = (
+            target.file.cap.index.hex() if isinstance(target, GridEnd) else identity_at(os.path.realpath(target.label))
+        )
+        return self._folder / (ticket_name(self._folder, os.fsencode(f"{made}\0{self._source}")) + ".copying")
