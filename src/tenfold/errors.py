@@ -26,6 +26,9 @@ class NotFoundError(UnavailableError):
 class DeletedError(NotFoundError):
     """The file's key has signed that it is deleted."""
 
+    deleted_us = 0
+    """When, by the clock of the device that deleted it, if that is known."""
+
 
 class UnvouchedError(NotFoundError):
     """No holder has the file, but seven of them have lost their disks. Only a new key is certain to have no file."""

@@ -80,7 +80,8 @@ class World:
         self.versions = {}
         self.pointers = {}
         """By index, the section that makes a file a pointer."""
-        self.revived = set()
+        self.revived, self.times_us = set(), {}
+        """Indexes; and the time of a directory by its content, or of a deletion by its index."""
         self.now_s = 10**9
         self.owners, self.quotas = {}, {}
         """By index, the member who is charged; and by member, how many bytes they may store."""
@@ -113,7 +114,9 @@ class MemoryFile:
             self.last_seen = Stat(len(data or b""), sequence, str(sequence))
             if data is not None:
                 return data, sequence
-            raise DeletedError("the file has been deleted")
+            error = DeletedError("the file has been deleted")
+            error.deleted_us = self.grid.world.times_us.get(self.cap.index, 0)
+            raise error
         raise NotFoundError("the file was never made")
 
     def _header(self):
@@ -122,7 +125,8 @@ class MemoryFile:
 
         leads_to, index = self.grid.world.pointers.get(self.cap.index, b""), self.cap.index
         data, version = self._state()
-        header = SimpleNamespace(index=index, version=version, size=len(data), section=section, modified_us=0)
+        header = SimpleNamespace(index=index, version=version, size=len(data), section=section)
+        header.modified_us = self.grid.world.times_us.get(data, 0)
         header.chunks, header.deed = chunk_count(len(data)), pass_of(self.grid.world.owners[index]).raw
         return header
 
@@ -177,6 +181,8 @@ class MemoryFile:
                     self.grid.world.owners[file.cap.index] = self.grid.member
                 if draft.pointer:
                     self.grid.world.pointers[file.cap.index] = draft.pointer
+                if file.cap.directory and draft.data:
+                    self.grid.world.times_us[bytes(draft.data)] = draft.modified_us or draft.header.modified_us
                 return result, await file._save(bytes(draft.data))
 
     def pinned(self, snapshot):
@@ -240,6 +246,7 @@ class MemoryFile:
             return
         if (file.cap.index in self._versions or not missing_ok) and if_version not in (str(file._state()[1]), None):
             raise ConflictError("the file has changed")
+        self.grid.world.times_us[file.cap.index] = self.grid.world.now_s * 10**6
         await file._save(None)
 
 

@@ -190,11 +190,13 @@ async def test_a_name_that_had_been_away_and_come_back_still_owns_its_file():
     assert await home.shown(cap) is None
 
 
-async def test_a_name_can_leave_again_that_an_older_release_has_brought_back():
+@pytest.mark.parametrize("then", [["final f"], ["mv f d/f", "final d/f"]], ids=len)
+async def test_so_does_one_that_an_older_release_has_brought_back(then):
     home = await Household.make("mkdir d", "put f text", "mv f d/f", "mv d/f f")
     await home.session().directory(home.top).edit(lambda rows: rows.swap("f", lambda entry: entry.but(token=0)))
     cap = await home.cap("f")
-    await home.do("mv f d/f", "final d/f")
+    await revive(home, home.top, home.world.versions[home.top.index], reach=home.top)
+    await home.do(*then)
     assert await home.shown(cap) is None
 
 

@@ -75,6 +75,8 @@ class Chores:
         """By directory, the rows that its next chore takes to the trash."""
         self.filed: set[Cap] = set()
         """The directories whose next save is to say that they have a trash. See `missing_trash.py`."""
+        self.revived_us: dict[Cap, int] = {}
+        """For each directory that this session has revived, when its names had last changed."""
         self.settling: list[Cap | None] = []
         """Files whose other names are taken to be real, for one edit. See `pointers.Unsettled`."""
         self.moved_out: dict[str, Callable[[], Awaitable[bool]]] = {}

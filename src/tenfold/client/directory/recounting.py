@@ -21,7 +21,7 @@ from tenfold.client.directory.register import FIRST, Register, first_register
 from tenfold.client.directory.rows import Presence, Rows, presence
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.trashed import Label, trash_cap
 from tenfold.errors import BygoneError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
@@ -44,6 +44,7 @@ async def name_arrivals(session: Session, directory: WriteCap) -> None:
             await rows.set(name, row.without_caps().but(name=name, state=State.NAMED, until_s=0, mover=0, mode=mode))
 
     table = Table(session, directory)
+    session.chores.revived_us[directory] = (await table.file.own_header()).modified_us
     for row in (await table.listing()).hidden:
         if row.state is State.EXPECTED and not row.register and await has_arrived(row):
             await table.edit(partial(name, row))
@@ -81,14 +82,18 @@ async def disown_moved(session: Session, directory: WriteCap) -> None:
     async def disown(entry: Entry) -> None:
         # It may also have gone to the trash first, and been restored.
         registers = [entry.but(register=first_register(cap, entry)) for cap in (directory, trash_cap(directory))]
-        if any(await each(registers, lambda one: Register(session, one).is_made())):
+        # A name that release 0.4.0 has moved back has the first token again. Only the times show that it is back.
+        label = Label.split(entry.name)
+        since_us = 0 if entry.token else max(names_us, label[0].removed_us if label else 0)
+        if any(await each(registers, lambda one: Register(session, one).is_made(since_us=since_us))):
             cap = await lasting_cap(session, entry) or entry.cap
             link = {"cap": cap, "owned": False, "token": 0, "pointers": (), "turning": False, "next_cap": None}
             with suppress(NoSuchEntryError):
                 await _rewrite(session, Edge(directory, entry), **link)
 
     with suppress(NotFoundError, BygoneError):
-        if (await session.file(directory).own_header()).section(Tag.REVIVAL):
+        if (header := await session.file(directory).own_header()).section(Tag.REVIVAL):
+            names_us = session.chores.revived_us.get(directory, header.modified_us)
             await each([one for one in (await Table(session, directory).listing()).entries if one.sole_name], disown)
 
 

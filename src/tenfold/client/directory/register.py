@@ -41,14 +41,14 @@ class Register:
     async def tokens(self) -> list[int]:
         return [token for token in await self._listed() if token >= 0]
 
-    async def is_made(self) -> bool:
-        """Even if it has been deleted since."""
+    async def is_made(self, *, since_us: int = 0) -> bool:
+        """Even if it has been deleted, unless that was before this time."""
         try:
             await self.file.stat()
         except BygoneError:
             return True
         except NotFoundError as error:
-            return isinstance(error, DeletedError)
+            return isinstance(error, DeletedError) and error.deleted_us >= since_us
         return True
 
     async def add(self, token: int, *, new_key: bool, stays: bool) -> int:

@@ -36,7 +36,9 @@ TOO_FEW_SHARES = "the file is unavailable: too few of the servers that answered 
 
 def check_exists(header: Header) -> None:
     if header.deleted:
-        raise DeletedError("the file has been deleted")
+        error = DeletedError("the file has been deleted")
+        error.deleted_us = header.modified_us
+        raise error
 
 
 def absent_error() -> NotFoundError:
