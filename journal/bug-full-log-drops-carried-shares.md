@@ -8,7 +8,8 @@ advised, old and new files were unavailable.
 **Cause.** At 64 MiB the log beside the keys was dropped, with the carried shares, and nothing said so.
 
 **Fix.** The log is condensed to each file's last state, and has no limit. If its disk is full, saves wait and the server shows as stalled:
-another tester lost the old files that way. On any other error the shares stay and `status` warns.
+another tester lost the old files that way. On any other error the shares stay and `status` warns. That count first went out as a boolean,
+so that such a server showed as down.
 
 **Cost.** Nothing ends the double writing where the disks are really gone, but the volunteer: `doctor` and the handbook say how.
 

@@ -2,11 +2,14 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from tenfold.admin.groups import Losses
 from tenfold.errors import TenfoldError
+from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import Endorse
+from tenfold.protocol.wire.status_messages import Status
 from tenfold.server.membership import key_notes
 from tests.simulation.machines import outcome
 from tests.simulation.test_carried_shares import carried, saved_meanwhile
@@ -156,3 +159,24 @@ async def test_saves_wait_while_the_log_has_no_room_and_the_real_disks_still_cou
     await put_back(world, disks)
     assert await unrecorded(world, old, "read") == b"old"
     assert await unrecorded(world, new, "read") == content + b"." * room_returns
+
+
+@simulated(converges=False)
+async def test_a_server_that_has_had_to_give_its_log_up_says_so(world):
+    _, new, _, (server, *_) = await saved_meanwhile(world, 8)
+    server.key_drive.failing_syncs = 100
+    await new.append(b"?")
+    await asyncio.sleep(5)
+    status = msgspec.msgpack.decode(messages.encode(await server.run(server.server.reporter.status())), type=Status)
+    assert Losses.of([status]).stranded and not (await losses(world)).stranded
+
+
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_a_view_that_could_not_be_noted_is_noted_once_there_is_room(world):
+    file, (server, *others) = await stored_everywhere(world, b"old")
+    server.key_drive.fill()
+    await switch_off(others[:2])
+    server.key_drive.make_room()
+    await asyncio.sleep(40)
+    noted = server.key_drive.snapshot()["view-0-0-a"]
+    assert all(holder.key in noted for holder in world.holders(file)) and others[0] not in world.holders(file)

@@ -45,7 +45,7 @@ class Losses(NamedTuple):
     files: int
     """Those from before a new era, which are unavailable."""
     stranded: bool = False
-    """Putting the disks back would take shares of new files away."""
+    """Putting the disks back would take more shares of new files away than they can spare."""
     blank: int = 0
     """Groups in a new era that have no trace of their older files, while the disks may yet return."""
 
@@ -55,7 +55,8 @@ class Losses(NamedTuple):
         groups = {prefix for status in heard for prefix in status.bereft_groups}
         files = sum(dict(sorted(pair for status in heard for pair in status.old_files)).values())  # Each one's most.
         blank = {prefix for status in heard for prefix in status.blank_groups}
-        return cls(len(groups), files, any(status.stranded_files for status in heard), len(blank))
+        stranded = sum(bool(status.stranded_files) for status in heard)
+        return cls(len(groups), files, stranded > min(LIARS, len(heard) // 2), len(blank))
 
     @property
     def headline(self) -> str:

@@ -72,7 +72,7 @@ class Carrier:
 
     @property
     def stranded_files(self) -> int:
-        return max(len(self.left_behind), self._guard.has_given_up)
+        return max(len(self.left_behind), int(self._guard.has_given_up))
 
     def keeping(self, handler: Handler, signed: str) -> Handler:
         """Holds a reply back until the real disk would get all that it tells of, even after a power cut.

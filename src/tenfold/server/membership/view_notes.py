@@ -20,6 +20,7 @@ from tenfold.store.store import Store, StoreError
 log = logging.getLogger(__name__)
 
 _REST_S = 0.1
+_RETRY_S = 30.0
 
 
 def _names(group: Group) -> list[str]:
@@ -66,6 +67,9 @@ class ViewNotes:
                         await self._disk.run(partial(self._write, group, framed(view)))
                 except OSError as error:
                     log.error("cannot keep notes in the server's own folder", extra={"cause": str(error)})
+                    self._unwritten = views | self._unwritten
+                    self._changed.set()
+                    await asyncio.sleep(_RETRY_S)
                 await asyncio.sleep(_REST_S)
 
     def _write(self, group: Group, frame: bytes) -> None:
