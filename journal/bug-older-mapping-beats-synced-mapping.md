@@ -14,6 +14,8 @@ first if it is dirty. `fsync` covers all of them.
 **Weighed in vain.** One inode for every version cannot keep an open file's version. Making the two exclude each other as devices do would lock a
 second SQLite connection out for as long as the first lives. Passing the whole cache back and forth would let one busy reader starve the other.
 A truncation that waited for all of the other's pages stalled against that one's reads, so it now claims only the pages that it cuts.
+The first version of the fix failed 3 of about 40 stress runs, in which a program did not see its own last write. The likely cause is that a page was dropped and read
+again between the kernel's taking a `pwrite` and sending it. A write now first drops its own inode's copy too.
 
 **Cost.** Only such programs pay: six that fought over three pages made about 40% as many calls as on one inode.
 

@@ -184,9 +184,11 @@ def test_a_query_that_pauses_while_the_file_changes_fails(fs, top, pause, reader
             first.read(100)
         fs.grid.path(path).put(table(23_000, ending))
         pause()
-        with fs.open(path) as second, pytest.raises(tenfold.ConflictError):
+        with fs.open(path) as second:
             second.seek(4)
-            second.read(10)
+            for _ in range(2):  # The query's other threads must not read on.
+                with pytest.raises(tenfold.ConflictError):
+                    second.read(10)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing says which query a reader belongs to")

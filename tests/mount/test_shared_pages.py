@@ -1,14 +1,18 @@
 """Lock holders that opened different versions of a file have a kernel cache each, and still see one content."""
 
+import asyncio
 import fcntl
 import mmap
 import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from tenfold.frontends.mount.pages import Pages
 from tests.live_grid import wait_for
 from tests.mount.mounting import at_once, needs_fuse
 from tests.mount.test_faults import servers  # noqa: F401
@@ -119,3 +123,24 @@ def test_a_read_ends_where_another_holder_has_cut_the_file(servers, start_mount,
         finally:
             servers.resume(*range(10))
     assert reading.result() == b"b"
+
+
+def test_a_write_first_drops_a_page_that_its_own_node_may_have_read_since_the_kernel_took_it():
+    """These are the kernel's requests. A mapping would otherwise send the page back later, without the write."""
+    steps = []
+
+    async def invalidate(node, offset, length):
+        steps.append(("drop", node, offset, length))
+
+    async def read_and_write():
+        view = Mock(size=PAGE, write=lambda offset, data: steps.append(("write", offset)))
+        own, other, shared = SimpleNamespace(id=1), SimpleNamespace(id=2), SimpleNamespace(turn=asyncio.Lock())
+        handle = SimpleNamespace(node=own, other_nodes=[other], view=view, shared=shared)
+        pages = Pages(SimpleNamespace(invalidate=invalidate))
+        async with pages.reading(handle, 0, PAGE, cached=True):
+            pass
+        for offset in (5, 6):
+            await pages.write(handle, offset, memoryview(b"x"), mapped=False)
+
+    asyncio.run(read_and_write())
+    assert steps == [("drop", 1, 0, PAGE), ("write", 5), ("write", 6)]

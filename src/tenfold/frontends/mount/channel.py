@@ -80,6 +80,11 @@ class Channel:
             await asyncio.gather(*self._running.values(), return_exceptions=True)
             loop.remove_reader(self._descriptor)
 
+    def stop(self) -> None:
+        """Has `serve` return. Cancelling it could cut off a save, if it had already begun to end."""
+        if not self._ended.done():
+            self._ended.set_result(None)
+
     async def invalidate(self, node: int, offset: int = 0, length: int = 0) -> None:
         """Empties the kernel's cache of a file. It first sends us any dirty pages."""
         await self._notify(kernel.NOTIFY_INVALIDATE_INODE, kernel.INVALIDATE_INODE.pack(node, offset, length))

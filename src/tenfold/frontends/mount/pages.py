@@ -9,7 +9,7 @@ requests wait for each other, because:
 
 - A page that is sent back is taken at once.
 - A read that is still waiting has locked only empty pages, so nobody needs to drop those.
-- A write has locked at most its last page, and is not kept waiting for a page of its own node.
+- A write has locked at most its last page, and waits only briefly for a page of its own node.
 """
 
 import asyncio
@@ -30,6 +30,8 @@ from tenfold.frontends.mount.view import View
 
 _USE_S = 0.002
 """How long a program is given to use a page that it has waited for, before another node's read takes it away."""
+_LOCKED_S = 0.1
+"""A page that is not dropped by then is taken to be locked by the write that waits for it, and so to be empty."""
 _TRUNCATION_S = 5.0
 """The kernel sends no pages back from a node that is being truncated, so two truncations could wait for each other."""
 
@@ -40,8 +42,9 @@ class _Claim:
 
     node: Node
     pages: range
-    is_unfilled: bool = False
-    """It is a read into the cache, and has not been let through yet."""
+    fills: bool = False
+    """It is a read into the cache."""
+    is_let_through: bool = False
     news: Signal = field(default_factory=Signal)
     ended: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -83,12 +86,19 @@ class _Caches:
 
     def is_empty(self, node: Node, pages: range) -> bool:
         """Whether a waiting read shows that the node lacks one of the pages."""
-        return any(one.is_unfilled and one.node is node and one.overlaps(pages) for one in self.claims)
+        return any(
+            one.fills and not one.is_let_through and one.overlaps(pages) for one in self.claims if one.node is node
+        )
 
     def rival(self, claim: _Claim, page: int) -> Node | None:
         """The other node that may have the page."""
         node = self.holders.get(page, claim).node
         return None if node is claim.node or self.is_empty(node, range(page, page + 1)) else node
+
+    def own_reads(self, claim: _Claim) -> set[_Claim]:
+        """Those that have put its pages into its own node's cache."""
+        holders = filter(None, map(self.holders.get, claim.pages))
+        return {one for one in holders if one.fills and one.node is claim.node}
 
     def in_the_way(self, claim: _Claim) -> list[tuple[Node, range]]:
         """The runs of pages that other nodes must drop."""
@@ -126,7 +136,7 @@ class Pages:
             if earlier:
                 await asyncio.sleep(_USE_S)
             await self._clear(caches, claim)
-            claim.is_unfilled = False
+            claim.is_let_through = True
             caches.holders.update(dict.fromkeys(claim.pages if cached else (), claim))
             yield
 
@@ -139,24 +149,24 @@ class Pages:
                 if data:
                     handle.view.write(offset, data)
             return
-        caches, claim = self._caches_of(handle), _Claim(handle.node, range(0))
+        start, tried = handle.view.size if offset is None else offset, set[_Claim]()
+        caches, claim = self._caches_of(handle), _Claim(handle.node, _pages(start, len(data)))
         with caches.claiming(claim):
             while True:
+                await self._clear(caches, claim)
+                await self._drop_own(caches, claim, tried)
                 async with handle.shared.turn:
                     size = handle.view.size
                     start = size if offset is None else offset
                     claim.pages = _pages(start, len(data))
                     caches.announce()
-                    if not caches.in_the_way(claim):
+                    if not caches.in_the_way(claim) and caches.own_reads(claim) <= tried:
                         handle.view.write(offset, data)
                         break
-                await self._clear(caches, claim)
             stop = start + len(data)
             caches.holders.update(dict.fromkeys(range(-(-start // PAGE_BYTES), stop // PAGE_BYTES), claim))
             if stop > size:
                 await self._extend(caches, claim, handle)
-        # The page that took these bytes may have been dropped, and read again, before the write got here.
-        ignore_failure(asyncio.create_task(self._channel.invalidate(handle.node.id, start, len(data))))
 
     async def truncate(self, handle: Handle, size: int) -> None:
         if not handle.other_nodes:
@@ -181,17 +191,23 @@ class Pages:
     async def _clear(self, caches: _Caches, claim: _Claim) -> None:
         while runs := caches.in_the_way(claim):
             for node, pages in runs:
-                await self._take(caches, claim, node, pages)
+                if all(caches.rival(claim, page) is node for page in pages):
+                    await claim.waits_for(self._take(caches, node, pages), unless=partial(caches.is_empty, node, pages))
 
-    async def _take(self, caches: _Caches, claim: _Claim, node: Node, pages: range) -> None:
-        holders = {page: caches.holders[page] for page in pages if caches.rival(claim, page) is node}
-        if len(holders) < len(pages):
-            return
-        dropping = self._channel.invalidate(node.id, pages[0] * PAGE_BYTES, len(pages) * PAGE_BYTES)
-        if await claim.waits_for(dropping, unless=lambda: caches.is_empty(node, pages)):
-            for page, holder in holders.items():
-                if caches.holders.get(page) is holder:
-                    del caches.holders[page]
+    async def _drop_own(self, caches: _Caches, claim: _Claim, tried: set[_Claim]) -> None:
+        """The kernel puts a write's bytes into its page first. That may have been dropped, and read again, since."""
+        if reads := caches.own_reads(claim) - tried:
+            tried |= reads
+            for one in reads:
+                await one.ended.wait()
+            await asyncio.wait([asyncio.create_task(self._take(caches, claim.node, claim.pages))], timeout=_LOCKED_S)
+
+    async def _take(self, caches: _Caches, node: Node, pages: range) -> None:
+        holders = {page: one for page in pages if (one := caches.holders.get(page)) and one.node is node}
+        await self._channel.invalidate(node.id, pages[0] * PAGE_BYTES, len(pages) * PAGE_BYTES)
+        for page, holder in holders.items():
+            if caches.holders.get(page) is holder:
+                del caches.holders[page]
 
     async def _extend(self, caches: _Caches, claim: _Claim, handle: Handle) -> None:
         """Or the kernel would fill the gap with zeros, if a program wrote past what it takes for the end.

@@ -44,9 +44,8 @@ async def serve(grid: Grid, cap: Cap, mountpoint: Path, stop: asyncio.Event, on_
         if await _before(stop, serving):
             await asyncio.to_thread(fusermount.detach, mountpoint)
             await each({handle.node.id for handle in files.handles.values() if handle.writes}, channel.invalidate)
-            serving.cancel()
-        with contextlib.suppress(asyncio.CancelledError):
-            await serving
+            channel.stop()
+        await serving
         await each(list(files.handles.values()), operations.close)
         await files.finish()
         await nodes.close()
