@@ -1,5 +1,6 @@
 """What `tenfold mv -f` replaces goes to the trash."""
 
+import asyncio
 import os
 
 import pytest
@@ -47,6 +48,13 @@ async def test_it_keeps_its_mode_and_its_time():
     await home.do("force new old", "mv old new", "restore old")
     info = await home.path(home.session(), "old").info()
     assert (info.entry.mode, info.mtime_ns) == (0o600, 123)
+
+
+async def test_two_names_of_a_file_may_be_replaced_at_once():
+    home = await Household.make("put a text", "ln a b", "put x one", "put y two")
+    await asyncio.gather(home.do("force x a"), home.do("force y b"))
+    await home.do("mv a x", "restore a")
+    assert await home.files() == {"a": "text", "b": "two", "x": "one"}
 
 
 async def test_a_link_may_have_the_only_key_of_its_file():

@@ -10,7 +10,6 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.read.snapshot import Snapshot, Stat
@@ -29,7 +28,7 @@ async def keep_replaced(source: GridPath, target: GridPath) -> None:
     with suppress(RefusedError), preparing():
         if not old.counted:
             await holder.edit(lambda rows: rows.trash(old))
-        elif not await has_other_names(holder.session, old):
+        else:  # A hard link too, since its other names may be replaced at the same moment.
             await _trash_copy(holder, old)
 
 
