@@ -200,6 +200,29 @@ async def test_so_does_one_that_an_older_release_has_brought_back(then):
     assert await home.shown(cap) is None
 
 
+async def away_and_back_unknown():
+    home = await Household.make("mkdir d", "put d/f text")
+    holder, cap = await home.cap("d"), await home.cap("d/f")
+    version = home.world.versions[holder.index]
+    await home.do("mv d/f f", "mv f d/f")
+    await revive(home, holder, version, reach=home.top)
+    await home.do("final d/f")
+    return await home.shown(cap)
+
+
+async def test_the_member_is_told_of_a_name_that_has_become_a_link(caplog):
+    await away_and_back_unknown()
+    assert caplog.messages[-2:] == [
+        "'f' had been moved, and is now only a link",
+        "CAP/d/f was only a link, so the caps of what it led to still work",
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="the move away leaves a trace, and the move back was on the lost disks")
+async def test_a_name_whose_return_is_lost_too_still_owns_its_file():
+    assert await away_and_back_unknown() is None
+
+
 async def test_a_name_that_had_been_removed_does_not_expire_with_its_entry_in_the_trash():
     home = await Household.make("put f text")
     version = home.world.versions[home.top.index]

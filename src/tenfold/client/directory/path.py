@@ -36,7 +36,7 @@ from tenfold.client.directory.unsharing import Name, Unsharing, own_aliases
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import Data, Progress, putting_back
 from tenfold.errors import BadInputError, NotFoundError, TenfoldError
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, WriteCap
 
 log = logging.getLogger(__name__)
 
@@ -337,6 +337,8 @@ class GridPath:
             with finishing(f"{self} is removed, but its caps may still work"):
                 if final and not await self.grid.trash.settle_names(entry):
                     log.warning("%s is removed, but its caps still work: a move may have given it another name", self)
+            if final and isinstance(entry.cap, WriteCap) and not entry.counted:
+                log.warning("%s was only a link, so the caps of what it led to still work", self)
             return entry
         if isinstance(self.root, str):  # `rm -r home:$UNSET` must not cost a member everything.
             raise PathError(f"{self} is an alias; to delete what it names, remove its cap")

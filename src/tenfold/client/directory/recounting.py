@@ -6,6 +6,7 @@ that two rows own is counted under both, as a hard link. If the other row is out
 register of the move shows that there is one, and the entry becomes a link.
 """
 
+import logging
 from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
@@ -25,6 +26,8 @@ from tenfold.client.directory.trashed import Label, trash_cap
 from tenfold.errors import BygoneError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
+
+log = logging.getLogger(__name__)
 
 
 async def name_arrivals(session: Session, directory: WriteCap) -> None:
@@ -90,6 +93,7 @@ async def disown_moved(session: Session, directory: WriteCap) -> None:
             link = {"cap": cap, "owned": False, "token": 0, "pointers": (), "turning": False, "next_cap": None}
             with suppress(NoSuchEntryError):
                 await _rewrite(session, Edge(directory, entry), **link)
+                log.warning("%r had been moved, and is now only a link", label[1] if label else entry.name)
 
     with suppress(NotFoundError, BygoneError):
         if (header := await session.file(directory).own_header()).section(Tag.REVIVAL):
