@@ -4,9 +4,13 @@ Found by an independent tester of the clients. `rclone moveto` over WebDAV, and 
 
 **Cause.** Both forms are one entry. The program looks the new form up, finds an equal file, and deletes the old form.
 
-**Fix.** The removal is refused if the same thread on a mount, or the same WebDAV client within an hour, has found the name under the other form too.
+**Fix.** The removal is refused if the same process on a mount, or the same WebDAV client with no pause since, has found that file under the other form too.
 The program then fails and the file stays. The tester's script expected exit code 0, so it was run with that check left out.
 
-**Cost.** A program that means to remove a file which it has found under both forms is refused. A program on a mount that looks in one thread and removes in another is not caught.
+**A first fix did harm,** as a second tester found. On a mount it refused every removal under a directory that a thread had seen in both forms, which failed SQLite's
+commits and left git's locks behind, and it missed rclone, which has many threads. Over WebDAV it counted uploads, for an hour, which failed a plain `rclone sync`.
+Now the file itself must have been reached both ways, and what a program has made or uploaded does not count.
+
+**Cost.** A program that means to remove an older file which it has reached by both forms is refused.
 
 **Test.** `tests/mount/test_mistaken_names.py`.

@@ -1,13 +1,15 @@
 """No program loses files because a name looks like a spare one, or a directory looks like a link."""
 
 import os
+import sqlite3
+from contextlib import closing
 
 import pytest
 
 from tenfold.client.directory import moving
 from tenfold.client.directory.register import Register
 from tenfold.errors import TenfoldError, UnavailableError
-from tests.mount.mounting import needs_fuse, sh
+from tests.mount.mounting import at_once, needs_fuse, sh
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 
 COMPOSED, DECOMPOSED = "caf\u00e9", "cafe\u0301"
@@ -22,6 +24,35 @@ def test_rsync_does_not_remove_a_file_whose_name_has_only_changed_its_form(here,
         os.utime(file, (1, 1))
     assert "File exists" in sh(f"rsync -rt --delete-after source/ '{here.path}'", tmp_path, code=23)
     assert sh(f"cat {COMPOSED}{below}; rm -r {DECOMPOSED}; ls", here.path) == "text"
+
+
+@needs_fuse
+def test_a_program_that_looks_in_one_thread_and_removes_in_another_is_refused_too(here, root):
+    (root / DECOMPOSED).mkdir()
+    stored = (root / DECOMPOSED / "menu").create(b"text")
+    at_once(os.stat, here / COMPOSED / "menu")
+    with pytest.raises(FileExistsError):
+        os.unlink(here / DECOMPOSED / "menu")
+    assert stored.read() == (root / DECOMPOSED / "menu").open().read()
+
+
+@needs_fuse
+def test_a_program_that_has_seen_a_directory_in_both_forms_removes_its_journal_and_other_files(here, root):
+    (root / DECOMPOSED).mkdir()
+    with closing(sqlite3.connect(here / COMPOSED / "db")) as database:
+        database.executescript("CREATE TABLE t(n); BEGIN; INSERT INTO t VALUES (1)")
+        assert (here / DECOMPOSED / "db-journal").exists()
+        database.commit()
+    (root / DECOMPOSED / "old").create(b"x")
+    os.unlink(here / COMPOSED / "old")
+    assert os.listdir(here / DECOMPOSED) == ["db"]
+
+
+def test_a_webdav_client_deletes_in_the_listed_form_what_it_has_uploaded_in_its_own(dav, root):  # noqa: F811
+    (root / DECOMPOSED).mkdir()
+    assert dav("PUT", f"{COMPOSED}/menu", b"text").status == 201
+    assert dav("PROPFIND", f"{COMPOSED}/menu", Depth="0").status == 207
+    assert dav("DELETE", f"{DECOMPOSED}/menu").status == 204
 
 
 @pytest.mark.parametrize(("below", "depth"), [("", "0"), ("/menu", "1")])

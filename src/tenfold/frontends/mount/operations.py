@@ -13,6 +13,7 @@ from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.frontends.mount import kernel
 from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request, process_of
+from tenfold.frontends.mount.doubles import Doubles
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle
@@ -52,6 +53,7 @@ class Operations:
         self._nodes = nodes
         self._channel = channel
         self._spellings = Spellings()
+        self._doubles = Doubles()
         self._locking = Locking(nodes, self.files, channel)
         self._names = Names(nodes, self.files)
         self._companions = self._locking.companions
@@ -73,10 +75,10 @@ class Operations:
         async with self._companions.looking(folder, name):
             if node := await self._nodes.look_up(folder, name, request.caller):
                 node = await self._refreshed(node, by_name=True)
+        self._doubles.note_lookup(request.caller, folder, name, node)
         if not node:
             self.files.note_missing(request.caller)
             raise os_error(errno.ENOENT)
-        self._spellings.note_found(request.caller, folder, name)
         return self._entry(node)
 
     async def getattr(self, request: Request) -> Reply:
@@ -130,7 +132,7 @@ class Operations:
 
     async def unlink(self, request: Request) -> None:
         place = self._place(request, _name(request.body))  # `tar` removes a name before it unpacks the other form.
-        self._spellings.check_removal(request.caller, *place)
+        self._doubles.check_removal(request.caller, *place)
         await self._nodes.check_path(place[0], request.caller)
         await self._names.remove(*place, request.caller)
         self._spellings.forget(*place)
@@ -196,6 +198,7 @@ class Operations:
         node, is_new = await self._names.create(*place, mode & MODE_BITS, exclusive=bool(flags & os.O_EXCL))
         if is_new:
             flags |= os.O_TRUNC
+            self._doubles.note_made(request.caller, *place)
         handle = await (self.files.open_new(node, flags) if is_new else self.files.open(node, flags, None))
         opened = await self._opened(handle, flags, request.caller)
         return self._entry(handle.node) + opened

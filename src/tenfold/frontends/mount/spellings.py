@@ -3,15 +3,12 @@
 A directory has one entry for both forms. A program that copies in a tree with both would overwrite one file with the
 other, or merge two directories, and report success. The kernel does not say what a lookup is for, so this remembers the
 form in which each program last looked a name up, and refuses a change in another form than its earlier changes.
-
-A program that has found a name in both forms may also remove one as a spare copy of the other, as
-`rsync --delete-after` does. That is refused too.
 """
 
 import errno
 import unicodedata
 from collections import OrderedDict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from tenfold.client.directory.names import fold
 from tenfold.format.caps import Cap
@@ -30,7 +27,6 @@ def has_two_forms(name: str) -> bool:
 class _Use:
     looked_up: str
     changed: str = ""
-    found: set[str] = field(default_factory=set)
 
 
 class Spellings:
@@ -41,16 +37,6 @@ class Spellings:
     def note_lookup(self, caller: int, folder: Node, name: str) -> None:
         if use := self._use(caller, folder, name):
             use.looked_up = name
-
-    def note_found(self, caller: int, folder: Node, name: str) -> None:
-        if use := self._use(caller, folder, name):
-            use.found.add(name)
-
-    def check_removal(self, caller: int, folder: Node, name: str) -> None:
-        for above in folder.upwards():
-            if (use := self._use(caller, above, name)) and len(use.found) > 1:
-                raise os_error(errno.EEXIST)
-            name = above.entry.name
 
     def check_change(self, caller: int, folder: Node | None, name: str) -> None:
         """For a change to what has this name, which is also a change under each directory above it."""

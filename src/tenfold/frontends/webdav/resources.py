@@ -69,11 +69,12 @@ class Provider(Served):
             if status.startswith("2") and environ[MTIME_NS] is not None:
                 headers = [*headers, ("X-OC-Mtime", "accepted")]
             if status.startswith("2"):
-                self.spellings.note_found(environ)
+                self.spellings.note_success(environ)
                 with suppress(DAVError, TenfoldError):  # The holder must then read the file before it saves.
                     self._note_versions(environ, status, dict(headers))
             return start_response(status, headers, error)
 
+        self.spellings.note_request(environ)
         with translated():
             if environ["REQUEST_METHOD"] == "DELETE" and self.writable:
                 # Before the lookup, which an upload may hold up until it ends.
