@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from model import triplets
 from model.twins import answer, choice, repaired
-from tenfold.protocol.file import accept, twins
+from tenfold.protocol.file import accept, recovery, twins
 from tests.simulation.planted import edit
 
 SEEDS = range(400)
@@ -57,6 +57,13 @@ def test_a_writer_that_hears_seven_does_not_drop_what_ten_have_shown():
 def test_three_liars_that_put_up_no_fence_do_not_hide_the_higher_twin():
     answers = [replace(one, claimed=triplets.CLAIM.sequence) for one in holders("01/0 " * 4 + "1/0 " * 3 + "1 " * 3)]
     assert choice(answers, overdue=True, writing=False) == triplet(1)
+
+
+def test_repair_restores_a_late_twin_whose_rival_has_lost_and_was_late_too():
+    answers = holders("1/0 " * 4 + "01/0 " * 6)
+    for one in answers:
+        one.late = [triplet(0).id, triplet(1).id]
+    assert recovery.candidates(answers)[0] == triplet(1)
 
 
 def test_a_twin_that_comes_after_two_were_judged_has_not_won():

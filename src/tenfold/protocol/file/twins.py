@@ -154,9 +154,12 @@ def _beats(
     against_higher, against_lower = _denials(higher, witnesses), _denials(lower, witnesses)
     if against_lower >= WRITE_QUORUM:
         return True
-    if _is_passed_over(higher, witnesses) or _verdicts(lower, higher, witnesses) >= READ_QUORUM:
+    if _verdicts(lower, higher, witnesses) >= READ_QUORUM:
         return False
-    if _verdicts(higher, lower, witnesses) >= READ_QUORUM:
+    is_judged = _verdicts(higher, lower, witnesses) >= READ_QUORUM
+    if _is_passed_over(higher, witnesses):
+        return is_judged and _is_passed_over(lower, witnesses)
+    if is_judged:
         return True
     if against_higher >= WRITE_QUORUM:
         return False
