@@ -9,6 +9,7 @@
 **Fix:** A new file stays out if its name contains that of a left-out file that has just vanished beside it. That missed a
 wholly different name. So a running folder now follows the system's notices of renames, and any folder also knows a left-out
 file by hashes of a sample of its first lines. Comments do not count, or a licence would make all sources alike.
+Nor does one shared heading, which a tester found to keep an unrelated table out.
 
 With `sync` stopped, a file that gets a new inode, a new name and new lines is sent. The disk then shows the same as after
 deleting it and writing another, and keeping every new file out after each `make clean` would be worse.

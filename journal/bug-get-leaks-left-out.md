@@ -6,7 +6,8 @@
 
 **Cause:** The default list had other programs' temporary names, but not Tenfold's.
 
-**Fix:** It has those now. rsync's temporary name is left out if the name that it is made from is.
+**Fix:** It has those now. rsync's temporary name is left out if the name that it is made from is. At first that name
+was noted like a secret's, so with `.cache` in the list a finished `cache` stayed out. It now counts as temporary.
 
 **Cost:** A file of the member's with such a name is left out, and listed.
 

@@ -10,7 +10,8 @@
 went. The name alone would hold up the deletion of every `index.js` that a fresh `node_modules` also has. Once it has been
 found, a newer file beside it with a longer name also counts, since no scan sees it saved there.
 
-**Cost:** If a build has just made one such file, the deletion waits, and the status says for what. A file that also gets
+**Cost:** At first any such file since the last pass counted, and a tester's `build/` held up a deletion. It must now be newer than the
+last change to the old directory, and differ. So with `sync` stopped, a later change there hides the move. A file that also gets
 a wholly different name or size there still counts as deleted: nothing is left to know it by.
 
 **Test:** `tests/sync/test_emptying.py`, `test_a_file_that_is_moved_to_a_left_out_directory_and_saved_there_at_once_is_not_deleted` and the next two.

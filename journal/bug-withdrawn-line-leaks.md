@@ -9,6 +9,9 @@
 **Fix:** A device keeps each list that a fetch or a colleague's deletion has weakened. A new file that such a list names is
 kept out just before it would be added, so the colleague's own files still arrive. Releasing one ends that line.
 
+A tester of this fix found that it also kept out conflict copies, edits that beat a deletion, and files that were renamed and saved.
+Those are now sent. The last is any new file of a pass in which a synced one that the same line names has gone.
+
 **Cost:** After a line is removed on purpose, each other device must release one file for it.
 
 **Test:** `tests/sync/test_withdrawn_lines.py`.

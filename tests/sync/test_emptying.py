@@ -282,8 +282,13 @@ def test_a_watched_folder_finds_it_there_too(tmp_path):
 
 @pytest.mark.parametrize(
     ("before", "after"),
-    [({"old.tmp/f": b"f"}, {}), ({}, {"old.tmp/1/f": b"1", "old.tmp/2/f": b"2"}), ({}, {"old.tmp/f": bytes(9999)})],
-    ids=["there before", "one of many", "of another size"],
+    [
+        ({"old.tmp/f": b"g"}, {}),
+        ({}, {"old.tmp/1/f": b"1", "old.tmp/2/f": b"2"}),
+        ({}, {"old.tmp/f": bytes(9999)}),
+        ({}, {"old.tmp/f": b"f"}),
+    ],
+    ids=["there before", "one of many", "of another size", "a copy"],
 )
 def test_another_file_with_its_name_there_holds_up_no_deletion(a, on_grid, before, after):
     a.write(before | {"f": b"f", "other": b"other"})

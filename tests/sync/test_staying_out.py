@@ -350,3 +350,17 @@ def test_a_lower_layer_that_is_younger_than_the_overlays_root_stays_out_too(tmp_
     (folder := Scanned(top)).offered()
     (top / "private").rename(top / "renamed")
     assert not folder.offered()
+
+
+def test_a_shared_heading_does_not_keep_a_new_file_out(tmp_path):
+    (tmp_path / LIST).write_text("scratch.csv"), (tmp_path / "scratch.csv").write_bytes(b"date,amount\n1,222\n")
+    (folder := Scanned(tmp_path)).offered()
+    (tmp_path / "scratch.csv").unlink(), (tmp_path / "results.csv").write_bytes(new := b"date,amount\n2,333\n3,444\n")
+    assert folder.offered() == {new}
+
+
+def test_what_rsync_has_written_is_sent_under_a_name_that_is_not_left_out(tmp_path):
+    (tmp_path / LIST).write_text(".cache"), (tmp_path / ".cache.a8Xk2p").write_bytes(b"whole")
+    (folder := Scanned(tmp_path)).offered()
+    (tmp_path / ".cache.a8Xk2p").rename(tmp_path / "cache")
+    assert folder.offered() == {b"whole"}

@@ -11,6 +11,7 @@ from tenfold.frontends.sync import copies, recent, steps, undoing
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import Remote, Synced
+from tests.cluster.test_resuming import Uploader
 from tests.live_grid import wait_for
 from tests.sync.test_copies import NEW, OLD, backup, restore
 
@@ -197,3 +198,45 @@ def test_a_file_that_the_restore_adds_is_no_sign_of_the_member_at_work(a, on_gri
     restore(backup / ".tenfold-sync", a / ".tenfold-sync", "by renaming")
     a.once()
     assert on_grid() == NEW | {"deleted since": b"old"}
+
+
+@pytest.mark.parametrize("by", ["mv", "put"])
+def test_what_was_deleted_from_an_inbox_before_the_last_file_arrived_stays_deleted(a, root, on_grid, half_emptied, by):
+    if by == "mv":
+        a.write({"scan": b"scan"}), os.utime(a / "scan", (10**9, 10**9))
+    else:
+        (root / "scan").create(b"scan")
+    a.once()
+    a.shell("rm last scan")
+    a.once()
+    assert on_grid() == {"last": b"last", "scan": b"scan"}
+
+
+def test_a_version_that_the_quota_has_no_room_for_holds_up_no_save_and_costs_no_trash(member_with_quota, tmp_path):
+    (top := tmp_path / "folder").mkdir()
+    (top / "thesis").write_bytes(os.urandom(4_000_000))
+    for content in (first := b"A" + os.urandom(3_500_000)), b"X" + first[1:], first:
+        (top / "big").write_bytes(content)
+        member_with_quota("sync", "work:", top, "--once")
+        (top / "thesis").unlink(missing_ok=True)
+    member_with_quota("trash", "restore", "work:thesis")
+    assert member_with_quota("get", "work:big").stdout == first
+
+
+@pytest.fixture
+def member_with_quota(live, tmp_path):
+    member = Uploader(live, tmp_path, quota="10 MB")
+    member("alias", "create", "work")
+    return member
+
+
+def test_an_old_file_that_arrives_after_a_copy_was_made_can_be_deleted(a, backup, monkeypatch):
+    monkeypatch.setattr(copies, "MISSING_S", 0)
+    with closing(Folder(backup, a.home)) as folder:
+        (local := LocalTree(backup, folder.record.synced)).scan([""])
+        folder.origin.forget_doubtful(local.nodes, ())
+        (backup / "photo").write_bytes(b"photo"), os.utime(backup / "photo", (10**9, 10**9)), local.scan([""])
+        folder.record.put({"photo": Synced(local.nodes["photo"], Remote(tenfold.Kind.FILE, b"version", "identity"))})
+        (backup / "photo").unlink(), local.scan([""])
+        folder.origin.forget_doubtful(local.nodes, ())
+        assert "photo" in folder.record.synced

@@ -64,3 +64,17 @@ def test_a_line_that_the_member_removes_ends_at_once(a, root, on_grid, command):
     a.write({"new.key": b"new"})
     a.once()
     assert "new.key" in on_grid()
+
+
+@pytest.mark.parametrize("how", ["edited there too", "deleted there", "renamed here"])
+def test_an_edit_of_a_synced_file_that_the_line_named_is_sent(a, root, on_grid, how):
+    (root / LIST).put(b""), (root / "team.key").create(b"first")
+    a.once()
+    if how == "renamed here":
+        a.shell("mv team.key final.key && sed -i s/first/mine/ final.key")
+    else:
+        (root / "team.key").remove() if how == "deleted there" else (root / "team.key").put(b"theirs")
+        a.write({"team.key": b"mine"})
+    a.write({"private/diary": SECRET})
+    a.once()
+    assert b"mine" in on_grid().values() and SECRET not in on_grid().values()

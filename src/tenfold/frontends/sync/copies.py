@@ -95,6 +95,8 @@ class Origin:
         self._turn = max(self._turn, mark.turn) if is_behind else self._turn
         self._backed_up: dict[str, bytes] = {}
         """What a restored record had, by its identity on the grid. The content is forgotten once it is edited here."""
+        self._made_since: set[str] = set()
+        """The paths that the folder had then, and the record did not."""
         self.recent = Recent(self._mark.with_suffix(".recent") if self._mark else None)
         self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -math.inf
         self.spare = Spare(self._mark.with_suffix(".left-out"), self._is_copy) if self._mark else None
@@ -136,6 +138,7 @@ class Origin:
         if self._last_sign_at is None:
             self._last_sign_at = system.now() if synced else -math.inf
             self._backed_up = {was.remote.identity: was.local.content for was in synced.values()}
+            self._made_since = local.keys() - synced.keys()
             if synced:
                 self.recent.note_restored(self._restored_turn, synced)
             self._record.put(dict.fromkeys([*self._record.attempts, *self._differing(local)]))
@@ -174,20 +177,17 @@ class Origin:
         missing = [
             at
             for at, was in gone.items()
-            if was.local.identity not in present and (older or is_fresh or self._is_after_backup(was))
+            if was.local.identity not in present and (older or is_fresh or at in self._made_since)
         ]
         if older or (missing and not is_fresh):
             self._last_sign_at = system.now()
-        self._backed_up |= dict.fromkeys(edited.union(gone[at].remote.identity for at in missing), UNKNOWN)
+        self._backed_up |= dict.fromkeys(edited, UNKNOWN)
+        self._made_since -= gone.keys()
         return older + missing
 
     def _is_old(self, node: Local, was: Synced, since_s: float) -> bool:
         is_back = self._backed_up.get(was.remote.identity) == node.content != was.local.content
         return is_back or (since_s < OLDER_S and modified_ns(node.stamp) < self._opened_ns)
-
-    def _is_after_backup(self, was: Synced) -> bool:
-        is_older = bool(was.local.stamp) and modified_ns(was.local.stamp) < self._opened_ns
-        return is_older and was.remote.identity not in self._backed_up
 
     def _may_be_older(self, path: str, node: Local) -> bool:
         """On FAT a copy looks like the same folder, mounted again. Only a later time shows that a file was edited."""

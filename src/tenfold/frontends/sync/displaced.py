@@ -17,11 +17,13 @@ import msgspec
 
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.names import fold
+from tenfold.frontends.sync.content import digest_of
 from tenfold.frontends.sync.ignoring import OWN_FOLDER, is_for_deleted
 from tenfold.frontends.sync.likeness import is_part
 from tenfold.frontends.sync.record import RECORD_FILE
 from tenfold.frontends.sync.system import identity_at, identity_of
 from tenfold.frontends.sync.trees import (
+    DELETED,
     LEFT_OUT,
     OTHER_DISK,
     TWINS,
@@ -149,18 +151,18 @@ class Displaced:
         return ""
 
     def _may_be_saved(self, path: str, at: str, *, is_first: bool) -> bool:
-        """While the folder is watched, the move is about the last change to its directory."""
+        """The move is about the last change to its directory. A build's copy is older, or equal."""
         was, holder = self._synced.get(path), self._nodes.get(parent_of(path))
         if not (was and holder and was.local.kind is Kind.FILE):
             return False
         with suppress(OSError):
             found = os.lstat(place := self._on_disk(at))
+            since_ns = os.lstat(self._on_disk(parent_of(path))).st_mtime_ns - STIRRING_NS
             if is_first:
-                since_ns = os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns
-            else:
-                since_ns = os.lstat(self._on_disk(parent_of(path))).st_mtime_ns - STIRRING_NS
+                since_ns = max(since_ns, os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns)
             is_like = abs(found.st_size - was.local.size) <= _EDIT_BYTES + was.local.size // 2
-            return stat.S_ISREG(found.st_mode) and is_like and birth_of(identity_of(place, found)) >= since_ns
+            is_new = stat.S_ISREG(found.st_mode) and birth_of(identity_of(place, found)) >= since_ns
+            return is_like and is_new and digest_of(place, found.st_size) != was.local.content.removeprefix(DELETED)
         return False
 
     def _may_have_received(self, place: str) -> bool:

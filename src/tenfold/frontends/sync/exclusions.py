@@ -29,7 +29,7 @@ from tenfold.base import system
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.displaced import Hideout
-from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, is_temporary, read_lists
+from tenfold.frontends.sync.ignoring import CONFLICT, IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
 from tenfold.frontends.sync.likeness import Likeness, marks_of
 from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.system import keeps_births, mount_of, mounted_since
@@ -126,6 +126,8 @@ class Exclusions:
         self._elsewhere: set[str] = set()
         """The paths whose things this scan has found under another."""
         self._released: set[str] = set()
+        self._edits: set[str] = set()
+        """What a withdrawn line names, but is a conflict copy, or may be a synced file that was renamed and saved."""
         self._requests: list[Path] = []
         self.hideouts = stored.hideouts if stored else {}
         """For `displaced.py`. They are only stored here."""
@@ -199,9 +201,15 @@ class Exclusions:
     def keep_if_withdrawn(self, path: str, nodes: Mapping[str, Local]) -> bool:
         """Between scans, for what is about to be added to the grid. If so, it must be scanned again."""
         is_directory = nodes[path].kind is Kind.DIRECTORY
-        if rule := "" if path in self._released or is_list(path) else self._withdrawn.rule_for(path, is_directory):
-            self._note(path, Exclusion(nodes[path].identity, nodes[parent_of(path)].identity, is_directory, rule))
-        return bool(rule)
+        is_known = path in self._synced or path in self._released or path in self._edits or is_list(path)
+        if not (rule := "" if is_known else self._withdrawn.rule_for(path, is_directory)):
+            return False
+        gone = ((at, self._synced[at].local.kind is Kind.DIRECTORY) for at in self._synced.keys() - nodes.keys())
+        if CONFLICT.search(path) or any(self._withdrawn.rule_for(*one) == rule for one in gone):
+            self._edits.add(path)
+            return False
+        self._note(path, Exclusion(nodes[path].identity, nodes[parent_of(path)].identity, is_directory, rule))
+        return True
 
     def judge(
         self,
@@ -220,7 +228,7 @@ class Exclusions:
             known = next((at for at in former_paths if at in self._noted), path)
         if rule := self.rules.rule_for(path, is_directory):
             self._released.discard(path)
-            if known == path and not stray and path not in self._noted and is_temporary(path, is_directory):
+            if known == path and not stray and path not in self._noted and self.rules.is_temporary(path, is_directory):
                 return True
         elif path not in self._released and not is_list(path):
             was_there = changed_ns < self._changed_ns or (path in nodes and nodes[path].skip == LEFT_OUT)

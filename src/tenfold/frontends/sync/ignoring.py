@@ -68,11 +68,6 @@ def is_list(path: str) -> bool:
     return path == IGNORE_FILE or (path.startswith(f"{IGNORE_FILE} (conflict from ") and "/" not in path)
 
 
-def is_temporary(path: str, is_directory: bool) -> bool:
-    """Whether the defaults name it, as they do what programs make on the way to another name."""
-    return bool((rule := _DEFAULT_PATTERNS.match(path, is_directory)) and rule.leaves_out)
-
-
 def is_for_deleted(path: str) -> bool:
     """Whether what is moved into this directory has been deleted, by the member or by a synced folder."""
     return name_of(path).lower() == OWN_FOLDER or path == "$RECYCLE.BIN" or path.startswith(".Trash-")
@@ -119,6 +114,12 @@ class Rules:
 
     def leaves_out(self, path: str, is_directory: bool) -> bool:
         return path in self.kept or bool(self.rule_for(path, is_directory))
+
+    def is_temporary(self, path: str, is_directory: bool) -> bool:
+        """Whether it has a name that programs use on the way to another: a default's, or else rsync's."""
+        if BY_RSYNC.fullmatch(name_of(path)) and not is_directory:
+            return not any(patterns.match(path, is_directory) for patterns in self._patterns.values())
+        return bool((rule := _DEFAULT_PATTERNS.match(path, is_directory)) and rule.leaves_out)
 
     def _is_taken_in(self, path: str, is_directory: bool) -> bool:
         """By a line that starts with `!`."""

@@ -78,10 +78,11 @@ class Likeness:
         return "" if is_directory else self._former_by_lines(path)
 
     def _former_by_lines(self, path: str) -> str:
-        """Half of a left-out file's marks are enough, since it has been edited."""
+        """Half of a left-out file's marks are enough, since it has been edited. One or two may be just a heading."""
         marks = _lines_of(str(self._top / path)) if self._replaced else ()
         shared = Counter(former for mark in marks for former in self._replaced.get(mark, ()))
-        return next((at for at, count in shared.most_common() if 2 * count >= len(self._marks[at])), "")
+        alike = (at for at, count in shared.most_common() if 2 * count >= len(self._marks[at]))
+        return next((at for at in alike if shared[at] > 2 or len(marks) <= 2 * shared[at]), "")
 
     @cached_property
     def _replaced(self) -> dict[int, list[str]]:

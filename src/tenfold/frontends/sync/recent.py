@@ -35,6 +35,7 @@ class Note(msgspec.Struct, array_like=True):
     is_owed: bool = False
     backed_up: str = ""
     """The `mark_of` that file's content in the backup."""
+    is_before_arrival: bool = False
 
 
 def key_of(path: str, node: Remote) -> str:
@@ -79,8 +80,15 @@ class Recent:
         if self._run and time_s > self._run[0].time_s:
             self._keep([note for note in self._run if note.version_of or note.time_s > time_s])
 
+    def note_arrival(self, path: str) -> None:
+        """Of a new file. If that goes too, the folder is in use as an inbox. A restore does add files, though."""
+        if not path.startswith(".") and self._run and not self._run[-1].is_before_arrival:
+            for note in self._run:
+                note.is_before_arrival = True
+            self._save()
+
     def note_emptied(self) -> None:
-        self._owe(note for note in self._run if not note.version_of)
+        self._owe(note for note in self._run if not (note.version_of or note.is_before_arrival))
 
     def note_restored(self, turn: int, backed_up: Mapping[str, Synced]) -> None:
         """A restore did nothing before its backup was taken, and deletes nothing that this has."""

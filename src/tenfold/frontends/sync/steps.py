@@ -158,8 +158,12 @@ class Steps:
         async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
             if not step.remote or remote.content != step.remote.content:
                 raise ChangedError
-            key = await undoing.keep(self._remote.holder(step.path), entry, incoming)
-        self._folder.origin.note_trashing(key, remote.identity)
+            try:
+                key = await undoing.keep(self._remote.holder(step.path), entry, incoming)
+            except RefusedError as refusal:  # Most such saves are meant, and must not need room for two files.
+                log.warning("the version of %r that is being replaced cannot be kept: %s", step.path, refusal)
+            else:
+                self._folder.origin.note_trashing(key, remote.identity)
         self._suspicions.note_kept(step)
         self._check.place(step)
 
@@ -192,6 +196,7 @@ class Steps:
             self._check.wanted(step.path)
             if step.local.kind is Kind.FILE and not self._may_be_open(place):
                 self._note_work(step)
+                self._folder.origin.recent.note_arrival(step.path)
             stack.enter_context(self._remote.changing(holder))
             self._begin_sending(step.path, step.local)
             await self._flush()
@@ -404,6 +409,7 @@ class Steps:
         if mine:
             await self._set_aside(step)
             theirs = replace(theirs, executable=_set_execute(incoming, remote.executable))
+        self._folder.origin.recent.note_arrival(step.path)
         with self._forgetting(step, Synced(theirs, remote)):
             self._folder.add(incoming, place)
         await _make_durable(place)
