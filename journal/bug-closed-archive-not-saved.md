@@ -8,6 +8,7 @@ Found by an independent tester of the connectors.
 unless the program has crashed. Appending to a missing archive also failed, because `zipfile` expects an `OSError` from a seek before the start.
 
 Writers of pandas, pyarrow, numpy, tarfile, zarr, xarray, Dask and DuckDB were run on real processes too, and all saved.
-fsspec still finishes an archive that is collected after an exception, as it would on a local disk.
+A second tester showed that an exception inside `with fsspec.open("zip://...")` saved half an archive when that was collected. The exception now reaches the file below.
+fsspec still finishes a `ZipFileSystem` that a program has made itself and that is collected after an exception, as it would on a local disk.
 
 **Test.** `tests/members/test_fsspec_libraries.py`.

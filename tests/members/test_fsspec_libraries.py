@@ -1,6 +1,7 @@
 """What fsspec builds on a file system saves its changes, or says why it has not."""
 
 import contextlib
+import gc
 import subprocess
 import sys
 from functools import partial
@@ -101,4 +102,14 @@ def test_a_file_is_not_saved_if_a_writer_on_top_fails_to_finish(fs, path, shared
         file = stack.enter_context(opener(f"tenfold://{path}", mode, compression=compression))
         stack.callback({}.pop, "the footer")
         file.write(text_for(mode))
+    assert fs.cat(path) == b"old"
+
+
+def test_an_archive_whose_member_fails_halfway_is_not_saved(fs, path, shared_grid):  # noqa: F811
+    options = {"zip": {"mode": "w"}, "tenfold": {"home": str(shared_grid.home)}}
+    with pytest.raises(KeyError), fsspec.open(f"zip://rows::tenfold://{path}", "wb", **options) as file:
+        file.write(b"half")
+        raise KeyError
+    del file
+    gc.collect()
     assert fs.cat(path) == b"old"

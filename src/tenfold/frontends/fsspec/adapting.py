@@ -59,9 +59,13 @@ def adapt_classes() -> None:
             system.mkdir(top)
 
     def leave(opener: OpenFile, *raised: Any) -> None:
-        if raised and any(map(is_ours, opener.fobjects)):
-            close_after(raised[1], opener.close)
-        else:
-            plain_exit(opener, *raised)
+        """A failure must reach the file below, also through an archive, which would otherwise be saved later."""
+        failure, archive = raised[1] if raised else None, opener.fs
+        if any(map(is_ours, opener.fobjects)):
+            close_after(failure, opener.close)
+            return
+        plain_exit(opener, *raised)
+        if failure and isinstance(archive, ZipFileSystem) and archive.mode == "w" and has_opened_ours(archive):
+            close_after(failure, archive.close)
 
     ZipFileSystem.close, FSMap.clear, OpenFile.__exit__ = close, clear, leave

@@ -67,4 +67,5 @@ def _is_due(archive: ZipFileSystem) -> bool:
     """
     if not (issubclass(type(archive), ZipFileSystem) and hasattr(archive, "zip") and has_opened_ours(archive)):
         return False
-    return archive.mode == "a" or not hasattr(sys, "last_value")
+    has_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")  # At a prompt, an error ends nothing.
+    return archive.mode == "a" or not has_crashed
