@@ -35,12 +35,12 @@ async def test_nor_does_one_who_renames_the_list_as_the_folder_is_killed(a, root
     assert on_grid().keys() == {"old list", "x"}
 
 
-def test_the_colleagues_own_files_arrive_and_can_be_edited(a, root, on_grid):
+def test_the_colleagues_own_files_arrive_and_their_directory_is_synced_like_any_other(a, root, on_grid):
     (root / LIST).put(b""), (root / "private").mkdir(), (root / "private/theirs").create(b"theirs")
     a.once()
-    a.write({"private/theirs": b"edited", "private/diary": SECRET})
+    a.write({"private/theirs": b"edited", "private/more": b"more", "private/new.key": SECRET})
     a.once()
-    assert on_grid() == {LIST: b"", "x": b"x", "private/theirs": b"edited"}
+    assert on_grid() == {LIST: b"", "x": b"x", "private/theirs": b"edited", "private/more": b"more"}
 
 
 def test_releasing_one_file_ends_its_line_and_no_other(a, root, on_grid):
@@ -55,9 +55,10 @@ def test_releasing_one_file_ends_its_line_and_no_other(a, root, on_grid):
     assert on_grid().keys() == {LIST, "x", "first.key", "second.key"}
 
 
-@pytest.mark.parametrize("command", [f"echo /private > {LIST}", f"rm {LIST}"])
-def test_a_line_that_the_member_removes_ends_at_once(a, root, on_grid, command):
-    (root / LIST).open().append(b"*.log\n")
+@pytest.mark.parametrize("command", [f"echo /private > {LIST}", f"rm {LIST}", f"echo '!new.key' >> {LIST}"])
+@pytest.mark.parametrize("theirs", [b"*.log\n", b"!keep.log\n"])
+def test_a_line_that_the_member_removes_ends_at_once(a, root, on_grid, command, theirs):
+    (root / LIST).open().append(theirs)
     a.once()
     a.shell(command)
     a.once()

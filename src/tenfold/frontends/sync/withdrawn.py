@@ -5,14 +5,15 @@ shows that they know, and ends the line. Each earlier list is kept whole, since 
 """
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from tenfold.frontends.sync.content import digest_of_bytes
 from tenfold.frontends.sync.ignoring import DEFAULT, Lists, Rules
 from tenfold.frontends.sync.patterns import Patterns
-from tenfold.frontends.sync.trees import UNKNOWN, Synced, above
+from tenfold.frontends.sync.trees import UNKNOWN, Synced
 
 MOST_LISTS = 32
 """Of more than this, the first and the last half are kept."""
@@ -22,7 +23,7 @@ class EarlierList(msgspec.Struct, frozen=True, array_like=True):
     name: bytes
     data: bytes
     released: frozenset[str] = frozenset()
-    """Its lines that no longer hold."""
+    """Its lines that no longer hold, and the `!` lines that the member has added since."""
 
 
 class Withdrawn:
@@ -34,27 +35,34 @@ class Withdrawn:
         return list(self._rules)
 
     def note_change(self, old: Lists, new: Lists, synced: Mapping[str, Synced]) -> None:
+        texts = [data for data in new.values() if isinstance(data, bytes)]
         for name, data in old.items():
-            if not isinstance(data, bytes) or data == new.get(name) or _is_own(new.get(name), synced.get(name)):
+            if not isinstance(data, bytes) or data == new.get(name):
                 continue
-            if not any(isinstance(other, bytes) and _covers(other, data) for other in new.values()):
+            if _is_own(new.get(name), synced.get(name)):
+                before, after = set(Patterns(data).lines), {line for text in texts for line in Patterns(text).lines}
+                removed, added = before - after, after - before
+                self._end({line for line in removed | added if line.startswith("!") == (line in added)})
+            elif not any(_covers(text, data) for text in texts):
                 self._add(EarlierList(os.fsencode(name), data))
 
     def rule_for(self, path: str, is_directory: bool) -> str:
-        """A directory above it counts too, since a colleague may have made that."""
-        found = (rule for one in self._rules for rule in self._matches(one, path, is_directory))
-        return next(found, "")
+        """A directory that is synced already does not count, or a repository in it would be sent only in part."""
+        return next(self._matches(path, is_directory), "")
 
     def release(self, path: str, is_directory: bool) -> None:
-        def without(one: EarlierList) -> EarlierList:
-            lines = map(_line_of, self._matches(one, path, is_directory))
-            return msgspec.structs.replace(one, released=one.released.union(lines))
+        self._end(set(map(_line_of, self._matches(path, is_directory))))
 
-        self._rules = {without(one): rules for one, rules in self._rules.items()}
+    def _end(self, lines: set[str]) -> None:
+        self._rules = {replace(one, released=one.released | lines): rules for one, rules in self._rules.items()}
 
-    def _matches(self, one: EarlierList, path: str, is_directory: bool) -> list[str]:
-        rules = (self._rules[one].rule_for(at, is_directory or at != path) for at in (path, *above(path)) if at)
-        return [rule for rule in rules if rule and not rule.startswith(DEFAULT) and _line_of(rule) not in one.released]
+    def _matches(self, path: str, is_directory: bool) -> Iterator[str]:
+        for one, rules in self._rules.items():
+            rule = rules.rule_for(path, is_directory)
+            if rule and not rule.startswith(DEFAULT) and _line_of(rule) not in one.released:
+                taken_in = Patterns("\n".join(line for line in one.released if line.startswith("!")).encode())
+                if not taken_in.match(path, is_directory):
+                    yield rule
 
     def _add(self, new: EarlierList) -> None:
         lists = [one for one in self._rules if not _covers(new.data, one.data)] + [new]
