@@ -17,10 +17,11 @@ Making such a save a conflict at once was rejected: choosing a conflict copy by 
 goes back in time too, and would never end. The newer version gets its name back only if the file has just what the
 backup has. Anything else may have been meant, so the newer then comes back beside it.
 
-A tester of this fix found four faults. At a full quota the copy blocked a one-byte undo for good, and it pushed deleted files out of
+A tester of this fix first found four faults. At a full quota the copy blocked a one-byte undo for good, and it pushed deleted files out of
 the trash. It now makes no room, and the save goes on without it. An inbox whose last file was deleted got all of the hour's back, so an
 arrival now ends an emptying. After a folder was moved to another disk, deleting a colleague's old file was undone, so only
-what was there at the start is spared.
+what was there at the start is spared. Two more followed. A restore redid an edit that had been undone on purpose before other work, which now
+gives a conflict copy. And an edit after a deletion did not count if one pass sent both, so a deletion is now dated by its directory.
 
 **Cost:** At a full quota a restore still overwrites. Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on
 purpose and emptying the folder within the hour, with no edit between, cannot be told from a slow emptying, so that file

@@ -240,3 +240,23 @@ def test_an_old_file_that_arrives_after_a_copy_was_made_can_be_deleted(a, backup
         (backup / "photo").unlink(), local.scan([""])
         folder.origin.forget_doubtful(local.nodes, ())
         assert "photo" in folder.record.synced
+
+
+def test_an_edit_that_was_undone_before_other_work_comes_back_only_as_a_conflict_copy(a, on_grid, backup):
+    a.once()
+    for files in OLD, {"other": b"later work"}:
+        a.write({path: content for path, content in files.items() if a.files()[path] != content})
+        a.once()
+    restore(backup, a.top, "by renaming")
+    a.once()
+    assert on_grid()["plan"] == OLD["plan"] and NEW["plan"] in on_grid().values()
+
+
+def test_an_edit_after_a_deletion_counts_even_if_one_pass_sends_both(a, on_grid):
+    a.write({"draft": b"draft", "notes": b"notes"})
+    a.once()
+    a.shell("rm draft && sleep 0.1 && printf edited > notes")
+    a.once()
+    a.shell("rm notes")
+    a.once()
+    assert on_grid() == {"notes": b"edited"}

@@ -113,8 +113,8 @@ class Origin:
         self.directory = directory
         self._write_mark(self._turn)
 
-    def note_trashing(self, key: str, version_of: str = "") -> None:
-        self.recent.note(key, self._turn, version_of)
+    def note_trashing(self, key: str, made_s: float, version_of: str = "") -> None:
+        self.recent.note(key, self._turn, version_of, made_s)
 
     def check(self) -> None:
         """Raises if the record has been replaced since it was opened."""

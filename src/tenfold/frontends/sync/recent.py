@@ -36,6 +36,9 @@ class Note(msgspec.Struct, array_like=True):
     backed_up: str = ""
     """The `mark_of` that file's content in the backup."""
     is_before_arrival: bool = False
+    made_s: float = 0
+    """The folder had this change by then."""
+    is_before_work: bool = False
 
 
 def key_of(path: str, node: Remote) -> str:
@@ -58,6 +61,7 @@ class Recent:
         self._file = file
         self._run: list[Note] = []
         self._owed: list[Note] = []
+        self._worked_s = 0.0
         with suppress(OSError, msgspec.DecodeError):
             for line in file.read_bytes().splitlines() if file else ():
                 note = msgspec.json.decode(line, type=Note)
@@ -68,17 +72,28 @@ class Recent:
     def owed(self) -> dict[str, Note]:
         return {note.key: note for note in self._owed}
 
-    def note(self, key: str, turn: int, version_of: str) -> None:
+    def note(self, key: str, turn: int, version_of: str, made_s: float) -> None:
         self._end_after_pause()
-        self._run.append(note := Note(key, time.time(), turn, version_of))
+        if (is_before_work := made_s < self._worked_s) and not version_of:
+            return
+        note = Note(key, time.time(), turn, version_of, made_s=made_s, is_before_work=is_before_work)
+        self._run.append(note)
         if self._file:
             with suppress(OSError), open(self._file, "ab") as out:  # A device's folder may be read-only.
                 out.write(msgspec.json.encode(note) + b"\n")
 
     def note_work(self, time_s: float) -> None:
-        """The member was using the folder then, and so has meant the deletions before that."""
-        if self._run and time_s > self._run[0].time_s:
-            self._keep([note for note in self._run if note.version_of or note.time_s > time_s])
+        """The member was using the folder then, and so has most likely meant the changes before that.
+
+        Those deletions stay. A version may still come back, but only as a conflict copy.
+        """
+        if self._worked_s < time_s <= time.time():
+            self._worked_s = time_s
+            if earlier := [note for note in self._run if note.made_s < time_s and not note.is_before_work]:
+                for note in earlier:
+                    note.is_before_work = True
+                self._run = [note for note in self._run if note.version_of or not note.is_before_work]
+                self._save()
 
     def note_arrival(self, path: str) -> None:
         """Of a new file. If that goes too, the folder is in use as an inbox. A restore does add files, though."""
@@ -95,7 +110,7 @@ class Recent:
         had = {key_of(path, was.remote) for path, was in backed_up.items()} if self._run else set()
         contents = {was.remote.identity: was.local.content for was in backed_up.values()}
         for note in self._run:
-            if note.version_of and note.version_of in contents:
+            if note.version_of and note.version_of in contents and not note.is_before_work:
                 note.backed_up = mark_of(contents[note.version_of])
         self._owe(note for note in self._run if note.turn >= turn and note.key not in had)
 

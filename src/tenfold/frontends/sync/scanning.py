@@ -37,6 +37,8 @@ SETTLED_NS = 3 * 10**9
 """Two writes this close may get one timestamp. FAT's are 2 s apart."""
 MAPPED_NS = 120 * 10**9
 """Writes to a memory map leave the stamp alone until its pages have been written back, which takes less than this."""
+_TICK_S = 0.02
+"""The clock that gives files their times may be this far behind."""
 _JUNCTION = 0xA0000003
 """How Windows marks a directory that leads elsewhere."""
 _KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: Kind.SYMLINK}
@@ -110,6 +112,11 @@ class LocalTree:
                     continue
             return at
         return None
+
+    def gone_by_s(self, path: str) -> float:
+        """A missing name went no later than the last change to the nearest directory that is left."""
+        times = next(filter(None, map(self.directory_times.get, above(path))), None)
+        return min(time.time(), max(times) / 1e9 + _TICK_S) if times else time.time()
 
     def check_movable(self, place: str) -> None:
         """The device would lose its own folder."""

@@ -163,7 +163,7 @@ class Steps:
             except RefusedError as refusal:  # Most such saves are meant, and must not need room for two files.
                 log.warning("the version of %r that is being replaced cannot be kept: %s", step.path, refusal)
             else:
-                self._folder.origin.note_trashing(key, remote.identity)
+                self._folder.origin.note_trashing(key, time.time(), remote.identity)
         self._suspicions.note_kept(step)
         self._check.place(step)
 
@@ -230,7 +230,7 @@ class Steps:
                 raise ChangedError
             self._check.place(step)
             if not BY_RSYNC.fullmatch(entry.name):  # A restore's own scratch file is not to come back.
-                self._folder.origin.note_trashing(key_of(step.path, step.remote))
+                self._folder.origin.note_trashing(key_of(step.path, step.remote), self._local.gone_by_s(step.path))
             with suppress(FileNotFoundError):  # Another device has removed it too.
                 if entry.kind is Kind.FILE and entry.counted:  # A link's file lives on elsewhere, with any edit.
                     await remove_unless_changed(holder, entry, step.remote.content.decode())
