@@ -20,6 +20,7 @@ again between the kernel's taking a `pwrite` and sending it. A write now first d
 **Cost.** Only such programs pay: six that fought over three pages made about 40% as many calls as on one inode. A tester found it far worse for two SQLite
 connections that only read a 20 MB database at once: 12 s against 1.5, and 50 s against 1 with `mmap_size`. FUSE says nothing when a clean page is mapped or
 changed, and SQLite opens for writing, so readers cannot be told from writers. Going by the kind of lock would bring the lost writes back for holders of shared locks.
+So a file that begins as a SQLite database may be in every cache, a write drops the other copies, and a mapped write to it is refused.
 
 **Still open.** The kernel ignores a smaller size if the inode changed while it asked. Just after one holder has shortened the file, and while others
 use it, another's read can therefore go on past the end, with zeros. It showed twice in 100 s of six processes that did little else. The next

@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import random
+import resource
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -16,7 +17,7 @@ from tenfold.frontends.mount.pages import Pages
 from tests.live_grid import wait_for
 from tests.mount.mounting import at_once, needs_fuse
 from tests.mount.test_faults import servers  # noqa: F401
-from tests.mount.test_locked_content import opened, sharing  # noqa: F401
+from tests.mount.test_locked_content import STALE, opened, sharing  # noqa: F401
 from tests.operations.test_cooperative import Member
 
 pytestmark = needs_fuse
@@ -144,3 +145,39 @@ def test_a_write_first_drops_a_page_that_its_own_node_may_have_read_since_the_ke
 
     asyncio.run(read_and_write())
     assert steps == [("drop", 1, 0, PAGE), ("write", 5), ("write", 6)]
+
+
+@pytest.fixture
+def database(here, root, opened):  # noqa: F811
+    """As `holders`, for two, and a file that begins as SQLite's do."""
+    stored, descriptors = (root / "db").create(), []
+    for filler in (b"-", b"."):
+        stored.replace(b"SQLite format 3\0".ljust(2 * PAGE, filler))
+        descriptors.append(opened(here / "db").fileno())
+    for descriptor in descriptors:
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+    return stored, *descriptors
+
+
+def test_two_readers_of_a_database_both_keep_a_page_and_see_every_change(database):
+    _, first, second = database
+    with mmap.mmap(first, 0, prot=mmap.PROT_READ) as memory:
+        assert (memory[PAGE], os.pread(second, 1, PAGE)) == (ord("."), b".")
+        faults = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+        assert (memory[PAGE], resource.getrusage(resource.RUSAGE_THREAD).ru_majflt) == (ord("."), faults)
+        os.pwrite(second, b"new", PAGE)
+        assert memory[PAGE : PAGE + 4] == b"new."
+    os.ftruncate(second, PAGE + 1)
+    assert os.pread(first, 4, PAGE) == b"n"
+    os.pwrite(second, b"!", PAGE + 2)
+    assert os.pread(first, 4, PAGE) == b"n\0!"
+
+
+def test_a_mapped_write_to_a_database_that_two_caches_have_is_refused(database, here):
+    stored, first, _ = database
+    with mmap.mmap(first, 0) as memory:
+        memory[PAGE] = ord("x")
+        with pytest.raises(OSError, match=STALE):
+            memory.flush()
+    assert stored.read(PAGE, 1) == b"."
+    here.stop()

@@ -10,10 +10,14 @@ requests wait for each other, because:
 - A page that is sent back is taken at once.
 - A read that is still waiting has locked only empty pages, so nobody needs to drop those.
 - A write has locked at most its last page, and waits only briefly for a page of its own node.
+
+That makes two readers of the same pages slow. SQLite never writes to a database through a mapping, so every node may
+keep a copy of those, and a write drops the others' afterwards.
 """
 
 import asyncio
 import contextlib
+import errno
 import itertools
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -22,12 +26,15 @@ from typing import Any
 from weakref import WeakKeyDictionary
 
 from tenfold.base.waiting import Signal, ignore_failure
+from tenfold.client.read.readahead import ReadAhead
 from tenfold.frontends.mount.channel import Channel
+from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.handles import Handle
 from tenfold.frontends.mount.kernel import PAGE_BYTES
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.view import View
 
+_DATABASE_START = b"SQLite format 3\0"
 _USE_S = 0.002
 """How long a program is given to use a page that it has waited for, before another node's read takes it away."""
 _LOCKED_S = 0.1
@@ -66,6 +73,8 @@ class _Caches:
         self.holders: dict[int, _Claim] = {}
         """For each page that may be in a cache, the request that put it there."""
         self.claims: list[_Claim] = []
+        self.allows_copies = False
+        """Then there are no holders."""
 
     @contextlib.contextmanager
     def claiming(self, claim: _Claim) -> Iterator[None]:
@@ -80,6 +89,10 @@ class _Caches:
     def announce(self) -> None:
         for one in self.claims:
             one.news.check()
+
+    def note_cached(self, pages: range, claim: _Claim) -> None:
+        if not self.allows_copies:
+            self.holders.update(dict.fromkeys(pages, claim))
 
     def is_claimed(self, node: Node, pages: range) -> bool:
         return any(one.node is node and one.overlaps(pages) for one in self.claims)
@@ -118,6 +131,9 @@ class Pages:
 
     async def renew(self, nodes: list[Node]) -> None:
         """For nodes whose view has become another, which may be larger."""
+        if len(nodes) > 1 and (view := nodes[0].view) and await _is_database(view):
+            caches = self._caches_of(view)
+            caches.allows_copies, caches.holders = True, {}
         await self.drop(nodes)
         for node in nodes:
             await self._channel.extend(node.id, node.view.size if node.view else 0)
@@ -125,10 +141,10 @@ class Pages:
     @contextlib.asynccontextmanager
     async def reading(self, handle: Handle, offset: int, length: int, *, cached: bool) -> AsyncIterator[None]:
         """Reads take turns in order, or a program that reads one page again and again would keep it for ever."""
-        if not handle.other_nodes:
+        if not handle.other_nodes or self._caches_of(handle.view).allows_copies:
             yield
             return
-        caches, claim = self._caches_of(handle), _Claim(handle.node, _pages(offset, length), cached)
+        caches, claim = self._caches_of(handle.view), _Claim(handle.node, _pages(offset, length), cached)
         earlier = [one for one in caches.claims if one.overlaps(claim.pages)]
         with caches.claiming(claim):
             for one in earlier:
@@ -137,20 +153,22 @@ class Pages:
                 await asyncio.sleep(_USE_S)
             await self._clear(caches, claim)
             claim.is_let_through = True
-            caches.holders.update(dict.fromkeys(claim.pages if cached else (), claim))
+            caches.note_cached(claim.pages if cached else range(0), claim)
             yield
 
     async def write(self, handle: Handle, offset: int | None, data: memoryview, *, mapped: bool) -> None:
         """An offset of None appends."""
         if mapped or not handle.other_nodes:
             async with handle.shared.turn:
-                if mapped and handle.other_nodes:  # One of those may have cut the file short.
-                    data = data[: max(0, handle.view.size - (offset or 0))]
+                if mapped and handle.other_nodes:
+                    if self._caches_of(handle.view).allows_copies:  # It could undo a write to another copy.
+                        handle.view.failure = os_error(errno.ESTALE)
+                    data = data[: max(0, handle.view.size - (offset or 0))]  # Another may have cut the file short.
                 if data:
                     handle.view.write(offset, data)
             return
         start, tried = handle.view.size if offset is None else offset, set[_Claim]()
-        caches, claim = self._caches_of(handle), _Claim(handle.node, _pages(start, len(data)))
+        caches, claim = self._caches_of(handle.view), _Claim(handle.node, _pages(start, len(data)))
         with caches.claiming(claim):
             while True:
                 await self._clear(caches, claim)
@@ -164,7 +182,8 @@ class Pages:
                         handle.view.write(offset, data)
                         break
             stop = start + len(data)
-            caches.holders.update(dict.fromkeys(range(-(-start // PAGE_BYTES), stop // PAGE_BYTES), claim))
+            caches.note_cached(range(-(-start // PAGE_BYTES), stop // PAGE_BYTES), claim)
+            await self._drop_copies(caches, claim, handle)
             if stop > size:
                 await self._extend(caches, claim, handle)
 
@@ -173,7 +192,7 @@ class Pages:
             async with handle.shared.turn:
                 handle.view.truncate(size)
             return
-        caches, claim = self._caches_of(handle), _Claim(handle.node, _pages(size, max(0, handle.view.size - size)))
+        caches, claim = self._caches_of(handle.view), _Claim(handle.node, _pages(size, max(0, handle.view.size - size)))
         with caches.claiming(claim):
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._clear(caches, claim), _TRUNCATION_S)
@@ -182,11 +201,17 @@ class Pages:
                 handle.view.truncate(size)
             for node, _ in late:
                 ignore_failure(asyncio.create_task(self._channel.invalidate(node.id, size)))
+            await self._drop_copies(caches, claim, handle)
             if grows:
                 await self._extend(caches, claim, handle)
 
-    def _caches_of(self, handle: Handle) -> _Caches:
-        return self._caches.get(handle.view) or self._caches.setdefault(handle.view, _Caches())
+    def _caches_of(self, view: View) -> _Caches:
+        return self._caches.get(view) or self._caches.setdefault(view, _Caches())
+
+    async def _drop_copies(self, caches: _Caches, claim: _Claim, handle: Handle) -> None:
+        for node in handle.other_nodes if caches.allows_copies and claim.pages else ():
+            dropping = self._take(caches, node, claim.pages)
+            await claim.waits_for(dropping, unless=partial(caches.is_claimed, node, claim.pages))
 
     async def _clear(self, caches: _Caches, claim: _Claim) -> None:
         while runs := caches.in_the_way(claim):
@@ -217,6 +242,12 @@ class Pages:
         for node in handle.other_nodes:
             is_locked = partial(caches.is_claimed, node, _pages(handle.view.size - 1, 1))
             await claim.waits_for(self._channel.extend(node.id, handle.view.size), unless=is_locked)
+
+
+async def _is_database(view: View) -> bool:
+    with contextlib.suppress(*FAILURES):
+        return await view.read(0, len(_DATABASE_START), ReadAhead(view.base) if view.base else None) == _DATABASE_START
+    return False
 
 
 def _pages(offset: int, length: int) -> range:
