@@ -32,9 +32,17 @@ async def test_a_chunk_that_is_written_whole_and_then_in_part_counts_once(world)
     assert await sent_for(world, whole + again + borders) == (0, 1)
 
 
+@pytest.mark.parametrize("offset", [None, 700 * CHUNK_BYTES + 1], ids=["an append", "a long write"])
+@simulated(converges=False)
+async def test_an_edit_whose_chunks_are_not_fetched_ahead_counts_too(world, offset):
+    borders = [((1 + 3 * n) * CHUNK_BYTES - 1, b"ab") for n in range(120)]
+    long = offset, world.random.randbytes(40 * CHUNK_BYTES)
+    assert await sent_for(world, [long, *borders]) == (0, 2)
+
+
 async def sent_for(world, edits):
     """How many parts and versions it takes to save these edits, which queue behind a slow one."""
-    content = bytearray(world.random.randbytes(max(offset + len(data) for offset, data in edits)))
+    content = bytearray(world.random.randbytes(max((offset or 0) + len(data) for offset, data in edits)))
     device, parts, headers = world.device(), [], set()
     file = await device.run(device.grid.create(bytes(content)))
     await asyncio.sleep(1)
@@ -48,11 +56,12 @@ async def sent_for(world, edits):
     async def save():
         ahead = asyncio.ensure_future(file.edit(slow))
         await asyncio.sleep(1)
-        await asyncio.gather(ahead, *(file.write(*edit) for edit in edits))
+        await asyncio.gather(ahead, *(file.append(data) if at is None else file.write(at, data) for at, data in edits))
 
     world.history.complete = False
     await device.run(save())
     for offset, data in edits:
-        content[offset : offset + len(data)] = data
+        start = len(content) if offset is None else offset
+        content[start : start + len(data)] = data
     assert await device.run(file.read()) == content
     return len(parts), len(headers) - 1

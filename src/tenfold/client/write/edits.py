@@ -12,6 +12,7 @@ from tenfold.client.read.finder import check_exists
 from tenfold.client.read.following import check_not_replaced
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
+from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.survey import NO_HINT, Hint
 
@@ -77,6 +78,13 @@ class Edit(Struct, eq=False):
         """Those of its hint, if their place is known."""
         first, count = self.hint
         return range(0) if first is None else range(first, first + count)
+
+    @property
+    def unplaced_bytes(self) -> int:
+        """What it writes where its hint does not say. Appends adjoin, and any other may straddle two more chunks."""
+        if self.chunks or not self.size:
+            return 0
+        return self.size if self.hint[0] is None else self.size + 2 * CHUNK_BYTES
 
     @property
     def may_follow(self) -> bool:

@@ -18,6 +18,7 @@ from msgspec import Struct, field
 from tenfold.client.local.source import WINDOW_BYTES
 from tenfold.client.write.edits import Edit, Results
 from tenfold.errors import OutcomeUnknownError
+from tenfold.format.chunks import chunk_count
 from tenfold.protocol.file.saving import Attempts
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
@@ -88,11 +89,12 @@ class Line:
     def begin(self) -> Batch | None:
         """Move the next edits from the queue into the line, if any may go."""
         edits: list[Edit] = []
-        size, touched = 0, set[int]()
+        size, touched, unplaced = 0, set[int](), 0
         while self.queue and len(edits) < _MAX_BATCH and self.has_room_for(edit := self.queue[0]):
             if edits and (edit.alone or edits[0].alone or edits[-1].last or size + edit.size > WINDOW_BYTES // 2):
                 break
-            if edits and len(touched) + len(edit.chunks) > MAX_RUN_CHUNKS:
+            chunks = len(touched) + len(edit.chunks) + chunk_count(unplaced + edit.unplaced_bytes)
+            if edits and chunks >= MAX_RUN_CHUNKS:  # Appends may straddle one more.
                 break  # It would no longer fit one message, and each run of chunks would be sent as a part of its own.
             if edits and self.batches and edit.is_fetching:
                 break  # It would hold the others up, and can follow them.
@@ -101,6 +103,7 @@ class Line:
                 edits.append(edit)
                 size += edit.size
                 touched.update(edit.chunks)
+                unplaced += edit.unplaced_bytes
         if not edits:
             return None
         self.batches.append(Batch(edits))
