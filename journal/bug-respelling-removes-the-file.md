@@ -9,7 +9,8 @@ The program then fails and the file stays. The tester's script expected exit cod
 
 **A first fix did harm,** as a second tester found. On a mount it refused every removal under a directory that a thread had seen in both forms, which failed SQLite's
 commits and left git's locks behind, and it missed rclone, which has many threads. Over WebDAV it counted uploads, for an hour, which failed a plain `rclone sync`.
-Now the file itself must have been reached both ways, and what a program has made or uploaded does not count.
+Now the file itself must have been reached both ways, and what a program has made or uploaded does not count. That missed rsync, which keeps a directory open, in every
+file but the first. So a process that has been inside a directory by one form and lists it by the other is refused there too, until it pauses for 5 s.
 
 **Cost.** A program that means to remove an older file which it has reached by both forms is refused.
 

@@ -27,6 +27,18 @@ def test_rsync_does_not_remove_a_file_whose_name_has_only_changed_its_form(here,
 
 
 @needs_fuse
+@pytest.mark.parametrize("when", ["after", "delay"])
+def test_rsync_keeps_every_file_of_a_directory_whose_name_has_only_changed_its_form(here, tmp_path, when):
+    script = f"""
+        mkdir -p source/{DECOMPOSED}/sub; touch source/{DECOMPOSED}/{{b,c,sub/d}}; rsync -rt source/ '{here.path}'
+        mv source/{DECOMPOSED} source/{COMPOSED}; touch source/{COMPOSED}/a
+        rsync -rt --delete-{when} source/ '{here.path}'
+    """
+    assert "File exists" in sh(script, tmp_path, code=23)
+    assert sorted(sh("find -type f -printf '%f '", here.path).split()) == list("abcd")
+
+
+@needs_fuse
 def test_a_program_that_looks_in_one_thread_and_removes_in_another_is_refused_too(here, root):
     (root / DECOMPOSED).mkdir()
     stored = (root / DECOMPOSED / "menu").create(b"text")

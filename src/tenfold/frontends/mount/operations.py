@@ -158,6 +158,7 @@ class Operations:
 
     async def opendir(self, request: Request) -> Reply:
         await self._nodes.check_path(self._nodes[request.node], request.caller)
+        self._doubles.note_listing(request.caller, self._nodes[request.node])
         self._listings[number := next(self._listing_ids)] = []
         return kernel.OPEN_OUT.pack(number, 0)
 
