@@ -22,6 +22,7 @@ the trash. It now makes no room, and the save goes on without it. An inbox whose
 arrival now ends an emptying. After a folder was moved to another disk, deleting a colleague's old file was undone, so only
 what was there at the start is spared. Two more followed. A restore redid an edit that had been undone on purpose before other work, which now
 gives a conflict copy. And an edit after a deletion did not count if one pass sent both, so a deletion is now dated by its directory.
+The copies also filled the quota, so that a later save pushed out a deleted file. They now give way first.
 
 **Cost:** At a full quota a restore still overwrites. Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on
 purpose and emptying the folder within the hour, with no edit between, cannot be told from a slow emptying, so that file

@@ -80,3 +80,14 @@ def test_a_slow_restore_at_a_full_quota_loses_nothing(live, tmp_path):
     shutil.copy2(tmp_path / "backup/plan", top / "plan"), member("sync", "work:", top, "--once")
     restore(tmp_path / "backup", top, "by renaming"), member("sync", "work:", top, "--once")
     assert any(place.read_bytes() == newer for place in top.glob("plan*"))
+
+
+@known("a directory from the grid must be synced whole, or a repository in it would break")
+def test_a_colleague_who_removes_a_directorys_line_and_makes_it_gets_no_file_that_is_put_there(a, root, on_grid):
+    a.write({LIST: b"private/"})
+    a.once()
+    (root / LIST).put(b""), (root / "private").mkdir()
+    a.once()
+    a.write({"private/diary": SECRET})
+    a.once()
+    assert SECRET not in on_grid().values()

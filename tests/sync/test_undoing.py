@@ -260,3 +260,15 @@ def test_an_edit_after_a_deletion_counts_even_if_one_pass_sends_both(a, on_grid)
     a.shell("rm notes")
     a.once()
     assert on_grid() == {"notes": b"edited"}
+
+
+def test_a_kept_version_gives_way_before_a_file_that_was_deleted_earlier(member_with_quota, tmp_path):
+    (top := tmp_path / "folder").mkdir()
+    (top / "thesis").write_bytes(os.urandom(2_000_000))
+    for content in (first := b"A" + os.urandom(3_000_000)), b"X" + first[1:], first:
+        (top / "big").write_bytes(content)
+        member_with_quota("sync", "work:", top, "--once")
+        (top / "thesis").unlink(missing_ok=True)
+    assert "conflict" in member_with_quota("trash", "list", "work:").text
+    member_with_quota("put", "-", "work:photo", stdin=os.urandom(3_000_000))
+    member_with_quota("trash", "restore", "work:thesis")

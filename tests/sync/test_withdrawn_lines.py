@@ -79,3 +79,14 @@ def test_an_edit_of_a_synced_file_that_the_line_named_is_sent(a, root, on_grid, 
     a.write({"private/diary": SECRET})
     a.once()
     assert b"mine" in on_grid().values() and SECRET not in on_grid().values()
+
+
+@pytest.mark.parametrize(
+    ("path", "content"), [("d/bank.key", SECRET), ("bank.key", SECRET * 500)], ids=["far", "large"]
+)
+def test_deleting_a_synced_file_of_the_line_lets_no_unlike_one_through(a, root, on_grid, path, content):
+    (root / LIST).put(b""), (root / "sample.key").create(b"sample")
+    a.once()
+    (a / "sample.key").unlink(), a.write({path: content})
+    a.once()
+    assert on_grid().keys() == {LIST, "x"}

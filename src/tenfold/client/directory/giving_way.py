@@ -27,6 +27,10 @@ class _StaysError(TenfoldError):
     pass
 
 
+def _turn_of(item: Item) -> tuple[bool, int]:
+    return not (item.label and item.label.is_precaution), item.removed_us
+
+
 class GivingWay:
     def __init__(self, session: Session, walk: Walk, member: bytes, in_use: Set[bytes]) -> None:
         """`in_use` has indexes. A directory into which a file is being saved is in use too."""
@@ -41,8 +45,8 @@ class GivingWay:
         """For a file with a register, the names that keep it alive."""
 
     async def oldest_first(self) -> AsyncGenerator[tuple[Item, int]]:
-        """Each with what it frees once those before it have gone."""
-        items = sorted((item for item in self._walk.items if item.label), key=lambda item: item.removed_us)
+        """Each with what it frees once those before it have gone. Copies that are only a precaution come first."""
+        items = sorted((item for item in self._walk.items if item.label), key=_turn_of)
         waiting: dict[Cap | None, list[Item]] = {}
         for start in range(0, len(items), _WEIGHED_AT_ONCE):
             batch = items[start : start + _WEIGHED_AT_ONCE]

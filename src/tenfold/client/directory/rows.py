@@ -11,7 +11,7 @@ from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.trashed import Label, closed_row, row_for
+from tenfold.client.directory.trashed import PRECAUTION, Label, closed_row, row_for
 from tenfold.errors import DeletedError, NotFoundError, UnavailableError, UnvouchedError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
@@ -152,10 +152,11 @@ class Rows:
         await self.set(entry.name, None)
         return await self.discard(entry, hold=hold)
 
-    async def trash(self, entry: Entry) -> None:
+    async def trash(self, entry: Entry, *, as_precaution: bool = False) -> None:
         """Has an entry that lost its name go to the trash. See `filing.py`."""
         now_us = await removal_time_us(self.session, self._cap)
-        row = row_for(entry, Label(now_us, self.session.peers.host.random.getrandbits(16)), self._cap)
+        nonce = PRECAUTION if as_precaution else min(self.session.peers.host.random.getrandbits(16), PRECAUTION - 1)
+        row = row_for(entry, Label(now_us, nonce), self._cap)
         await self.set(row.name, row)
 
     async def keep_trash_of(self, closed: Entry) -> None:

@@ -19,6 +19,9 @@ _LATE_US = 60 * 10**6
 EARLIER = "."
 """The name of an entry that leads to the trash which the directory had before it was unshared."""
 
+PRECAUTION = 0xFFFF
+"""The nonce of a copy that nobody has removed, and that is kept only in case. It gives way before the rest."""
+
 _LABEL = re.compile(r"([0-9a-f]{14})([0-9a-f]{4})([rc])")
 
 
@@ -33,6 +36,10 @@ class Label(NamedTuple):
     nonce: int
     closed: bool = False
     """It was a directory that had been emptied. That is deleted, and the entry leads to its trash instead."""
+
+    @property
+    def is_precaution(self) -> bool:
+        return self.nonce == PRECAUTION and not self.closed
 
     def __str__(self) -> str:
         return f"{self.removed_us:014x}{self.nonce:04x}{'c' if self.closed else 'r'}"

@@ -19,7 +19,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.names import fold
 from tenfold.frontends.sync.content import digest_of
 from tenfold.frontends.sync.ignoring import OWN_FOLDER, is_for_deleted
-from tenfold.frontends.sync.likeness import is_part
+from tenfold.frontends.sync.likeness import is_like_size, is_part
 from tenfold.frontends.sync.record import RECORD_FILE
 from tenfold.frontends.sync.system import identity_at, identity_of
 from tenfold.frontends.sync.trees import (
@@ -39,7 +39,6 @@ from tenfold.frontends.sync.trees import (
 )
 
 STIRRING_NS = 15 * 10**8
-_EDIT_BYTES = 1024
 _LAG_NS = 5 * 10**9
 """A move may be this much older than the last change of the record, and not be in it."""
 
@@ -160,7 +159,7 @@ class Displaced:
             since_ns = os.lstat(self._on_disk(parent_of(path))).st_mtime_ns - STIRRING_NS
             if is_first:
                 since_ns = max(since_ns, os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns)
-            is_like = abs(found.st_size - was.local.size) <= _EDIT_BYTES + was.local.size // 2
+            is_like = is_like_size(found.st_size, was.local.size)
             is_new = stat.S_ISREG(found.st_mode) and birth_of(identity_of(place, found)) >= since_ns
             return is_like and is_new and digest_of(place, found.st_size) != was.local.content.removeprefix(DELETED)
         return False

@@ -30,7 +30,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.displaced import Hideout
 from tenfold.frontends.sync.ignoring import CONFLICT, IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
-from tenfold.frontends.sync.likeness import Likeness, marks_of
+from tenfold.frontends.sync.likeness import Likeness, is_like_size, marks_of
 from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.system import keeps_births, mount_of, mounted_since
 from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, birth_of, child_of, is_within, name_of, parent_of
@@ -204,12 +204,17 @@ class Exclusions:
         is_known = path in self._synced or path in self._released or path in self._edits or is_list(path)
         if not (rule := "" if is_known else self._withdrawn.rule_for(path, is_directory)):
             return False
-        gone = ((at, self._synced[at].local.kind is Kind.DIRECTORY) for at in self._synced.keys() - nodes.keys())
+        gone = ((at, is_directory) for at in self._synced.keys() - nodes.keys() if self._may_have_been(at, path, nodes))
         if CONFLICT.search(path) or any(self._withdrawn.rule_for(*one) == rule for one in gone):
             self._edits.add(path)
             return False
         self._note(path, Exclusion(nodes[path].identity, nodes[parent_of(path)].identity, is_directory, rule))
         return True
+
+    def _may_have_been(self, old: str, path: str, nodes: Mapping[str, Local]) -> bool:
+        was, node = self._synced[old].local, nodes[path]
+        is_near = parent_of(old) == parent_of(path) or name_of(old) == name_of(path)
+        return is_near and was.kind is node.kind and is_like_size(node.size, was.size)
 
     def judge(
         self,

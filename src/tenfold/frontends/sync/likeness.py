@@ -22,6 +22,7 @@ from tenfold.frontends.sync.system import identity_at
 from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, name_of, parent_of
 
 MOST_MARKS, MARKED_BYTES = 16, 16 << 10
+_EDIT_BYTES = 1024
 _COMMENTS = b"#", b"/", b"*", b"%", b";"
 _Trait = tuple[str, object, bool]
 
@@ -109,6 +110,11 @@ class Likeness:
     def _is_other(self, trait: _Trait) -> bool:
         """Files that were made together have one time."""
         return trait[0] == "time" and any(birth_of(other) == trait[1] for other in self._others)
+
+
+def is_like_size(size: int, former: int) -> bool:
+    """Whether an ordinary edit could explain it."""
+    return abs(size - former) <= _EDIT_BYTES + former // 2
 
 
 def is_part(part: str, name: str) -> bool:

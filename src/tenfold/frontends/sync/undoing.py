@@ -89,7 +89,9 @@ async def keep(holder: Directory, entry: Entry, place: str) -> str:
 
     copy = holder.new_entry(conflict_name(entry.name), Kind.FILE, entry.mode)
     with preparing(), open(place, "rb") as data:
-        await upload(holder, copy, data, os.lstat(place).st_mtime_ns, Rows.trash, makes_room=False)
+        await upload(
+            holder, copy, data, os.lstat(place).st_mtime_ns, partial(Rows.trash, as_precaution=True), makes_room=False
+        )
     return key_of(copy.name, node_of(copy))
 
 
