@@ -208,3 +208,12 @@ def test_the_log_is_not_played_into_a_record_that_was_restored_with_its_lock(a):
             folder.check_present()
     with closing(Folder(a.top, a.home)) as folder:
         assert "later" not in folder.record.notes
+
+
+def test_a_folder_that_goes_in_the_middle_of_a_pass_is_missing_and_not_restored(a):
+    a.once()
+    with closing(Folder(a.top, a.home)) as folder:
+        folder.record.note("not flushed", b"yet")
+        a.top.rename(a.top.with_name("away"))
+        with pytest.raises(MissingError):
+            folder.origin.flush()

@@ -75,7 +75,7 @@ class Origin:
     def __init__(self, top: Path, lock: Path, record: Record, home: Path | None, *, keeps_ctime: bool) -> None:
         self._top, self._record, self._mark = top, record, home and mark_of(top, home)
         self._turn_file, self._turn = lock.with_name("turn"), int(record.notes.get("turn", 0))
-        self._identities = _identity(top), _identity(lock)
+        self._lock, self._identities = lock, (_identity(top), _identity(lock))
         self._notes = {
             "folder": self._identities[1].encode(),
             "lock changed": b"%d" % lock.stat().st_ctime_ns,
@@ -117,10 +117,12 @@ class Origin:
         self.recent.note(key, self._turn, version_of, made_s)
 
     def check(self) -> None:
-        """Raises if the record has been replaced since it was opened."""
+        """Raises if the record has gone or been replaced since it was opened."""
         with suppress(FileNotFoundError):
             if not self._record.is_replaced and (not self._shown or self._turn_file.read_bytes() == self._shown):
                 return
+        if not self._lock.exists():  # The whole folder may have gone only just now.
+            raise MissingError(self._top)
         self._record.is_restored = True
         self._write_mark(self._turn + 1)
         raise RestoredError(self._top)
