@@ -11,6 +11,8 @@ advised, old and new files were unavailable.
 another tester lost the old files that way. On any other error the shares stay and `status` warns. That count first went out as a boolean,
 so that such a server showed as down.
 
+A third tester did the same with a key folder that was full from the start. So a join waits for its entry too, and the log keeps 4 KiB in hand for those.
+
 **Cost.** Nothing ends the double writing where the disks are really gone, but the volunteer: `doctor` and the handbook say how.
 
 **Test.** `tests/simulation/test_long_substitutions.py`

@@ -180,3 +180,19 @@ async def test_a_view_that_could_not_be_noted_is_noted_once_there_is_room(world)
     await asyncio.sleep(40)
     noted = server.key_drive.snapshot()["view-0-0-a"]
     assert all(holder.key in noted for holder in world.holders(file)) and others[0] not in world.holders(file)
+
+
+@pytest.mark.parametrize("has_spare_room", [False, True])
+@simulated(converges=False)
+async def test_a_substitute_that_starts_with_a_full_key_folder_keeps_its_notes(world, has_spare_room):
+    file, (server, *_) = await stored_everywhere(world, b"old")
+    server.wipe()
+    if not has_spare_room:
+        server.key_drive.restore(server.key_drive.snapshot() | {"substitute": b""})
+    server.key_drive.fill()
+    server.start()
+    await asyncio.sleep(20)
+    assert server.standing(file).witness == has_spare_room
+    server.key_drive.make_room()
+    await asyncio.sleep(5)
+    assert server.standing(file).witness and server.server.membership.guard._notes.missing

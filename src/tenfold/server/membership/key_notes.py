@@ -15,10 +15,13 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Missing, Progress
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.store.disk import Disk
+from tenfold.store.volume import NO_SPACE
 
 _RECORD = "progress"
 _LOGS = "substitute", "substitute-b"
 _RECORD_BYTES = 512
+_SPARE_BYTES = 4096
+"""The log's file is never shorter, so that a server with a new data folder can join although this disk is full."""
 SLACK_BYTES = 16 << 20
 """Once the log is this much more than twice what it was, it is written to the other file without outdated states."""
 
@@ -121,6 +124,10 @@ class KeyNotes:
     def _read(self, name: str) -> bytes:
         return self._disk.read(name, 0, self._disk.size(name)) if name in self._disk.names() else b""
 
+    @property
+    def has_unwritten_entries(self) -> bool:
+        return bool(self._unwritten)
+
     def begin_log(self, missing: Missing | None) -> None:
         self.missing, self._unwritten = missing, []
         self._log = self._condensed_bytes = self._written_bytes = self._synced_bytes = 0
@@ -187,13 +194,16 @@ class KeyNotes:
 
         def trim() -> None:
             disk.sync(_RECORD)
-            if name not in disk.names():
-                disk.write(name, 0, b"\0")
-                disk.truncate(name, 0)
-                disk.sync_folder()
-            elif disk.size(name) > length:
+            try:
+                disk.write(name, length, bytes(max(0, _SPARE_BYTES - length)))
+            except OSError as error:
+                if error.errno not in NO_SPACE or name not in disk.names():
+                    raise
                 disk.truncate(name, length)
-                disk.sync(name)
+            if disk.size(name) > max(length, _SPARE_BYTES):
+                disk.truncate(name, max(length, _SPARE_BYTES))
+            disk.sync(name)
+            disk.sync_folder()
             if other in disk.names():
                 disk.truncate(other, 0)
 

@@ -311,7 +311,7 @@ class RollbackGuard:
         try:
             await self._notes.write()
         except OSError as error:
-            if not (self.is_logging and error.errno in NO_SPACE):
+            if error.errno not in NO_SPACE or not (self.is_logging or self._notes.has_unwritten_entries):
                 raise
             if self._full_since is None:
                 log.error("the server's own folder is full; waiting for room", extra={"cause": str(error)})
