@@ -15,6 +15,9 @@ It must now have about that one's size, and its directory or its name. The membe
 change of the list now also ends a line. And a directory's line no longer holds inside a directory that came from the grid: a commit
 there sent its refs without its objects.
 
+A second tester found that a new file was sent as a conflict copy, if a colleague's took its name. That copy is now kept out, unless the
+process is killed between renaming it and its next pass.
+
 **Cost:** After a line is removed on purpose, each other device must release one file for it.
 
 **Test:** `tests/sync/test_withdrawn_lines.py`.

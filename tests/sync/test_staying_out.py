@@ -364,3 +364,11 @@ def test_what_rsync_has_written_is_sent_under_a_name_that_is_not_left_out(tmp_pa
     (folder := Scanned(tmp_path)).offered()
     (tmp_path / ".cache.a8Xk2p").rename(tmp_path / "cache")
     assert folder.offered() == {b"whole"}
+
+
+def test_a_short_file_that_gains_lines_and_is_given_any_name_stays_out(tmp_path):
+    (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(old := b"user=sam\nkey=1\n")
+    (folder := Scanned(tmp_path)).offered()
+    save(tmp_path / ".env", old + b"host=here\nport=80\nname=club\n")
+    (tmp_path / ".env").rename(tmp_path / "settings")
+    assert not folder.offered()

@@ -1,5 +1,6 @@
 """An emptying or a restore whose first changes have been sent already is undone once it shows."""
 
+import errno
 import os
 import shutil
 from contextlib import closing
@@ -272,3 +273,36 @@ def test_a_kept_version_gives_way_before_a_file_that_was_deleted_earlier(member_
     assert "conflict" in member_with_quota("trash", "list", "work:").text
     member_with_quota("put", "-", "work:photo", stdin=os.urandom(3_000_000))
     member_with_quota("trash", "restore", "work:thesis")
+
+
+def test_old_trash_gives_way_for_what_an_older_file_replaces(member_with_quota, tmp_path):
+    (top := tmp_path / "folder").mkdir()
+    (top / "junk").write_bytes(os.urandom(5_000_000)), (top / "plan").write_bytes(os.urandom(3_000_000))
+    member_with_quota("sync", "work:", top, "--once")
+    member_with_quota("rm", "work:junk")
+    (top / "plan").write_bytes(b"Monday's"), os.utime(top / "plan", (10**9, 10**9))
+    member_with_quota("sync", "work:", top, "--once")
+    assert "3000000 plan (conflict" in member_with_quota("trash", "list", "work:").text
+
+
+async def test_a_full_disk_holds_up_no_undo(a, on_grid, backup, monkeypatch):
+    def full(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    a.once()
+    a.write(OLD)
+    monkeypatch.setattr(steps, "_finish", full)
+    await a.once_in_process()
+    assert on_grid() == NEW | OLD
+
+
+async def test_a_file_that_a_copy_has_sent_itself_can_be_deleted(a, on_grid, backup, monkeypatch):
+    async def deleting(self, step):
+        await add(self, step)
+        (a / "mine").unlink()
+
+    a.top, add = backup, steps.Steps._add_remote
+    a.write({"mine": b"mine"})
+    monkeypatch.setattr(copies, "MISSING_S", 0), monkeypatch.setattr(steps.Steps, "_add_remote", deleting)
+    await a.once_in_process()
+    assert a.files() == on_grid() == NEW

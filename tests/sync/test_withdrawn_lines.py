@@ -90,3 +90,11 @@ def test_deleting_a_synced_file_of_the_line_lets_no_unlike_one_through(a, root, 
     (a / "sample.key").unlink(), a.write({path: content})
     a.once()
     assert on_grid().keys() == {LIST, "x"}
+
+
+def test_a_new_file_stays_out_when_a_colleagues_takes_its_name(a, root, on_grid):
+    (root / LIST).put(b"")
+    a.once()
+    (root / "new.key").create(b"theirs"), a.write({"new.key": SECRET})
+    a.once(), a.once()
+    assert SECRET not in on_grid().values() and {SECRET, b"theirs"} <= set(a.files().values())

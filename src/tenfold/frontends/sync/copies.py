@@ -116,6 +116,10 @@ class Origin:
     def note_trashing(self, key: str, made_s: float, version_of: str = "") -> None:
         self.recent.note(key, self._turn, version_of, made_s)
 
+    def note_added(self, path: str) -> None:
+        """The grid did not have it, so it is no colleague's work that a restore might delete."""
+        self._made_since.discard(path)
+
     def check(self) -> None:
         """Raises if the record has gone or been replaced since it was opened."""
         with suppress(FileNotFoundError):
@@ -181,7 +185,7 @@ class Origin:
             for at, was in gone.items()
             if was.local.identity not in present and (older or is_fresh or at in self._made_since)
         ]
-        if older or (missing and not is_fresh):
+        if older:
             self._last_sign_at = system.now()
         self._backed_up |= dict.fromkeys(edited, UNKNOWN)
         self._made_since -= gone.keys()

@@ -192,6 +192,8 @@ class Engine:
 
     def _is_withdrawn(self, step: Step, busy: set[str]) -> bool:
         """Only here is it known that a new thing is the member's, and has not just been fetched."""
+        if step.do in (Do.FETCH, Do.SET_ASIDE) and step.local and not step.synced and step.path not in busy:
+            self.local.exclusions.note_rival(step.path, step.local)
         is_new = step.do is Do.ADD_REMOTE and step.path not in busy
         if is_kept := is_new and self.local.exclusions.keep_if_withdrawn(step.path, self.local.nodes):
             self._on_local([step.path])

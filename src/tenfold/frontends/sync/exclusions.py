@@ -126,6 +126,8 @@ class Exclusions:
         self._elsewhere: set[str] = set()
         """The paths whose things this scan has found under another."""
         self._released: set[str] = set()
+        self._never_synced: dict[str, str] = {}
+        """By identity, the withdrawn lines that name what is about to become a conflict copy."""
         self._edits: set[str] = set()
         """What a withdrawn line names, but is a conflict copy, or may be a synced file that was renamed and saved."""
         self._requests: list[Path] = []
@@ -202,14 +204,20 @@ class Exclusions:
         """Between scans, for what is about to be added to the grid. If so, it must be scanned again."""
         is_directory = nodes[path].kind is Kind.DIRECTORY
         is_known = path in self._synced or path in self._released or path in self._edits or is_list(path)
-        if not (rule := "" if is_known else self._withdrawn.rule_for(path, is_directory)):
+        never_synced = self._never_synced.get(nodes[path].identity, "") if CONFLICT.search(path) else ""
+        if not (rule := "" if is_known else never_synced or self._withdrawn.rule_for(path, is_directory)):
             return False
         gone = ((at, is_directory) for at in self._synced.keys() - nodes.keys() if self._may_have_been(at, path, nodes))
-        if CONFLICT.search(path) or any(self._withdrawn.rule_for(*one) == rule for one in gone):
+        if not never_synced and (CONFLICT.search(path) or any(self._withdrawn.rule_for(*one) == rule for one in gone)):
             self._edits.add(path)
             return False
         self._note(path, Exclusion(nodes[path].identity, nodes[parent_of(path)].identity, is_directory, rule))
         return True
+
+    def note_rival(self, path: str, node: Local) -> None:
+        """The grid has the name of a new thing too. As a conflict copy, it is still the member's new one."""
+        if node.identity and (rule := self._withdrawn.rule_for(path, node.kind is Kind.DIRECTORY)):
+            self._never_synced[node.identity] = rule
 
     def _may_have_been(self, old: str, path: str, nodes: Mapping[str, Local]) -> bool:
         was, node = self._synced[old].local, nodes[path]

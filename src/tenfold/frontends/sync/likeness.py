@@ -83,7 +83,14 @@ class Likeness:
         marks = _lines_of(str(self._top / path)) if self._replaced else ()
         shared = Counter(former for mark in marks for former in self._replaced.get(mark, ()))
         alike = (at for at, count in shared.most_common() if 2 * count >= len(self._marks[at]))
-        return next((at for at in alike if shared[at] > 2 or len(marks) <= 2 * shared[at]), "")
+        return next(
+            (
+                at
+                for at in alike
+                if shared[at] > 2 or shared[at] == len(self._marks[at]) > 1 or len(marks) <= 2 * shared[at]
+            ),
+            "",
+        )
 
     @cached_property
     def _replaced(self) -> dict[int, list[str]]:

@@ -7,6 +7,7 @@ that the path still leads there, on the disk and on the grid.
 """
 
 import asyncio
+import errno
 import logging
 import os
 import stat
@@ -47,7 +48,7 @@ from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.time_steps import TimeSteps
 from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, parent_of
-from tenfold.frontends.sync.undoing import Suspicions
+from tenfold.frontends.sync.undoing import Suspicion, Suspicions
 from tenfold.frontends.sync.uploading import upload
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
 
@@ -111,8 +112,8 @@ class Steps:
                 await self._check.idle_on_grid(step.path, entry)
             if self._remote.is_hard_linked(entry):
                 return await self._send_apart(step, entry, data, mtime_ns)
-            if self._suspicions.may_be_restore(step, place, is_open=(is_open := self._may_be_open(place))):
-                await self._keep_replaced(step, entry)
+            if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):
+                await self._keep_replaced(step, entry, suspicion)
             elif not is_open:
                 self._note_work(step)
             with self._sending(step.path, step.local):
@@ -154,16 +155,18 @@ class Steps:
         self._agree(step, step.local, node_of(new, saved.last_change))
         self._record.put_times({step.path: Times(mtime_ns, mtime_ns)})
 
-    async def _keep_replaced(self, step: Step, entry: Entry) -> None:
-        async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
-            if not step.remote or remote.content != step.remote.content:
-                raise ChangedError
-            try:
-                key = await undoing.keep(self._remote.holder(step.path), entry, incoming)
-            except RefusedError as refusal:  # Most such saves are meant, and must not need room for two files.
-                log.warning("the version of %r that is being replaced cannot be kept: %s", step.path, refusal)
-            else:
-                self._folder.origin.note_trashing(key, time.time(), remote.identity)
+    async def _keep_replaced(self, step: Step, entry: Entry, suspicion: Suspicion) -> None:
+        """Most such saves are meant, so none must need room for two files, on the grid or here."""
+        try:
+            async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
+                if not step.remote or remote.content != step.remote.content:
+                    raise ChangedError
+                key = await undoing.keep(self._remote.holder(step.path), entry, incoming, suspicion)
+            self._folder.origin.note_trashing(key, time.time(), remote.identity)
+        except (RefusedError, OSError) as error:
+            if not isinstance(error, RefusedError) and error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            log.warning("the version of %r that is being replaced cannot be kept: %s", step.path, error)
         self._suspicions.note_kept(step)
         self._check.place(step)
 
@@ -197,6 +200,7 @@ class Steps:
             if step.local.kind is Kind.FILE and not self._may_be_open(place):
                 self._note_work(step)
                 self._folder.origin.recent.note_arrival(step.path)
+            self._folder.origin.note_added(step.path)
             stack.enter_context(self._remote.changing(holder))
             self._begin_sending(step.path, step.local)
             await self._flush()

@@ -5,6 +5,7 @@ replaces is put in the trash too, under a conflict name.
 """
 
 import asyncio
+import enum
 import os
 import time
 from collections.abc import Mapping
@@ -36,6 +37,13 @@ _AT_ONCE = 16
 _OVERTAKEN = EntryExistsError, NoSuchEntryError, NotDirectoryError, NotFoundError
 
 
+class Suspicion(enum.Enum):
+    WEAK = enum.auto()
+    """An earlier content with a new time: from `cp -r`, but mostly from an undo. Its copy costs no other trash."""
+    STRONG = enum.auto()
+    """Its copy counts as a removed file, for which older trash gives way."""
+
+
 class Suspicions:
     """Which saves may be a restore's. Keeping a version costs an upload of all of it, so most are let through."""
 
@@ -46,17 +54,17 @@ class Suspicions:
         self._kept: dict[tuple[str, bytes], float] = {}
         """When each content was kept, by its file's identity and its digest."""
 
-    def may_be_restore(self, step: Step, place: str, *, is_open: bool) -> bool:
+    def of(self, step: Step, place: str, *, is_open: bool) -> Suspicion | None:
         assert step.local and step.remote and step.synced
         new, old, identity = step.local, step.synced.local, step.remote.identity
         version, was_open = self._sent.get(identity, (None, False))
         is_own = version == step.remote.content
         self._kept = {what: at for what, at in self._kept.items() if at > time.time() - PAUSE_S}
         if not old.size or (identity, old.content) in self._kept or (is_own and was_open and is_open):
-            return False
+            return None
         if goes_back(new, step.synced) or (is_open and _is_rewritten(place, new, old)):
-            return True
-        return self._record.has_had(identity, new.content)  # `cp -r` gives old contents new times.
+            return Suspicion.STRONG
+        return Suspicion.WEAK if self._record.has_had(identity, new.content) else None
 
     def note_kept(self, step: Step) -> None:
         assert step.remote and step.synced
@@ -84,14 +92,13 @@ def worked_s(step: Step) -> float:
     return modified_ns(step.local.stamp) / 1e9 if step.local and step.local.stamp else 0
 
 
-async def keep(holder: Directory, entry: Entry, place: str) -> str:
+async def keep(holder: Directory, entry: Entry, place: str, suspicion: Suspicion) -> str:
     """Puts the file at `place` in the trash, as a conflict copy of the entry that never has a name. Returns its key."""
 
     copy = holder.new_entry(conflict_name(entry.name), Kind.FILE, entry.mode)
+    trash = partial(Rows.trash, as_precaution=suspicion is Suspicion.WEAK)
     with preparing(), open(place, "rb") as data:
-        await upload(
-            holder, copy, data, os.lstat(place).st_mtime_ns, partial(Rows.trash, as_precaution=True), makes_room=False
-        )
+        await upload(holder, copy, data, os.lstat(place).st_mtime_ns, trash, makes_room=suspicion is Suspicion.STRONG)
     return key_of(copy.name, node_of(copy))
 
 
