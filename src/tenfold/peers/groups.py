@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
-from itertools import combinations
 from typing import Any, NamedTuple
 
 from tenfold.errors import TenfoldError, UnavailableError
@@ -123,15 +122,16 @@ class Groups:
         if not view or any(slot == NO_SLOT or view.bidders[slot] != key for key, slot in slots.items()):
             return False
         view = self._to_poll(view, self._of(index).group)
-        if self.are_poll(index, list(slots)[spare:], view):
+        if self.are_poll(index, slots, view, spare):
             return True
         known = await self._poll(index, spare=spare)
         return known is not None and quorum.none_replaced(known.view, view, slots.values())
 
-    def are_poll(self, index: bytes, witnesses: Iterable[bytes], view: View | None = None) -> bool:
+    def are_poll(self, index: bytes, witnesses: Iterable[bytes], view: View | None = None, spare: int = 0) -> bool:
         """Whether the council is so small that no change can have been published without one of these."""
         known = self._of(index)
-        return quorum.is_polled(view or self._to_poll(known.view, known.group), dict.fromkeys(witnesses, True))
+        view = view or self._to_poll(known.view, known.group)
+        return quorum.is_polled(view, dict.fromkeys(witnesses, True), spare=spare)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run something until it ends or this device or server does."""
@@ -183,8 +183,7 @@ class Groups:
 
     def _is_polled(self, known: Known, spare: int, answers: Answers) -> bool:
         view = self._to_poll(known.view, known.group)
-        fewer = map(dict, combinations(answers.items(), max(0, len(answers) - spare)))
-        return all(quorum.is_answered(view, some, self.roster.barred) for some in fewer)
+        return quorum.is_answered(view, answers, self.roster.barred, spare=spare)
 
     def _to_poll(self, view: View, group: Group) -> View:
         """A council that keys now retired or revoked could have named is not trusted without the roster's own."""

@@ -1,10 +1,12 @@
 """One request to each of a file's holders, and the count of their replies."""
 
+import asyncio
 from functools import partial
 
-from tenfold.base.waiting import Signal
+from tenfold.base.waiting import Signal, abandon
 from tenfold.config.units import show_size
 from tenfold.errors import OverloadedError, RefusedError
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.net import budget
 from tenfold.net.link import Link
@@ -150,11 +152,8 @@ class Round(Witnesses):
 
         await self.signal.until(lambda: left_s() <= 0, left_s())
 
-    async def are_current(self, *, spare: bool = True) -> bool:
-        """Whether the witnesses still held their slots, once there are at least four: see `membership/quorum.py`.
-
-        A read does without the answer to `spare`, or it would fail with seven witnesses where it works with six.
-        """
+    async def are_current(self) -> bool:
+        """For a read: whether four or more witnesses still held their slots. See `membership/quorum.py`."""
         groups = self.peers.groups
         if len(self.counted) < WRITE_QUORUM:
             return await groups.confirm(self.index, dict(self.counted))
@@ -162,11 +161,42 @@ class Round(Witnesses):
         def has_eighth() -> bool:
             return len(self.counted) > WRITE_QUORUM
 
-        if has_eighth() or groups.are_poll(self.index, list(self.counted)[spare:]):
+        if has_eighth() or groups.are_poll(self.index, self.counted):
             return True
-        left_s = max((_EIGHTH_S - self.peers.link(key).silent_s() for key in self.pending), default=0.0)
-        await self.signal.until(lambda: has_eighth() or not self.pending, left_s)
-        return has_eighth() or await groups.confirm(self.index, dict(self.counted), spare=spare) or has_eighth()
+        await self.signal.until(lambda: has_eighth() or not self.pending, self._hoped_for_s(_EIGHTH_S))
+        return has_eighth() or await groups.confirm(self.index, dict(self.counted)) or has_eighth()
+
+    async def are_surely_current(self, earlier: "Round | None" = None) -> bool:
+        """The same for a save, even if three lie. Those that have said yes in its `earlier` round count too.
+
+        The last holders get half as long again as the others took. After that they race a poll.
+        """
+        groups, stamps = self.peers.groups, {standing.stamp for standing in self.counted.values()}
+
+        def are_enough() -> bool:
+            before = earlier.counted.items() if earlier else ()
+            keys = {*self.counted, *(key for key, standing in before if standing.stamp in stamps)}
+            return len(keys) == TOTAL_SHARES or groups.are_poll(self.index, keys, spare=LIARS)
+
+        hedge_s = self._hoped_for_s(min(self.elapsed_s() / 2 + MOMENT_S, _EIGHTH_S))
+        await self.signal.until(lambda: are_enough() or not self.pending, hedge_s)
+        if are_enough():
+            return True
+        poll = asyncio.create_task(groups.confirm(self.index, dict(self.counted), spare=LIARS))
+        poll.add_done_callback(lambda _: self.signal.check())
+        try:
+            await self.signal.until(lambda: are_enough() or poll.done(), None)
+            if not (are_enough() or poll.result()):
+                await self.signal.until(lambda: are_enough() or not self.pending, self._hoped_for_s(LATE_S))
+                return are_enough()
+            return True
+        finally:
+            abandon([poll])
+
+    def _hoped_for_s(self, most_s: float) -> float:
+        """How long to wait for those that owe a reply. Not at all, if they have been silent for long."""
+        left_s = (max(most_s, _EIGHTH_S) - self.peers.link(key).silent_s() for key in self.pending)
+        return min(most_s, max(left_s, default=0.0))
 
     def lasting_refusal(self) -> RefusedError | None:
         """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""

@@ -187,13 +187,14 @@ class Survey(Round):
                     await self._search(self.choice.header)
                 case _:
                     break
-        if (
-            reading.needs_poll(len(self.counted))
-            and self.shed < TOO_MANY_SHED
-            and not await self.are_current(spare=self.writing)
-        ):
+        if self.shed < TOO_MANY_SHED and not await self._are_holders():
             self.choice, self.unconfirmed = Choice(Verdict.UNAVAILABLE), True
         return self.choice.header if self.choice.verdict is Verdict.FOUND else None
+
+    async def _are_holders(self) -> bool:
+        if self.writing and self.complete:
+            return await self.are_surely_current()
+        return not reading.needs_poll(len(self.counted)) or await self.are_current()
 
     def lasting_refusal(self) -> RefusedError | None:
         if len(self._too_new) > reading.LIARS:

@@ -59,14 +59,16 @@ class Announcer:
         self._final: deque[Header] = deque(maxlen=_REMEMBERED)
         self._stragglers: dict[asyncio.Task[None], float] = {}
 
-    async def saved(self, signer: Signer, header: Header, *, in_time: bool = False) -> bool:
+    async def saved(
+        self, signer: Signer, header: Header, *, in_time: bool = False, stored: Delivery | None = None
+    ) -> bool:
         """Return once seven holders have the notice on disk. False if that must be `in_time`, and was too late."""
         sent = _Notification(self._peers, signer, header, in_time=in_time)
         await sent.outcome()
         self._last = sent
         if not (sent.complete or sent.is_late):
             raise UnavailableError(f"only {len(sent.counted)} of the {WRITE_QUORUM} servers needed stored its notice")
-        if sent.complete and not await sent.are_current():
+        if sent.complete and not await sent.are_surely_current(stored):
             raise UnavailableError("too few servers answered to show that the file's holders have not been replaced")
         if sent.complete and header.deleted:
             self._final.append(header)

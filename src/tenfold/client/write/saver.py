@@ -433,7 +433,7 @@ class Saver:
             return False
         attempt.is_acknowledged, self._announced = True, delivery.header.version
         may_have_twin = bool(attempt.standing) and not delivery.header.deleted
-        return await self._announcer.saved(self._author.signer, delivery.header, in_time=may_have_twin)
+        return await self._announcer.saved(self._author.signer, delivery.header, in_time=may_have_twin, stored=delivery)
 
     async def _is_reached(self, batch: Batch) -> bool:
         """Whether the versions that this batch follows are saved."""

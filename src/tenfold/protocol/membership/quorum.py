@@ -9,7 +9,8 @@ A server that has not caught up since it started may be running on an old disk. 
 4. A save needs seven witnesses, none of which knows of a higher bid for another's slot; one stamp shows that. One of
    them is among those four, so the joiner adopted the save, or its predecessor's word was not among the seven.
 5. A read needs seven such witnesses, or four and a poll that shows none of them replaced.
-6. The one in step 4 may be a liar. So seven need an eighth, or a poll, which for a save has one answer to spare.
+6. The one in step 4 may be a liar. So a read needs an eighth witness, or a poll. Six replaced holders and three liars
+   make nine, so a save needs all ten, or a poll with three answers to spare.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping
@@ -78,15 +79,20 @@ def is_widely_recorded(view: View, recorders: Collection[bytes]) -> bool:
 
 
 def is_polled(
-    view: View, informed: Mapping[bytes, bool], emptied: Container[bytes] = (), revoked: Container[bytes] = ()
+    view: View,
+    informed: Mapping[bytes, bool],
+    emptied: Container[bytes] = (),
+    revoked: Container[bytes] = (),
+    spare: int = 0,
 ) -> bool:
     """`informed` says, for each server that answered, whether it has itself finished a poll since it started.
 
     However many are known to have been `emptied`, the others must be enough, unless every holder has been heard.
+    With answers to `spare`, it is a poll even if so many of them are lies.
     """
     for council in view.councils:
         answered = [member for member in council.members if member in informed]
-        needed = poll_size(council)
+        needed = poll_size(council) + spare
         if sum(informed[member] for member in answered) >= needed:
             continue
         everyone = all(holder in informed or holder in revoked for holder in view.servers)
@@ -97,11 +103,13 @@ def is_polled(
     return True
 
 
-def is_answered(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes], *, current: bool = False) -> bool:
+def is_answered(
+    view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes], *, current: bool = False, spare: int = 0
+) -> bool:
     """Whether these answers are a poll. Unless `current` disks count as informed, none could end after a power cut."""
     informed = {key: seen.informed or (current and seen.memory >= Memory.VIEW) for key, seen in answers.items()}
     emptied = {key for key, seen in answers.items() if seen.memory is Memory.NOTHING}
-    return is_polled(view, informed, emptied, revoked)
+    return is_polled(view, informed, emptied, revoked, spare)
 
 
 def unheard_founders(view: View, answers: Container[bytes], ended: Container[bytes]) -> list[bytes]:
