@@ -266,7 +266,7 @@ async def a_claim_hides_behind_an_unsaved_version(world):
     assert not await hand.claim(holders[0], base.sequence + 50, session=bytes(8))
 
 
-NO_POLL = edit("peers.groups:Groups.confirm", "if self.are_poll(index, list(slots)[spare:], view):", "if True:")
+NO_POLL = edit("peers.groups:Groups.confirm", "if self.are_poll(index, slots, view, spare):", "if True:")
 ANY_STAMP = edit("protocol.file.witnesses:Witnesses.add", "setdefault(standing.stamp,", "setdefault(0,")
 NO_JOIN = edit("server.membership.seat:Seat.restate", "witness = ", "witness = self.slot != NO_SLOT or ")
 
