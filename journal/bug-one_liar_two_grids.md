@@ -10,13 +10,16 @@ old text, and its save later displaced a confirmed one.
 **Fix.** A read, a claim and a notice need an eighth witness, or a poll with one answer to spare, since the liar sits on the council too. Up to twelve servers, seven
 witnesses are such a poll. The claim is checked as well as the notice, or the refused save would still outrank the other side's.
 
-Each further liar adds a witness to the old view, so three take all ten holders or a poll with three to spare. Then every request to a group with one holder away would poll 21
-servers, and 14 of them would have to be up. That was tried for saves, and ended the loss with two liars. It was not kept. Every claim waited for the slowest of ten holders, and a grid of
-13 or 14 could not save with nine honest servers up. In a storm most groups lack a holder, so most saves would also send twice the requests. `tests/simulation/test_two_grids.py` has expected failures with two liars.
+Each further liar adds a witness to the old view: with two, the simulator lost a confirmed save. So a claim and a notice now need all ten holders, or a poll with three answers to spare.
+A holder that has stored the version counts for its notice, and the last holders race the poll. Smaller quorums on both sides would not do: a poll carries no save, so it has to meet the bid's own publication.
+Reads keep the eighth witness, and two liars can still give an old one.
 
-**Cost.** From 13 servers on, each round waits for its eighth answer. With three holders silent, it polls, and a file is unavailable if most of the council is away too.
+A save now needs eight of 11 servers up, nine of 12, and ten of a larger grid, where it needed seven or eight. Any three can be down. While a group lacks a holder, each of its saves polls the council.
+Two tests had saves with fewer, seven of 11 in `test_lost_notices.py` and eight of 13 in `test_two_grids.py`, and were changed.
+
+**Cost for reads.** From 13 servers on, each waits for its eighth answer. With three holders silent, it polls, and a file is unavailable if most of the council is away too.
 
 **A bug in the first fix.** Reads needed the spare answer too. A second tester stopped six of 13 servers: the seven others took every slot, and from then on nothing could be read,
-although six witnesses would have done. Reads now take a plain poll. Saves there still need eight servers, because seven are exactly what a liar and six replaced holders look like.
+although six witnesses would have done. Reads now take a plain poll.
 
 **Test.** `tests/simulation/test_two_grids.py`.

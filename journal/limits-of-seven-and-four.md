@@ -11,13 +11,13 @@ and `test_two_grids.py`.
 | Four of ten knew 2 in time, and six got it late | All are honest, and a read must not wait for ever | One of the four lies, so a sleeping rival has seven denials | Returns 2 |
 | Six of ten show 2, and four are silent | Four died during the save. 2 will stay, and may have been saved | The four have a twin of 2, which a read on their side shows | Returns 2 |
 | Four show 2, and six are silent | 2 was saved | It is only on the four, and one will lose its disk | Returns 2 |
-| Seven of fourteen servers answer, with version 1 | The other seven are down | Six are cut off and replaced, one lies, and it and the other seven have saved 2 | Returns 1 |
+| Eight holders of a large grid answer, with version 1 | The other servers are down | Six are cut off and replaced, two lie, and the others have saved 2 | Returns 1, but confirms no save |
 | Six sources deny a file, and a seventh shows it | The seventh invented it | Three missed its creation and three lie | A joiner keeps the header |
 | A member says that four holders ignore it, and they answer their fellows | They do | The member wants them deposed | Leaves them until they are revoked |
 
 Where Tenfold returns a version, "unavailable" would be safe in both histories. It would also be the answer whenever the first one is true, which takes no liar and
-no copied device. For the fourth and fifth rows [that was tried](bug-shown-edit-dropped-on-ten.md), and hid whole trees when four servers failed. For the sixth
-[it was tried too](bug-one_liar_two_grids.md). That row was run in the simulator on 13, 14 and 15 servers, and gave an old read only on 14: on 13 the other side could not save.
+no copied device. For the fourth and fifth rows [that was tried](bug-shown-edit-dropped-on-ten.md), and hid whole trees when four servers failed. For the sixth,
+[saves pay that price](bug-one_liar_two_grids.md), and reads do not: a small grid with half its servers down could then read nothing.
 
 ## Weighed or tried in vain
 

@@ -154,9 +154,10 @@ async def test_a_stand_in_keeps_its_copy_until_the_holder_has_a_saved_version(wo
     file = await world.device().create(world.random.randbytes(2 * CHUNK_BYTES))
     holders = world.holders(file)
     [stand_in] = set(world.servers) - set(holders)
-    for server in holders[:4]:
+    for server in holders[:3]:
         server.kill()
     await asyncio.sleep(NOTICED_S)
+    await file.read()  # The device learns of the stand-in.
     await file.replace(world.random.randbytes(2 * CHUNK_BYTES))
     slot = world.holders(file).index(stand_in)
     holder = holders[slot]

@@ -1,4 +1,4 @@
-"""Six holders that have been replaced, and a liar who goes on with them, are not a second grid."""
+"""Six holders that have been replaced, and liars who go on with them, are not a second grid."""
 
 import asyncio
 
@@ -71,27 +71,53 @@ async def test_two_liars_get_no_old_read_out_of_them(world):
     assert await outcome(branch.read()) != b"_"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two liars and six replaced holders make eight witnesses")
-@simulated(servers=20, group_bits=0, converges=False)
-async def test_two_liars_get_no_save_out_of_them_that_drops_the_others(world):
-    branch, office = await split_with_liars(world, 2)
+@pytest.mark.parametrize("liars", [2, 3])
+@simulated(servers=20, group_bits=0)
+async def test_three_liars_get_no_save_out_of_them_that_drops_the_others(world, liars):
+    branch, office = await split_with_liars(world, liars)
     await asyncio.sleep(100)
-    await outcome(branch.append(b"B"))
+    assert isinstance(await outcome(branch.append(b"B")), UnavailableError)
     world.calm()
     await asyncio.sleep(300)
-    assert b"O" in await office.read()
+    assert await office.read() == b"_O"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="six replaced holders and a liar are half of the council")
+@simulated(servers=20, group_bits=0)
+async def test_nor_do_they_get_one_confirmed_under_a_standing_claim(world):
+    branch, office = await split_with_liars(world, 3)
+    assert isinstance(await outcome(branch.append(b"B")), UnavailableError | OutcomeUnknownError)
+    world.calm()
+    await asyncio.sleep(300)
+    assert await office.read() == b"_O"
+
+
 @simulated(servers=14, group_bits=0, converges=False)
-async def test_one_liar_gets_no_old_read_out_of_them_on_a_grid_of_fourteen(world):
-    branch, _ = await split_with_liars(world, 1)
-    assert await outcome(branch.read()) != b"_"
+async def test_on_a_grid_of_fourteen_the_other_side_saves_nothing_that_they_could_hide(world):
+    with pytest.raises(UnavailableError):
+        await split_with_liars(world, 1)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("servers", [11, 12, 13, 14, 21])
+def test_any_three_servers_can_be_away_while_a_file_is_saved(servers, fault):
+    @simulated(servers=servers, group_bits=0)
+    async def script(world):
+        file = await world.device().create(b"_")
+        await asyncio.sleep(5)
+        for server in world.holders(file)[:3]:
+            getattr(server, fault)()
+        for _ in range(10):
+            await file.append(b"A")
+            await (await world.device().open(file.cap)).append(b"B")
+            await asyncio.sleep(1)
+        assert await file.read() == b"_" + b"AB" * 10
+
+    script()
 
 
 @simulated(servers=13, group_bits=0)
-async def test_seven_of_thirteen_go_on_reading_and_eight_save(world):
-    """A save through just seven could be one through a liar and six that have been replaced."""
+async def test_seven_of_thirteen_go_on_reading_and_ten_save(world):
+    """A save through nine could be one through three liars and six that have been replaced."""
     file = await world.device().create(b"_")
     await asyncio.sleep(5)
     down = world.holders(file)[:6]
@@ -100,8 +126,9 @@ async def test_seven_of_thirteen_go_on_reading_and_eight_save(world):
     await asyncio.sleep(90)
     other = await world.device().open(file.cap)
     assert await other.read() == b"_"
-    assert isinstance(await outcome(other.append(b"A")), UnavailableError)
-    down[0].start()
-    await asyncio.sleep(30)
+    for server in down[:3]:
+        assert isinstance(await outcome(other.append(b"A")), UnavailableError)
+        server.start()
+        await asyncio.sleep(30)
     await other.append(b"B")
     assert await other.read() == b"_B"
