@@ -11,7 +11,7 @@ kept out just before it would be added, so the colleague's own files still arriv
 
 A tester of this fix found that it also kept out conflict copies, edits that beat a deletion, and files that were renamed and saved.
 Those are now sent. The last was at first any new file of a pass in which a synced one of that line had gone, which leaked.
-It must now have about that one's size, and its directory or its name. The member's own
+It must now have about that one's size, and its directory or its name. A new file that fits that is still sent. The member's own
 change of the list now also ends a line. And a directory's line no longer holds inside a directory that came from the grid: a commit
 there sent its refs without its objects.
 

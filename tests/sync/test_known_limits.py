@@ -91,3 +91,14 @@ def test_a_colleague_who_removes_a_directorys_line_and_makes_it_gets_no_file_tha
     a.write({"private/diary": SECRET})
     a.once()
     assert SECRET not in on_grid().values()
+
+
+@known("it looks like a synced file that was renamed and edited")
+def test_a_new_file_of_a_withdrawn_line_stays_out_when_a_synced_one_like_it_is_deleted(a, root, on_grid):
+    a.write({LIST: b"*.key", "other": b"other"})
+    a.once()
+    (root / LIST).put(b""), (root / "sample.key").create(b"sample")
+    a.once()
+    (a / "sample.key").unlink(), a.write({"bank.key": SECRET})
+    a.once()
+    assert SECRET not in on_grid().values()

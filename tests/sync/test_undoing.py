@@ -306,3 +306,23 @@ async def test_a_file_that_a_copy_has_sent_itself_can_be_deleted(a, on_grid, bac
     monkeypatch.setattr(copies, "MISSING_S", 0), monkeypatch.setattr(steps.Steps, "_add_remote", deleting)
     await a.once_in_process()
     assert a.files() == on_grid() == NEW
+
+
+async def test_a_slow_copy_by_rsync_is_not_sent_before_it_is_whole(a, on_grid, monkeypatch):
+    monkeypatch.setattr(steps, "WRITER_S", 0)
+    with (a / ".film.a8Xk2p").open("wb"):
+        assert "still writing" in (await a.once_in_process()).waiting[".film.a8Xk2p"]
+    assert not on_grid()
+
+
+async def test_a_slow_copy_into_a_copied_folder_keeps_its_name(a, on_grid, backup, monkeypatch):
+    async def finishing(self, step):
+        await add(self, step)
+        if step.path == "film":
+            a.write({"film": b"half, and the rest"}), os.utime(a / "film", (10**9, 10**9))
+
+    a.top, add = backup, steps.Steps._add_remote
+    a.write({"film": b"half"})
+    monkeypatch.setattr(steps.Steps, "_add_remote", finishing)
+    await a.once_in_process()
+    assert a.files() == on_grid() == NEW | {"film": b"half, and the rest"}

@@ -97,6 +97,7 @@ class Origin:
         """What a restored record had, by its identity on the grid. The content is forgotten once it is edited here."""
         self._made_since: set[str] = set()
         """The paths that the folder had then, and the record did not."""
+        self._added: set[str] = set()
         self.recent = Recent(self._mark.with_suffix(".recent") if self._mark else None)
         self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -math.inf
         self.spare = Spare(self._mark.with_suffix(".left-out"), self._is_copy) if self._mark else None
@@ -116,9 +117,10 @@ class Origin:
     def note_trashing(self, key: str, made_s: float, version_of: str = "") -> None:
         self.recent.note(key, self._turn, version_of, made_s)
 
-    def note_added(self, path: str) -> None:
-        """The grid did not have it, so it is no colleague's work that a restore might delete."""
+    def note_added(self, path: str, identity: str) -> None:
+        """The grid did not have it, so it is no colleague's work that a restore might delete or replace."""
         self._made_since.discard(path)
+        self._added.update([identity] if self._is_copy else [])
 
     def check(self) -> None:
         """Raises if the record has gone or been replaced since it was opened."""
@@ -193,7 +195,8 @@ class Origin:
 
     def _is_old(self, node: Local, was: Synced, since_s: float) -> bool:
         is_back = self._backed_up.get(was.remote.identity) == node.content != was.local.content
-        return is_back or (since_s < OLDER_S and modified_ns(node.stamp) < self._opened_ns)
+        is_older = since_s < OLDER_S and modified_ns(node.stamp) < self._opened_ns
+        return is_back or (is_older and was.remote.identity not in self._added)
 
     def _may_be_older(self, path: str, node: Local) -> bool:
         """On FAT a copy looks like the same folder, mounted again. Only a later time shows that a file was edited."""

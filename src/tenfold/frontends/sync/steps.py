@@ -200,7 +200,6 @@ class Steps:
             if step.local.kind is Kind.FILE and not self._may_be_open(place):
                 self._note_work(step)
                 self._folder.origin.recent.note_arrival(step.path)
-            self._folder.origin.note_added(step.path)
             stack.enter_context(self._remote.changing(holder))
             self._begin_sending(step.path, step.local)
             await self._flush()
@@ -218,6 +217,7 @@ class Steps:
                 if (saved := file.last_seen or await file.stat()).sequence == entry.sequence:
                     self._remote.note(identity_of(file.cap), saved)
                     version = saved.last_change
+        self._folder.origin.note_added(step.path, node_of(entry).identity)
         await check_holder()
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
         self._record.put_times({step.path: Times(mtime_ns if step.local.kind is Kind.FILE else None, mtime_ns)})
@@ -312,6 +312,8 @@ class Steps:
         self._check.place(step)
         if not os.path.isfile(place):
             raise ChangedError
+        if still_open and not step.synced and BY_RSYNC.fullmatch(os.path.basename(place)):
+            raise ChangedError("rsync is still writing it, and will give it another name")
         if databases.is_unfinished(place):
             raise ChangedError(databases.IN_USE)
         file = stack.enter_context(open_file(place, buffering=0))
