@@ -19,5 +19,8 @@ number then gives an error, unless it repeats number 1.
 55 renames filled the record, and that a name which a 0.4.0 device then added at the end was cut off, so that its repeat was applied twice.
 Each salt now goes with its counts, and the file's own come last (`test_inherited_counts_do_not_pile_up_and_leave_the_end_to_the_files_own`).
 
+A second tester then showed that a file which already had eight salts dropped the newest one. That now comes first
+(`test_a_file_that_has_replaced_many_takes_over_the_counts_of_one_more`).
+
 **Test.** `tests/simulation/test_replaced_files.py`: `test_a_file_with_counts_of_its_own_also_takes_over_those_of_the_one_that_it_replaces`,
 until now an expected failure, and the two after it.

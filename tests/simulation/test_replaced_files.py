@@ -123,6 +123,18 @@ async def test_inherited_counts_do_not_pile_up_and_leave_the_end_to_the_files_ow
 
 
 @simulated(converges=False)
+async def test_a_file_that_has_replaced_many_takes_over_the_counts_of_one_more(world):
+    log = await Log().make(world)
+    for number in range(10):
+        await log.rotate(f"editor-{number}:1")
+    ledger = await log.device.run((log.folder / "ledger").create(b""))
+    await log.device.run(ledger.append(b"a", once="till:1"))
+    await log.device.run((log.folder / "log").rename(log.folder / "ledger"))
+    ledger = await log.device.run((log.folder / "ledger").open())
+    assert (await log.device.run(ledger.append(b"a", once="till:1"))).repeated
+
+
+@simulated(converges=False)
 async def test_a_repeat_does_not_name_the_version_of_the_file_that_took_its_place(world):
     log = await Log().make(world)
     mine = await log.device.run((log.folder / "log").open())

@@ -108,6 +108,8 @@ class _Record:
                 names[name] = last, max(place, -1)
 
     def inherit(self, former: "_Record") -> None:
+        if former.salt != self.salt:
+            self.older = {former.salt: {}} | self.older
         for salt, counts in (former.salt, former.own), *former.older.items():
             self.raise_to(counts, salt)
 
