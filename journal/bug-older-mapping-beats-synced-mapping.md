@@ -21,6 +21,9 @@ again between the kernel's taking a `pwrite` and sending it. A write now first d
 connections that only read a 20 MB database at once: 12 s against 1.5, and 50 s against 1 with `mmap_size`. FUSE says nothing when a clean page is mapped or
 changed, and SQLite opens for writing, so readers cannot be told from writers. Going by the kind of lock would bring the lost writes back for holders of shared locks.
 So a file that begins as a SQLite database may be in every cache, a write drops the other copies, and a mapped write to it is refused.
+At first two overlapping writes did not wait for that, and the tester read old bytes. Now only a page that the other write may have locked is waited for briefly,
+and the writer's own copy is dropped too. A last page that a write fills only in part is dropped after the answer, since waiting would stall every write to a database with
+small pages. So the script, whose six programs write at once as SQLite never does, still read old bytes for a moment in 2 runs of 6. Nothing was lost. That has no test.
 
 **Still open.** The kernel ignores a smaller size if the inode changed while it asked. Just after one holder has shortened the file, and while others
 use it, another's read can therefore go on past the end, with zeros. It showed twice in 100 s of six processes that did little else. The next

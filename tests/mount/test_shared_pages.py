@@ -9,11 +9,11 @@ import resource
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from tenfold.frontends.mount.pages import Pages
+from tenfold.frontends.mount.pages import Pages, _Claim
 from tests.live_grid import wait_for
 from tests.mount.mounting import at_once, needs_fuse
 from tests.mount.test_faults import servers  # noqa: F401
@@ -181,3 +181,25 @@ def test_a_mapped_write_to_a_database_that_two_caches_have_is_refused(database, 
             memory.flush()
     assert stored.read(PAGE, 1) == b"."
     here.stop()
+
+
+def test_a_write_to_a_database_drops_the_copies_beyond_a_page_that_another_write_has_locked():
+    """These are the kernel's requests. The second node's write has locked page 1, and is still being worked on."""
+    dropped = set()
+
+    async def invalidate(node, offset=0, length=0):
+        for page in range(offset // PAGE, (offset + length) // PAGE):
+            if (node, page) == (2, 1):
+                await asyncio.Event().wait()
+            dropped.add((node, page))
+
+    async def write():
+        view = Mock(size=3 * PAGE, base=None, read=AsyncMock(return_value=b"SQLite format 3\0"))
+        own, other = (Mock(id=number, view=view) for number in (1, 2))
+        handle = Mock(node=own, other_nodes=[other], view=view, shared=SimpleNamespace(turn=asyncio.Lock()))
+        await (pages := Pages(SimpleNamespace(invalidate=invalidate, extend=AsyncMock()))).renew([own, other])
+        with pages._caches_of(view).claiming(_Claim(other, range(1, 2))):
+            await pages.write(handle, 0, memoryview(bytes(3 * PAGE)), mapped=False)
+
+    asyncio.run(write())
+    assert dropped == {(2, 0), (2, 2), (1, 0), (1, 1), (1, 2)}

@@ -58,6 +58,9 @@ class _Claim:
     def overlaps(self, pages: range) -> bool:
         return self.pages.start < pages.stop and pages.start < self.pages.stop
 
+    def ends_in(self, pages: range) -> bool:
+        return bool(self.pages) and self.pages[-1] in pages
+
     async def waits_for(self, notice: Coroutine[Any, Any, None], *, unless: Callable[[], bool]) -> bool:
         """Says whether the kernel is done with it. If another request holds it up, it is left to end by itself."""
         task = asyncio.create_task(notice)
@@ -184,6 +187,10 @@ class Pages:
             stop = start + len(data)
             caches.note_cached(range(-(-start // PAGE_BYTES), stop // PAGE_BYTES), claim)
             await self._drop_copies(caches, claim, handle)
+            if caches.allows_copies:  # As in `_drop_own`. A last page that it fills only in part may be locked.
+                await self._drop_copy(caches, claim, handle.node, range(start // PAGE_BYTES, stop // PAGE_BYTES))
+                if stop % PAGE_BYTES:
+                    ignore_failure(asyncio.create_task(self._take(caches, handle.node, claim.pages[-1:])))
             if stop > size:
                 await self._extend(caches, claim, handle)
 
@@ -209,9 +216,24 @@ class Pages:
         return self._caches.get(view) or self._caches.setdefault(view, _Caches())
 
     async def _drop_copies(self, caches: _Caches, claim: _Claim, handle: Handle) -> None:
-        for node in handle.other_nodes if caches.allows_copies and claim.pages else ():
-            dropping = self._take(caches, node, claim.pages)
-            await claim.waits_for(dropping, unless=partial(caches.is_claimed, node, claim.pages))
+        for node in handle.other_nodes if caches.allows_copies else ():
+            await self._drop_copy(caches, claim, node, claim.pages)
+
+    async def _drop_copy(self, caches: _Caches, claim: _Claim, node: Node, pages: range) -> None:
+        """Goes around any page that one of the node's own writes may have locked."""
+        last_pages: list[int] = []
+
+        def may_be_locked() -> bool:
+            last_pages.extend(one.pages[-1] for one in caches.claims if one.node is node and one.ends_in(pages))
+            return bool(last_pages)
+
+        if pages and not await claim.waits_for(self._take(caches, node, pages), unless=may_be_locked):
+            page = last_pages[0]
+            await self._drop_copy(caches, claim, node, range(pages.start, page))
+            await self._drop_copy(caches, claim, node, range(page + 1, pages.stop))
+            await asyncio.wait(
+                [asyncio.create_task(self._take(caches, node, range(page, page + 1)))], timeout=_LOCKED_S
+            )
 
     async def _clear(self, caches: _Caches, claim: _Claim) -> None:
         while runs := caches.in_the_way(claim):
