@@ -23,7 +23,8 @@ changed, and SQLite opens for writing, so readers cannot be told from writers. G
 So a file that begins as a SQLite database may be in every cache, a write drops the other copies, and a mapped write to it is refused.
 At first two overlapping writes did not wait for that, and the tester read old bytes. Now only a page that the other write may have locked is waited for briefly,
 and the writer's own copy is dropped too. A last page that a write fills only in part is dropped after the answer, since waiting would stall every write to a database with
-small pages. So the script, whose six programs write at once as SQLite never does, still read old bytes for a moment in 2 runs of 6. Nothing was lost. That has no test.
+small pages. So the script, whose six programs write at once as SQLite never does, still read old bytes for a moment in 2 runs of 6. Nothing was lost.
+`test_a_write_to_part_of_a_databases_page_drops_its_own_copy_before_it_is_answered` is expected to fail.
 
 **Still open.** The kernel ignores a smaller size if the inode changed while it asked. Just after one holder has shortened the file, and while others
 use it, another's read can therefore go on past the end, with zeros. It showed twice in 100 s of six processes that did little else. The next

@@ -203,3 +203,18 @@ def test_a_write_to_a_database_drops_the_copies_beyond_a_page_that_another_write
 
     asyncio.run(write())
     assert dropped == {(2, 0), (2, 2), (1, 0), (1, 1), (1, 2)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write may have locked that page, and cannot tell")
+def test_a_write_to_part_of_a_databases_page_drops_its_own_copy_before_it_is_answered():
+    """These are the kernel's requests. That copy may have been read again since the kernel took the write."""
+
+    async def write():
+        view = Mock(size=PAGE, base=None, read=AsyncMock(return_value=b"SQLite format 3\0"))
+        own, other = (Mock(id=number, view=view) for number in (1, 2))
+        handle = Mock(node=own, other_nodes=[other], view=view, shared=SimpleNamespace(turn=asyncio.Lock()))
+        await (pages := Pages(channel := AsyncMock())).renew([own, other])
+        await pages.write(handle, 100, memoryview(b"x"), mapped=False)
+        return [call.args for call in channel.invalidate.await_args_list]
+
+    assert (1, 0, PAGE) in asyncio.run(write())
