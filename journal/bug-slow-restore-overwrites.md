@@ -24,8 +24,8 @@ what was there at the start is spared. Two more followed. A restore redid an edi
 gives a conflict copy. And an edit after a deletion did not count if one pass sent both, so a deletion is now dated by its directory.
 The copies also filled the quota, so that a later save pushed out a deleted file. They now give way first.
 
-A second tester found that old trash then left no room for a real restore's copy. So only the copy for an earlier content with a new
-time yields to other trash. A full local disk also blocked an undo, and now only prevents the copy.
+A second tester found that old trash then left no room for a real restore's copy. So trash now gives way if the file has an older
+time. It did for a slow rewrite too, until that tester's dumps evicted a deleted file. A full local disk also blocked an undo, and now only prevents the copy.
 
 **Cost:** At a full quota a restore still overwrites. Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on
 purpose and emptying the folder within the hour, with no edit between, cannot be told from a slow emptying, so that file

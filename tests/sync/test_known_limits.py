@@ -102,3 +102,17 @@ def test_a_new_file_of_a_withdrawn_line_stays_out_when_a_synced_one_like_it_is_d
     (a / "sample.key").unlink(), a.write({"bank.key": SECRET})
     a.once()
     assert SECRET not in on_grid().values()
+
+
+@known("the half that was sent passes for a colleague's version once the record is put back")
+def test_a_slow_restore_leaves_no_deleted_file_cut_short(a, on_grid, tmp_path):
+    a.write({"plan": b"Monday's", "other": b"other"})
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    (a / "plan").unlink()
+    a.once()
+    a.write({"plan": b"Mon"})
+    a.once()
+    restore(tmp_path / "backup", a.top, "by renaming")
+    a.once()
+    assert on_grid().get("plan") != b"Mon"

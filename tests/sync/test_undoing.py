@@ -326,3 +326,14 @@ async def test_a_slow_copy_into_a_copied_folder_keeps_its_name(a, on_grid, backu
     monkeypatch.setattr(steps.Steps, "_add_remote", finishing)
     await a.once_in_process()
     assert a.files() == on_grid() == NEW | {"film": b"half, and the rest"}
+
+
+def test_a_slow_rewrite_costs_no_deleted_file(member_with_quota, tmp_path):
+    (top := tmp_path / "folder").mkdir()
+    (top / "thesis").write_bytes(os.urandom(5_000_000)), (top / "dump").write_bytes(os.urandom(3_000_000))
+    member_with_quota("sync", "work:", top, "--once")
+    member_with_quota("rm", "work:thesis")
+    with (top / "dump").open("wb", buffering=0) as dump:
+        dump.write(b"its start")
+        member_with_quota("sync", "work:", top, "--once")
+    member_with_quota("trash", "restore", "work:thesis")

@@ -39,7 +39,7 @@ _OVERTAKEN = EntryExistsError, NoSuchEntryError, NotDirectoryError, NotFoundErro
 
 class Suspicion(enum.Enum):
     WEAK = enum.auto()
-    """An earlier content with a new time: from `cp -r`, but mostly from an undo. Its copy costs no other trash."""
+    """An earlier content, or a slow rewrite: mostly from an undo or a dump. Its copy costs no other trash."""
     STRONG = enum.auto()
     """Its copy counts as a removed file, for which older trash gives way."""
 
@@ -62,9 +62,10 @@ class Suspicions:
         self._kept = {what: at for what, at in self._kept.items() if at > time.time() - PAUSE_S}
         if not old.size or (identity, old.content) in self._kept or (is_own and was_open and is_open):
             return None
-        if goes_back(new, step.synced) or (is_open and _is_rewritten(place, new, old)):
+        if goes_back(new, step.synced):
             return Suspicion.STRONG
-        return Suspicion.WEAK if self._record.has_had(identity, new.content) else None
+        is_rewritten = is_open and _is_rewritten(place, new, old)
+        return Suspicion.WEAK if is_rewritten or self._record.has_had(identity, new.content) else None
 
     def note_kept(self, step: Step) -> None:
         assert step.remote and step.synced
