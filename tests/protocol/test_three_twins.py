@@ -37,6 +37,7 @@ def test_no_schedule_drops_one_that_was_shown_and_ten_always_decide():
 BUGS = {
     "a verdict needs no fence": ("reading._stays", "trusts_verdicts or one.claimed <= version.sequence", "True"),
     "one that knows neither twin decides": ("twins._firm_denials", "header.version, met", "header.version, witnesses"),
+    "a writer gives way to four copies": ("twins._beats", "_firm_denials(high, witnesses)", "4"),
     "a writer gives way at once": ("twins._beats", "(overdue or len(witnesses) == TOTAL_SHARES)", "True"),
 }
 

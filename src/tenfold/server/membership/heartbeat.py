@@ -114,7 +114,8 @@ class Heartbeat:
 
     def _rest_ticks(self, key: bytes) -> int:
         """The end that is to ask draws a shorter rest, so that pairs do not stay in step."""
-        most = max(0, min(len(self._quiet) // BEATS_A_TICK - BEAT_TICKS, LONGEST_REST_TICKS))
+        fellows = len(self._quiet) * 17 // 16  # A sixteenth more makes up for the rests that are drawn shorter.
+        most = max(0, min(fellows // BEATS_A_TICK - BEAT_TICKS, LONGEST_REST_TICKS))
         return self._local.host.random.randint(most * 2 // 3, most) if most and key > self._local.key else most
 
     def _suspect(self, key: bytes, teller: bytes) -> None:
