@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} files have fewer than seven shares, and repair is not mending them. Run 'tenfold doctor'."
+      - alert: TooFewServersForSaves
+        expr: count(up{job="tenfold"}) >= 10 and (sum(up{job="tenfold"}) < clamp_max(count(up{job="tenfold"}) - 3, 10) or avg(up{job="tenfold"}) <= 0.5)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "So many of the {{ $value }} servers are down that saves fail. 'tenfold doctor' says which to start."
       - alert: DisksLost
         expr: tenfold_bereft_groups > 0 or tenfold_old_files > 0 or tenfold_blank_groups > 0
         for: 5m
@@ -51,7 +57,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} has stopped finishing writes."
+          summary: "The disk of {{ $labels.instance }} has stopped finishing writes, or its own folder is full. Run 'tenfold doctor' there."
       - alert: DiskDamaged
         expr: increase(tenfold_damage_found_total[1d]) > 0
         labels: {severity: warning}

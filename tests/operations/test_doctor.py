@@ -7,10 +7,14 @@ import shutil
 import socket
 import subprocess
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from tenfold.admin import doctor
+from tenfold.config.server import load_server
 from tenfold.grid import ports
+from tenfold.protocol.wire.status_messages import Status
 from tests.live_grid import tenfold, wait_for
 
 
@@ -119,6 +123,25 @@ def test_status_fails_when_seven_servers_answer_but_some_files_have_too_few(make
     wait_for(lambda: len(grid.holders(cap)) == 10)
     grid.kill(*list(grid.holders(cap))[:7])
     grid.cli("status", code=3)
+
+
+def test_status_fails_with_nine_of_thirteen_servers_up_as_a_save_does(make_grid):
+    grid = make_grid(13)
+    grid.kill(0, 1, 2)
+    assert "3 servers down" in grid.cli("status").text
+    grid.kill(3)
+    assert "cannot be saved" in grid.cli("status", code=3).text
+    assert re.search("cannot be saved.*server-3", problems("--home", grid.home))
+
+
+def test_a_full_key_folder_is_not_called_a_hung_disk(shared_grid, monkeypatch):
+    folder = shared_grid.settings_folder(0)
+    server, status = load_server(folder), Status(*[1] * 9, [0] * 11, *[1] * 5, awaits_disk=True)
+    status.disk_stalled_ms = 60_000
+    assert "has not finished a write for 60 s" in str(list(doctor._running(status, server)))
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=0 if path == folder else 1 << 40))
+    assert "60 s for room in the server's own folder" in str(list(doctor._running(status, server)))
+    assert "no room is left beside their keys" in str(list(doctor._hung({server.entry: status})))
 
 
 def test_a_moved_server_is_unreachable_until_it_says_where_it_is(make_grid):

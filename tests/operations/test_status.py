@@ -17,6 +17,8 @@ from tests.live_grid import tenfold, wait_for
 
 RULES = Path(__file__).parents[2] / "docs" / "alerts.yml"
 
+needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool, which comes with Prometheus")
+
 
 def status(grid):
     return json.loads(grid.cli("status", "--json").stdout)
@@ -66,7 +68,7 @@ def test_alert_rules_name_only_metrics_that_servers_have():
     assert set() < set(re.findall(r"tenfold_\w+", RULES.read_text())) <= names
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool, which comes with Prometheus")
+@needs_promtool
 @pytest.mark.parametrize(
     ("alert", "series", "bad"),
     [
@@ -86,9 +88,21 @@ def test_alert_rules_name_only_metrics_that_servers_have():
 def test_each_fault_raises_its_alert_and_no_other(tmp_path, alert, series, bad):
     healthy = {"tenfold_ready": 1, "tenfold_disk_bytes": 100, "tenfold_used_bytes": 70, "tenfold_roster_serial": 2}
     healthy |= {'tenfold_files{shares="10"}': 5, "tenfold_repair_bytes_total": 9, 'up{job="tenfold"}': 1}
-    inputs = [{"series": name, "values": f"{value}x500"} for name, value in (healthy | {series: bad}).items()]
+    assert_firing(tmp_path, healthy | {series: bad}, {alert: 1})
+
+
+@needs_promtool
+@pytest.mark.parametrize(("servers", "needed"), [(10, 7), (11, 8), (12, 9), (13, 10), (19, 10), (40, 21)])
+def test_an_alert_is_raised_when_too_few_servers_are_up_for_a_save(tmp_path, servers, needed):
+    for up in needed, needed - 1:
+        alerts = {"ServerDown": servers - up, "TooFewServersForSaves": needed - up}
+        assert_firing(tmp_path, {f'up{{job="tenfold",instance="{n}"}}': int(n < up) for n in range(servers)}, alerts)
+
+
+def assert_firing(folder, series, alerts):
+    inputs = [{"series": name, "values": f"{value}x500"} for name, value in series.items()]
     firing = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "7h"}
-    firing["exp_samples"] = [{"labels": f'{{alertname="{alert}"}}', "value": 1}]
+    firing["exp_samples"] = [{"labels": f'{{alertname="{alert}"}}', "value": n} for alert, n in alerts.items() if n]
     case = {"interval": "1m", "input_series": inputs, "promql_expr_test": [firing]}
-    (path := tmp_path / "case.yml").write_text(json.dumps({"rule_files": [str(RULES)], "tests": [case]}))
+    (path := folder / "case.yml").write_text(json.dumps({"rule_files": [str(RULES)], "tests": [case]}))
     subprocess.run(["promtool", "test", "rules", path], check=True)

@@ -2,12 +2,14 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from tenfold.admin.doctor import _blockage, _problem, _witnesses
-from tenfold.admin.groups import find_blockage, is_hung
+from tenfold.admin.groups import find_blockage, is_hung, short_groups
 from tenfold.admin.overview import Overview
 from tenfold.admin.status_page.render import verdict
+from tenfold.errors import TenfoldError
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.wire.messages import Fetch
 from tenfold.protocol.wire.repair_messages import Supply
@@ -16,6 +18,7 @@ from tests.repair.scripts import KIB
 from tests.repair.test_former_holders import moved_without_shares
 from tests.repair.test_leaving import publish, stored
 from tests.simulation.machines import outcome
+from tests.simulation.test_absent_newcomers import admit_without_starting
 from tests.simulation.world import simulated
 
 
@@ -29,7 +32,10 @@ async def reports(world):
                 status,
                 (await server.run(server.server.reporter.get_groups(None, GetGroups()))).groups,
             )
-    roster, blockage = world.roster, find_blockage(world.roster, answers)
+    roster, by_key = world.roster, {server.key: server for server in world.servers}
+    short = short_groups(roster, answers).items()
+    views = {group: by_key[key].server.membership.seat_of(group).view for group, key in short}
+    blockage = find_blockage(roster, answers, views)
     overview = Overview.of(
         1, [(entry, statuses[entry.key]) for entry in roster.servers if entry.key not in roster.barred], blockage
     )
@@ -115,5 +121,38 @@ async def test_many_servers_that_each_renew_one_slot_are_no_problem(world):
         status = await server.run(server.server.reporter.status())
         groups = (await server.run(server.server.reporter.get_groups(None, GetGroups()))).groups
         answers[server.key] = replace(status, ready=at > 5), groups
-    [finding] = _witnesses([status for status, _ in answers.values()], find_blockage(world.roster, answers))
+    [finding] = _witnesses([status for status, _ in answers.values()], find_blockage(world.roster, answers, {}))
     assert "6 servers are catching up" in finding.text and finding != _problem(finding.text)
+
+
+@pytest.mark.parametrize(
+    ("servers", "holders_first"), [(10, True), (11, True), (12, False), (13, True), (15, False), (21, True)]
+)
+def test_the_verdict_is_bad_just_when_a_save_fails(servers, holders_first):
+    @simulated(servers=servers, group_bits=0, converges=False)
+    async def script(world):
+        file = await stored(world)
+        while True:
+            up, holders = [server for server in world.servers if server.server], world.holders(file)
+            victim = max(up, key=lambda server: (server in holders) == holders_first)
+            victim.kill()
+            await asyncio.sleep(30)
+            tone, headline, advice = await reports(world)
+            failed = isinstance(await outcome(file.append(b"!")), TenfoldError)
+            assert (tone == "bad") == failed, (len(up) - 1, headline)
+            if failed:
+                assert victim.name in advice or len(up) == 7
+                return
+
+    script()
+
+
+@simulated(group_bits=0, converges=False)
+async def test_servers_that_have_never_run_are_not_missed_by_a_save(world):
+    file = await stored(world)
+    await admit_without_starting(world, 3)
+    for server in world.holders(file)[:3]:
+        server.kill()
+    await asyncio.sleep(30)
+    await file.append(b"!")
+    assert (await reports(world))[0] == "short"

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from tenfold.admin.groups import Blockage, find_blockage, is_hung
+from tenfold.admin.groups import Blockage, find_blockage, is_hung, short_groups
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
@@ -13,7 +13,7 @@ from tenfold.net.knock import Ports, knock
 from tenfold.net.link import Links
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
-from tenfold.protocol.wire.group_messages import News
+from tenfold.protocol.wire.group_messages import News, Poll, Seen
 from tenfold.protocol.wire.messages import Message, Refused
 from tenfold.protocol.wire.status_messages import GetGroups, GetStatus, GroupStatuses, Status
 
@@ -66,7 +66,12 @@ class Census:
             for (server, status), reply in replies
             if isinstance(reply, GroupStatuses)
         }
-        return find_blockage(roster, answers) if answers and roster.founded else Blockage()
+        if not (answers and roster.founded):
+            return Blockage()
+        servers, short = {server.key: server for server in answering}, short_groups(roster, answers)
+        polls = await asyncio.gather(*(self.ask(servers[key], Poll(group)) for group, key in short.items()))
+        views = {group: one.view for group, one in zip(short, polls, strict=True) if isinstance(one, Seen) and one.view}
+        return find_blockage(roster, answers, views)
 
     async def exchange_news(self, book: AddressBook) -> None:
         """Brings the book up to date."""

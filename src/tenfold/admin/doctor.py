@@ -2,7 +2,8 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Iterator
+import shutil
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
@@ -28,6 +29,7 @@ from tenfold.protocol.wire.status_messages import GetStatus, Reach, Reached, Sta
 
 NAMED_SERVERS = 5
 CALLERS = 3
+NEARLY_NO_ROOM_BYTES = 1 << 20
 
 
 class Finding(NamedTuple):
@@ -123,7 +125,9 @@ def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
     if not silent:
         return _ok(f"all {len(servers)} servers answer")
     text = f"{len(silent)} of {len(servers)} servers cannot be reached: {_names(silent, NAMED_SERVERS)}"
-    return _note(text) if len(servers) - len(silent) >= WRITE_QUORUM else _problem(f"{text}; saves need {WRITE_QUORUM}")
+    if len(servers) - len(silent) < WRITE_QUORUM:
+        return _problem(f"{text}; saves need {WRITE_QUORUM} or more")
+    return _note(text)
 
 
 async def _ports(census: Census, answering: list[ServerEntry]) -> AsyncIterator[Finding]:
@@ -157,8 +161,15 @@ def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Fi
 
 
 def _hung(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
-    if hung := [server for server, status in statuses.items() if status and is_hung(status)]:
+    """A server that awaits its disk reports a full key folder as it does a hung disk."""
+    stalled = {server: status.awaits_disk for server, status in statuses.items() if status and is_hung(status)}
+    if hung := [server for server in stalled if not stalled[server]]:
         yield _note(f"the disks of {_names(hung, NAMED_SERVERS)} have hung, so those servers count as down")
+    if waiting := [server for server in stalled if stalled[server]]:
+        yield _note(
+            f"{_names(waiting, NAMED_SERVERS)} count as down: no room is left beside their keys, or their disks have"
+            " hung. Their volunteers' 'tenfold doctor' says which"
+        )
 
 
 def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Iterator[Finding]:
@@ -170,7 +181,10 @@ def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Ite
 
 
 def _blockage(book: AddressBook, blockage: Blockage) -> Iterator[Finding]:
-    if needed := [server for key in blockage.servers if (server := book.find(key) or book.roster.by_key.get(key))]:
+    def entries(keys: Sequence[bytes]) -> list[ServerEntry]:
+        return [server for key in keys if (server := book.find(key) or book.roster.by_key.get(key))]
+
+    if needed := entries(blockage.servers):
         advice = "Start them, or have the cooperative retire with --gone those that will not return"
         if blockage.unpolled:
             advice = (
@@ -180,6 +194,12 @@ def _blockage(book: AddressBook, blockage: Blockage) -> Iterator[Finding]:
         names = _names(needed, COUNCIL_SIZE)
         yield _problem(
             f"files in {counted(blockage.groups, 'group')} wait for some of these servers: {names}. {advice}"
+        )
+    elif missed := entries(blockage.councillors):
+        yield _problem(
+            f"files in {counted(blockage.unsavable, 'group')} cannot be saved: that takes all ten of a file's holders,"
+            " or else eight of 11 servers, nine of 12, and more of a larger grid. Start some of these, or have the"
+            f" cooperative retire with --gone those that will not return: {_names(missed, COUNCIL_SIZE)}"
         )
     elif blockage.unsavable:
         yield _problem(
@@ -221,7 +241,13 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
             " server's own folder; they are taken in once the disk has room, so free some or raise 'disk'"
         )
     if status.disk_stalled_ms >= STALLED_MS:
-        yield _problem(f"the disk has not finished a write for {status.disk_stalled_ms // 1000} s")
+        stalled_s = status.disk_stalled_ms // 1000
+        if status.awaits_disk and _is_full(server.path):
+            yield _problem(
+                f"saves have waited {stalled_s} s for room in the server's own folder; free some on its disk"
+            )
+        else:
+            yield _problem(f"the disk has not finished a write for {stalled_s} s")
     if status.twin_address:
         yield _problem(f"another machine runs with this server's key, at {status.twin_address}; stop one of the two")
     if status.damage_found:
@@ -241,6 +267,10 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
         yield _problem(f"{use}, so files cannot grow here; free some disk or raise 'disk' in the settings")
     else:
         yield _ok(use)
+
+
+def _is_full(folder: Path) -> bool:
+    return shutil.disk_usage(folder).free < NEARLY_NO_ROOM_BYTES
 
 
 async def _not_answering(server: ServerFolder) -> Finding:

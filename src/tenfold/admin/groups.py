@@ -6,8 +6,10 @@ from typing import NamedTuple
 
 from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.view import View
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.protocol.wire.status_messages import GroupStatus, Status
 
@@ -110,21 +112,45 @@ class Blockage(NamedTuple):
     unreadable: int = 0
     unsavable: int = 0
     full: int = 0
-    """The groups that have fewer than four witnesses, fewer than seven, and fewer than seven with room."""
+    """The groups in which a read would fail, a save would, and a new file would for lack of room."""
     thin: int = 0
-    """As `unsavable`, without counting on servers that have just started."""
+    """Those with fewer than seven witnesses, not counting on servers that have just started."""
+    councillors: Sequence[bytes] = ()
+    """The silent servers of the groups that have seven witnesses, and too few councillors up for a save."""
 
 
-def find_blockage(roster: Roster, answers: Mapping[bytes, tuple[Status, list[GroupStatus]]]) -> Blockage:
-    """`answers` has an item for each server that answered, unless it is hung."""
-    reports: dict[Group, dict[bytes, GroupStatus]] = defaultdict(dict)
+Answers = Mapping[bytes, tuple[Status, list[GroupStatus]]]
+"""An item for each server that answered, unless it is hung."""
+
+
+def _reports(roster: Roster, answers: Answers) -> dict[Group, dict[bytes, GroupStatus]]:
+    bits = roster.placement.bits
+    reports: dict[Group, dict[bytes, GroupStatus]] = {group: {} for group in Group(0, 0).at(bits)}
     for key, (_, statuses) in answers.items():
         for status in statuses:
-            for group in status.group.at(roster.placement.bits):
+            for group in status.group.at(bits):
                 reports[group][key] = status
-    needed, counts = Counter[bytes](), Counter(groups=0, unpolled=0, unreadable=0, unsavable=0, full=0)
-    for group in Group(0, 0).at(roster.placement.bits):
-        told = reports[group].values()
+    return reports
+
+
+def _able(told: Mapping[bytes, GroupStatus], answers: Answers) -> list[bytes]:
+    """The witnesses, and after them the holders that have only just started."""
+    able = (key for key, one in told.items() if one.witness or answers[key][0].uptime_s < CATCH_UP_S)
+    return sorted(able, key=lambda key: not told[key].witness)
+
+
+def short_groups(roster: Roster, answers: Answers) -> dict[Group, bytes]:
+    """The groups in which a read or a save depends on the council, each with a holder to ask for the view."""
+    able = {group: _able(told, answers) for group, told in _reports(roster, answers).items()}
+    return {group: keys[0] for group, keys in able.items() if READ_QUORUM <= len(keys) < TOTAL_SHARES}
+
+
+def find_blockage(roster: Roster, answers: Answers, views: Mapping[Group, View]) -> Blockage:
+    """`views` are those of the `short_groups`. `protocol/membership/quorum.py` says what reads and saves need."""
+    needed, councillors, counts = Counter[bytes](), Counter[bytes](), Counter[str]()
+    up = dict.fromkeys(answers, True)
+    for group, reports in _reports(roster, answers).items():
+        told = reports.values()
         awaited = [key for status in told for key in status.awaited]
         if sum(status.witness for status in told) < READ_QUORUM:
             holders = [key for status in told for key in status.holders]
@@ -134,14 +160,16 @@ def find_blockage(roster: Roster, answers: Mapping[bytes, tuple[Status, list[Gro
         if silent := [key for key in dict.fromkeys(awaited) if key not in answers and key not in gone]:
             needed.update(silent)
             counts.update(groups=1, unpolled=unpolled)
-        able = [answers[key][0] for key, one in reports[group].items() if one.witness or _is_starting(answers[key][0])]
+        able = [answers[key][0] for key in _able(reports, answers)]
+        readable, savable = len(able) >= READ_QUORUM, len(able) >= WRITE_QUORUM
+        if group in views:
+            view = quorum.to_poll(views[group], group, roster)
+            readable = len(able) > WRITE_QUORUM or quorum.is_polled(view, up)
+            if savable and not (savable := quorum.is_polled(view, up, spare=LIARS)):
+                councillors.update(key for key in view.everyone if key not in up and key not in roster.barred)
         counts.update(thin=sum(status.witness for status in told) < WRITE_QUORUM)
-        counts.update(unreadable=len(able) < READ_QUORUM, unsavable=len(able) < WRITE_QUORUM)
-        counts.update(full=len(able) >= WRITE_QUORUM > sum(not what_is_full(status) for status in able))
-    servers = [key for key, _ in needed.most_common()]
-    shortages = (counts[kind] for kind in ("unreadable", "unsavable", "full", "thin"))
-    return Blockage(counts["groups"], servers, bool(counts["unpolled"]), *shortages)
-
-
-def _is_starting(status: Status) -> bool:
-    return status.uptime_s < CATCH_UP_S
+        counts.update(unreadable=not readable, unsavable=not savable)
+        counts.update(full=savable and sum(not what_is_full(status) for status in able) < WRITE_QUORUM)
+    servers, missed = ([key for key, _ in keys.most_common()] for keys in (needed, councillors))
+    unreadable, unsavable, full, thin = (counts[kind] for kind in ("unreadable", "unsavable", "full", "thin"))
+    return Blockage(counts["groups"], servers, bool(counts["unpolled"]), unreadable, unsavable, full, thin, missed)

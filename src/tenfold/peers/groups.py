@@ -18,7 +18,7 @@ from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, View
+from tenfold.protocol.membership.view import NO_SLOT, Standing, View
 
 MAX_ROSTERS = 3
 """How many newer rosters one refresh follows."""
@@ -121,7 +121,7 @@ class Groups:
         slots = {key: standing.slot for key, standing in standings.items()}
         if not view or any(slot == NO_SLOT or view.bidders[slot] != key for key, slot in slots.items()):
             return False
-        view = self._to_poll(view, self._of(index).group)
+        view = quorum.to_poll(view, self._of(index).group, self.roster)
         if self.are_poll(index, slots, view, spare):
             return True
         known = await self._poll(index, spare=spare)
@@ -130,7 +130,7 @@ class Groups:
     def are_poll(self, index: bytes, witnesses: Iterable[bytes], view: View | None = None, spare: int = 0) -> bool:
         """Whether the council is so small that no change can have been published without one of these."""
         known = self._of(index)
-        view = view or self._to_poll(known.view, known.group)
+        view = view or quorum.to_poll(known.view, known.group, self.roster)
         return quorum.is_polled(view, dict.fromkeys(witnesses, True), spare=spare)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
@@ -182,15 +182,8 @@ class Groups:
         return None
 
     def _is_polled(self, known: Known, spare: int, answers: Answers) -> bool:
-        view = self._to_poll(known.view, known.group)
+        view = quorum.to_poll(known.view, known.group, self.roster)
         return quorum.is_answered(view, answers, self.roster.barred, spare=spare)
-
-    def _to_poll(self, view: View, group: Group) -> View:
-        """A council that keys now retired or revoked could have named is not trusted without the roster's own."""
-        roster = self.roster
-        if 0 < view.councils[0].serial < roster.generation(group):
-            return view.with_council(Council.of(roster, group))
-        return view
 
     def _on_news(self) -> None:
         roster = self.book.roster

@@ -50,7 +50,7 @@ def verdict(overview: Overview) -> tuple[str, str]:
         return "bad", f"{counted(lost, 'file')} cannot be read until servers return"
     if overview.servers_up < WRITE_QUORUM:
         unread = "; files cannot be read either" if overview.unreadable_groups else ""
-        return "bad", f"Saves need {WRITE_QUORUM} servers, and {overview.servers_up} can be reached{unread}"
+        return "bad", f"Saves need {WRITE_QUORUM} servers or more, and {overview.servers_up} can be reached{unread}"
     if overview.blocked_groups:
         return "bad", f"Files in {counted(overview.blocked_groups, 'group')} wait for servers that are down"
     if groups := overview.unreadable_groups or overview.unsavable_groups:

@@ -17,7 +17,9 @@ from collections.abc import Collection, Container, Iterable, Mapping
 
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory
+from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.view import NO_SLOT, Council, View
 from tenfold.protocol.wire.group_messages import Seen
 
@@ -76,6 +78,13 @@ def is_widely_recorded(view: View, recorders: Collection[bytes]) -> bool:
         sum(member in recorders for member in council.members) >= majority(council) + ROLLBACKS
         for council in view.councils
     )
+
+
+def to_poll(view: View, group: Group, roster: Roster) -> View:
+    """A device does not trust a council that keys now retired or revoked could have named, without the roster's own."""
+    if 0 < view.councils[0].serial < roster.generation(group):
+        return view.with_council(Council.of(roster, group))
+    return view
 
 
 def is_polled(
