@@ -110,10 +110,23 @@ def test_removing_one_of_the_two_names_that_a_move_has_left_spares_the_files(her
 
 
 @needs_fuse
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="nothing records where a killed move's other name is")
-def test_removing_the_old_name_spares_the_files_before_the_mount_has_seen_the_new_one(here, root, photos, monkeypatch):
+@pytest.mark.parametrize(("removed", "kept"), [("live", "archive"), ("archive", "live")])
+def test_removing_either_name_spares_the_files_before_the_mount_has_seen_the_other(
+    here, root, photos, monkeypatch, removed, kept
+):
     monkeypatch.setattr(moving, "_drop", cut_off)
     with pytest.raises(TenfoldError):
         photos.rename(root / "archive/photos")
-    sh("rm -r live/photos", here.path)
-    assert (root / "archive/photos/picture").open().read() == b"x"
+    sh(f"rm -r {removed}/photos", here.path)
+    assert (root / kept / "photos/picture").open().read() == b"x"
+
+
+@needs_fuse
+def test_a_second_name_that_a_move_has_left_is_found_again_after_it_is_renamed(here, root, photos, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(TenfoldError):
+        patch.setattr(moving, "_drop", cut_off)
+        photos.rename(root / "archive/photos")
+    assert (here / "live/photos").is_symlink()
+    (root / "archive/photos").rename(root / "archive/pictures")
+    sh("rm -r live", here.path)
+    assert (root / "archive/pictures/picture").open().read() == b"x"

@@ -18,6 +18,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.giving_way import GivingWay
+from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.recounting import disown_moved, recount
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import notes_cap
@@ -205,6 +206,12 @@ class MemberTrash:
                 raise error
         found = [one.entry for one in reach.items if one.entry.cap == entry.cap] + [edge.entry for edge in rows]
         return tokens <= {one.token for one in found if one.counted}
+
+    async def rows_of(self, entry: Entry) -> list[Edge]:
+        """The file's hidden rows, and its names that are not in the trash, as far as the member can reach."""
+        reach = await self._reach()
+        edges = [*reach.hidden, *(item.edge for item in reach.items if not item.removed_us)]
+        return [edge for edge in edges if edge.entry.cap == entry.cap and edge.entry.counted]
 
     async def doubt_removed(self) -> None:
         """Has no hard link that lies in the trash pass for one that is in use."""

@@ -46,6 +46,7 @@ class Nodes:
 
     async def close(self) -> None:
         await self._refreshing.close()
+        await self._namesakes.close()
         await self.ahead.close()
 
     def __getitem__(self, node_id: int) -> Node:
