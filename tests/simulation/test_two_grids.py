@@ -12,6 +12,7 @@ from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Announce, Done, Look, Propose, Refused, Stored, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
+from tests.simulation.splicing import created, opened
 from tests.simulation.taps import decode
 from tests.simulation.world import simulated
 
@@ -89,6 +90,36 @@ async def test_nor_do_they_get_one_confirmed_under_a_standing_claim(world):
     world.calm()
     await asyncio.sleep(300)
     assert await office.read() == b"_O"
+
+
+@simulated(servers=20, group_bits=0)
+async def test_nor_when_the_notice_of_their_save_goes_to_the_holders_that_replaced_them(world):
+    """The device learns of those, as it might from another file, just before its seventh acknowledgement."""
+    file = await created(world, b"_")
+    await asyncio.sleep(10)
+    branch, office = await opened(world, file.cap), await opened(world, file.cap)
+    hand, pauses_s = Hand(world, branch, branch.device), [60]
+    six, liar, honest = hand.holders[:6], hand.holders[6], hand.holders[7:]
+    report = await hand.ask(liar, Look(0, file.cap.index))
+
+    async def append_slowly(draft):
+        await asyncio.sleep(pauses_s.pop() if pauses_s else 0)
+        await draft.write(draft.size, b"B")
+
+    saving = branch.edit(append_slowly)
+    await asyncio.sleep(1)
+    frozen = Frozen(world, liar, branch.device, report)
+    world.network.partition(six, [*(server for server in world.servers if server not in six), office.device])
+    await asyncio.sleep(40)
+    await office.append(b"O")
+    lost, late = world.hold(Write, targets=honest), world.hold(Stored, sources=six[:1])
+    await world.until(lambda: late.caught)
+    frozen.stop()
+    await branch.device.run(branch.device.grid.peers.groups.refresh(file.cap.index))
+    lost.lift()
+    late.release()
+    await saving
+    assert await office.read() == b"_OB"
 
 
 @simulated(servers=14, group_bits=0, converges=False)

@@ -62,7 +62,16 @@ class Announcer:
     async def saved(
         self, signer: Signer, header: Header, *, in_time: bool = False, stored: Delivery | None = None
     ) -> bool:
-        """Return once seven holders have the notice on disk. False if that must be `in_time`, and was too late."""
+        """Return once seven holders have the notice on disk. False if that must be `in_time`, and was too late.
+
+        False too if those that have `stored` the version may have been replaced. Their successors take any notice.
+        """
+
+        def is_outbid() -> bool:
+            return bool(stored and stored.are_outbid(self._peers.groups.view(header.index)))
+
+        if is_outbid():
+            return False
         sent = _Notification(self._peers, signer, header, in_time=in_time)
         await sent.outcome()
         self._last = sent
@@ -72,7 +81,7 @@ class Announcer:
             raise UnavailableError("too few servers answered to show that the file's holders have not been replaced")
         if sent.complete and header.deleted:
             self._final.append(header)
-        return sent.complete
+        return sent.complete and not is_outbid()
 
     def tell(self, signer: Signer, header: Header) -> None:
         """The same without waiting. A device that closes waits a little."""

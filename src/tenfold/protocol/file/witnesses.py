@@ -35,6 +35,14 @@ class Witnesses:
                 same = max(self.counted, same, self._across_views(known()), key=len)
             self.counted, self.complete = same, len(same) >= WRITE_QUORUM
 
+    def are_outbid(self, known: View) -> bool:
+        """Whether fewer than seven are left without those for whose slots this view has a later tenure."""
+        left = 0
+        for standing in self.counted.values():
+            own, slot = standing.view or self._asked_with, standing.slot
+            left += known.bids[slot].tenure.rank <= own.bids[slot].tenure.rank
+        return left < WRITE_QUORUM
+
     def _across_views(self, known: View) -> dict[bytes, Standing]:
         """Bids for other slots do not matter. If they did, one holder that kept bidding would stop every save."""
         counted = {}
