@@ -57,6 +57,21 @@ async def test_servers_restart_while_admitted_ones_have_never_run(world, admitte
     await world.until(lambda: council_sizes(world, file) == {10 + admitted}, 400)
 
 
+@pytest.mark.parametrize(("admitted", "started"), [(2, 1), (3, 2), (5, 1)])
+@simulated(group_bits=0)
+async def test_any_three_can_be_down_while_admitted_ones_have_never_run(world, admitted, started):
+    file, holders = await stored_everywhere(world, b"minutes")
+    newcomers = await admit_without_starting(world, admitted)
+    for server in newcomers[:started]:
+        server.start()
+    await asyncio.sleep(90)
+    for server in holders[:3]:
+        server.kill()
+    await file.append(b"!")
+    await world.until(lambda: set(newcomers[:started]) <= set(world.holders(file)))
+    await file.append(b"!")
+
+
 @simulated(group_bits=0, converges=False)
 async def test_endorsers_refuse_a_hand_over_that_an_older_release_would_begin(world):
     file, holders = await stored_everywhere(world, b"minutes")

@@ -15,8 +15,8 @@ A server that has not caught up since it started may be running on an old disk. 
 
 from collections.abc import Collection, Container, Iterable, Mapping
 
-from tenfold.format.chunks import NEEDED_SHARES
-from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.membership.roster import Roster
@@ -35,6 +35,11 @@ def majority(council: Council) -> int:
 def poll_size(council: Council) -> int:
     """Enough to meet every majority."""
     return len(council.members) - majority(council) + 1
+
+
+def save_size(council: Council) -> int:
+    """How many must be up for saves to go on: a poll with three to spare, or enough to fill all ten slots."""
+    return min(poll_size(council) + LIARS, max(TOTAL_SHARES, majority(council)))
 
 
 def is_robust(council: Council, staying: Container[bytes]) -> bool:
@@ -56,12 +61,12 @@ def may_hand_over(
     """A view only rises, so a council that it names is needed from then on, even if its members have never run.
 
     Those that answer must be able to finish the hand-over. They must also include one of its newcomers, and have as
-    many to spare as before, or three, unless it is `pressing` because it shuts out a retired or revoked key.
+    many to spare for saves as before, or three, unless it is `pressing` because it shuts out a retired or revoked key.
     `model/changes.py` checks this.
     """
 
     def spare(one: Council) -> int:
-        return sum(key in answers and not answers[key].leaving for key in one.members) - majority(one)
+        return sum(key in answers and not answers[key].leaving for key in one.members) - save_size(one)
 
     if not (
         is_recorded(view, answers, revoked) and sum(key in answers for key in council.members) >= majority(council)
