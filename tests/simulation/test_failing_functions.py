@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from tenfold.protocol.wire.messages import Report, Write
+from tenfold.errors import UnavailableError
+from tenfold.protocol.wire.messages import Fetch, Report, Write
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
 from tests.simulation.world import simulated
@@ -52,3 +53,22 @@ async def test_a_failure_on_an_unfinished_save_makes_that_save_stay(world):
         await other.edit(needing(b"missing", LookupError, seen))
     slow.release()
     assert await (await opened(world, file.cap)).read() == seen[-1] == b"old unfinished"
+
+
+@pytest.mark.parametrize("place", ["beside", "behind"])
+@simulated()
+async def test_another_files_trouble_fails_only_the_edit_that_reads_it(world, place):
+    file, source = await created(world, b"old"), await created(world, world.random.randbytes(1 << 20))
+    other = await file.device.run(file.device.grid.open(source.cap))
+    await asyncio.sleep(5)
+
+    async def copy(draft):
+        async with other.snapshot() as snapshot:
+            await draft.write(0, await snapshot.read())
+
+    world.hold(Fetch, sources=[file.device], where=lambda fetch: fetch.index == source.cap.index)
+    copying = file.edit(copy)
+    await asyncio.sleep(0.1 * (place == "behind"))
+    failure, _ = await asyncio.gather(outcome(copying), file.append(b"er"))
+    assert isinstance(failure, UnavailableError)
+    assert await file.read() == b"older"

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Generic, Self, TypeVar
 
 from tenfold.base.waiting import Signal
 from tenfold.errors import OverloadedError, UnavailableError
@@ -26,6 +26,13 @@ _ROTTEN = "part of the file is damaged on too many servers; if that lasts, 'tenf
 
 class FetchError(UnavailableError):
     """Too few servers delivered this version. Another version may do."""
+
+    index: bytes | None = None
+    """The file's, where an edit of another file could meet this error."""
+
+    def about(self, index: bytes | None) -> Self:
+        self.index = index
+        return self
 
 
 class GoneError(FetchError):
@@ -74,7 +81,7 @@ class Gathering(Generic[T]):
     ) -> None:
         self._span = span
         self._suppliers = suppliers
-        self._peers = suppliers.peers
+        self._peers, self._index = suppliers.peers, suppliers.header.index
         self._request = request
         self._check = check
         self._needed = needed
@@ -117,8 +124,9 @@ class Gathering(Generic[T]):
                     suppliers.let_down |= {key: None for key, _ in self._awaited if overdue}
                     if self._lacking:
                         suppliers.let_down |= dict.fromkeys(self._lacking)
-                        raise RottenError
-                    raise FetchError(f"only {len(good)} of the {self._needed} shares needed could be fetched")
+                        raise RottenError().about(self._index)
+                    message = f"only {len(good)} of the {self._needed} shares needed could be fetched"
+                    raise FetchError(message).about(self._index)
             hedge_s = timing.hedge_s((peers.link(key) for key, _ in self._awaited), self._reply_bytes)
             is_queued = any(not request.number for request in self._awaited.values())
             if not await self._signal.until(self._worth_waking, max(hedge_s, suppliers.thrifty * LATE_S / 4)):
@@ -153,7 +161,7 @@ class Gathering(Generic[T]):
 
     def _raise_if_patchy(self) -> None:
         if self._lacking and len(self._suppliers.pieces(self._span)) > 1:
-            raise PatchyError
+            raise PatchyError().about(self._index)
 
     def _unasked(self) -> list[Source]:
         return [
@@ -190,7 +198,7 @@ class Gathering(Generic[T]):
             if is_shed(reply):
                 self._shed.add(source[0])
             if len(self._shed) >= TOO_MANY_SHED:
-                raise ShedFetchError
+                raise ShedFetchError().about(self._index)
             if reply.reason == Reason.DAMAGED:
                 self._lacking.append(source[0])
                 if self._span[1]:
@@ -199,7 +207,7 @@ class Gathering(Generic[T]):
             if reply.reason == Reason.NOT_HELD:
                 self._disowned.add(source[0])
             if self._suppliers.presumed and len(self._disowned) > LIARS:
-                raise GoneError("the servers no longer hold that version")
+                raise GoneError("the servers no longer hold that version").about(self._index)
         try:
             if reply is None:
                 raise Refusal(Reason.NOT_HELD)

@@ -205,7 +205,7 @@ class Finder:
                 self.allow_for_stand_ins(patience)
             if patience.spent():
                 rotten = self._passed_over and isinstance(self._failure, RottenError)
-                raise RottenError() if rotten else unavailable(survey)
+                raise RottenError().about(self.index) if rotten else unavailable(survey)
             if survey.shed >= TOO_MANY_SHED:
                 await patience.wait_out_overload(budget.REQUEST)
             elif not await self.peers.groups.refresh(self.index):
@@ -281,4 +281,4 @@ def unavailable(survey: Survey) -> UnavailableError:
         return UnavailableError(
             "the file is unavailable: a save is unfinished, and too few servers answer to decide it"
         )
-    return FetchError(TOO_FEW_SHARES)
+    return FetchError(TOO_FEW_SHARES).about(survey.index)

@@ -142,8 +142,12 @@ async def apply_all(edits: list[Edit], draft: Draft) -> Results:
                 result = await (_while_wanted(edit, own) if len(edits) > 1 else edit.apply(own))
             results.each.append((result, None))
             edit.checking = draft.checking
-        except (FetchError, GeneratorExit, KeyboardInterrupt):
+        except (GeneratorExit, KeyboardInterrupt):
             raise
+        except FetchError as failure:
+            if not draft.snapshot or failure.index in (None, draft.snapshot.header.index):
+                raise
+            results.each.append((None, failure))  # It was reading another file.
         except asyncio.CancelledError as failure:
             if (task := asyncio.current_task()) and task.cancelling():
                 raise
