@@ -1,6 +1,7 @@
 """A repeat of `cp -r SOURCE NEW` finishes the copy, although NEW exists by then."""
 
 import asyncio
+import os
 from types import SimpleNamespace
 
 import pytest
@@ -45,3 +46,33 @@ def test_it_goes_on_only_in_the_directory_that_it_made(shared_grid, tmp_path, mo
         (tmp_path / "new").mkdir()
     cli("cp", "-r", source, new)
     assert names() == ["f"] * (not replaced) + ["notes", "notes/f"]
+
+
+@pytest.mark.parametrize("made", [True, False], ids=["made", "refused, and then made by hand"])
+@pytest.mark.parametrize("side", ["local", "grid"])
+def test_it_goes_on_if_the_first_run_died_as_it_made_the_directory(shared_grid, tmp_path, monkeypatch, side, made):
+    class Killed(Exception):
+        pass
+
+    async def die(end, item):
+        if not made:
+            raise UnavailableError("cut off")
+        await make_directory(end, item)
+        raise Killed
+
+    async def begin():
+        async with tenfold.connect(shared_grid.home) as grid:
+            await copying._cp(grid, SimpleNamespace(sources=[source], target=new, recursive=True, salvage=False))
+
+    cli, end = shared_grid.cli, copying.GridEnd if side == "grid" else copying.LocalEnd
+    top, make_directory = cli("mkdir").text, end.make_directory
+    source, new = f"{top}/notes", f"{top}/new" if side == "grid" else str(tmp_path / "new")
+    cli("mkdir", source)
+    cli("put", "-", f"{source}/f", stdin=b"text")
+    monkeypatch.setattr(end, "make_directory", die)
+    with pytest.raises(Killed if made else UnavailableError):
+        asyncio.run(begin())
+    if not made:
+        cli("mkdir", new) if side == "grid" else os.mkdir(new)
+    cli("cp", "-r", source, new)
+    assert (cli("ls", new).text.split() if side == "grid" else os.listdir(new)) == ["f" if made else "notes"]

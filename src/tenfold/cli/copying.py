@@ -50,6 +50,10 @@ def _is_on_grid(text: str) -> bool:
     return is_location(text) and not os.path.splitdrive(text)[0]
 
 
+def _in_full(text: str) -> str:
+    return text if _is_on_grid(text) else os.path.abspath(text)
+
+
 async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
     async def end(text: str, *, salvage: bool = arguments.salvage) -> End:
         if not _is_on_grid(text):
@@ -68,8 +72,7 @@ async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
         raise NotDirectoryError(f"{target.label} is not a directory")
     unfinished = None
     if arguments.recursive and grid.folder and len(sources) == 1 and await sources[0].is_directory():
-        (text,) = arguments.sources
-        unfinished = UnfinishedCopy(grid.folder, text if _is_on_grid(text) else os.path.abspath(text), target)
+        unfinished = UnfinishedCopy(grid.folder, _in_full(arguments.sources[0]), _in_full(arguments.target), target)
         inside = inside and not await unfinished.is_noted()
     if inside and isinstance(target, GridEnd):
         await target.load([source.name for source in sources])
@@ -144,9 +147,8 @@ class Copy:
                 jobs.append(Job(source, target.child(source.name) if inside and not merge else target, merge=merge))
         while jobs:
             self._levels.append([])
-            jobs = [job for found in await each(jobs, self._visit, FILES_AT_ONCE) for job in found]
-            if unfinished and len(self._levels) == 1 and self._levels[0]:
-                await unfinished.note()
+            async with unfinished.making() if unfinished and len(self._levels) == 1 else nullcontext():
+                jobs = [job for found in await each(jobs, self._visit, FILES_AT_ONCE) for job in found]
         await self._copy_files(await self._kept_apart())
         # Symlinks come late, so that nothing is written through one. A directory's time is set after its content.
         for late in (self._symlinks, *reversed(self._levels)):

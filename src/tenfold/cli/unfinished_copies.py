@@ -1,34 +1,52 @@
 """Telling the repeat of a `cp -r SOURCE NEW` from a copy into a directory that was there before.
 
 The first run makes NEW, so the same words would then mean NEW/SOURCE. Until a run has got to its end, a note in the
-device folder says which directory it made. Another one that has the same path is no repeat.
+device folder says which directory it made. Another one that has the same path is no repeat. A run can die between
+making NEW and that note, so an earlier one has just the words of the command. It holds only for an empty directory.
 """
 
 import os
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from tenfold.cli.ends import End, GridEnd
 from tenfold.client.local.tickets import ticket_name
+from tenfold.errors import BadInputError, RefusedError, UnavailableError
 from tenfold.frontends.sync.system import identity_at
 
 
 class UnfinishedCopy:
-    def __init__(self, folder: Path, source: str, target: End) -> None:
-        self._folder, self._source, self._target = folder, source, target
+    def __init__(self, folder: Path, source: str, place: str, target: End) -> None:
+        self._folder, self._source, self._place, self._target = folder, source, place, target
 
     async def is_noted(self) -> bool:
-        return bool((note := await self._note()) and note.exists())
+        if not (note := await self._note()):
+            return False
+        return note.exists() or (self._note_for(self._place).exists() and not await self._target.children())
 
-    async def note(self) -> None:
+    @asynccontextmanager
+    async def making(self) -> AsyncIterator[None]:
+        """For the block that makes NEW."""
         with suppress(OSError):  # The folder may be read-only.
-            if note := await self._note():
-                note.touch(0o600)
+            self._note_for(self._place).touch(0o600)
+        try:
+            yield
+        except (OSError, BadInputError, RefusedError, UnavailableError):  # Nothing was made.
+            await self._note_made()
+            raise
+        await self._note_made()
 
     async def forget(self) -> None:
         with suppress(OSError):
             if note := await self._note():
                 note.unlink()
+
+    async def _note_made(self) -> None:
+        with suppress(OSError):
+            if note := await self._note():
+                note.touch(0o600)
+            self._note_for(self._place).unlink()
 
     async def _note(self) -> Path | None:
         target = self._target
@@ -37,4 +55,7 @@ class UnfinishedCopy:
         made = (
             target.file.cap.index.hex() if isinstance(target, GridEnd) else identity_at(os.path.realpath(target.label))
         )
-        return self._folder / (ticket_name(self._folder, os.fsencode(f"{made}\0{self._source}")) + ".copying")
+        return self._note_for(f"{made}")
+
+    def _note_for(self, target: str) -> Path:
+        return self._folder / (ticket_name(self._folder, os.fsencode(f"{target}\0{self._source}")) + ".copying")
