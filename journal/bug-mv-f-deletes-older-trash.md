@@ -4,6 +4,6 @@
 
 **Cause:** The fix in `bug-rename-skips-trash.md` made its copy as an ordinary save, for which the trash gives way.
 
-**Fix:** Nothing gives way for that copy. Without room it is not made.
+**Fix:** Nothing gives way for that copy. Without room, the move is refused.
 
 **Test:** `tests/members/test_replacing.py`, `test_a_full_quota_neither_prevents_the_move_nor_costs_any_trash`.

@@ -1,4 +1,4 @@
-# What `mv -f` replaced skipped the trash (open for large files)
+# What `mv -f` replaced skipped the trash
 
 **Found by:** the list of known bugs, from the manual.
 
@@ -8,15 +8,18 @@
 
 **Fix:** The command first puts a copy of the target into the trash, with its mode and time.
 
-**What is left:** The file itself cannot go to the trash, because its caps must show the new file, and its chunks are signed for its
-own key. So keeping it means sending it again. Above 16 MiB that would take minutes on a home line, and at a full quota it would
-prevent the move. In those two cases it is still gone. A pointer that keeps its content would need no copy, but release 0.4.0 empties
-a pointer whenever it moves it. That was not built.
+The file itself cannot go there, because its caps must show the new file, and its chunks are signed for its own key. A pointer that keeps
+its content would need no copy, but release 0.4.0 empties a pointer whenever it moves it.
+
+**A first fix was too little.** It held the copy in memory, and left it out above 16 MiB, at a full quota, and for a file that was unavailable.
+The copy now goes through an encrypted local file and may use the overdraft. If it cannot be made, nothing is moved. Since it can take minutes,
+a file that takes the name meanwhile is copied too, and an edit that comes after it is kept as a conflict copy.
 
 **Tried in vain:** The same copy for every front end, unless the process had made the source in the last 5 minutes. That breaks the
 promise that a rename changes only names: `test_a_rename_sends_no_content` saw 11 MB sent for a `mv` on a mount. So a rename by a program
 stays a save, like an overwrite, of which the trash is not promised to keep anything.
 
-**Cost:** `mv -f` looks up both names first, and copies what it replaces. One that then fails leaves the copy in the trash.
+**Cost:** `mv -f` fetches and sends all that it replaces, and is refused if the quota and 1 MB more have no room for that. `rm` and then `mv` need neither.
+One that fails after its copy leaves that in the trash.
 
-**Test:** `tests/members/test_replacing.py`. `test_a_large_file_can_be_restored` is expected to fail.
+**Test:** `tests/members/test_replacing.py`.

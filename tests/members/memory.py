@@ -225,6 +225,7 @@ class MemoryFile:
 
     async def create(self, data, progress, *, new_key, shared=False, sections=None):
         await self.grid.turn()
+        data = data.read() if hasattr(data, "read") else data
         if self.cap.index in self._versions:
             self._state()
             return False
@@ -253,7 +254,7 @@ class MemoryFile:
 class MemoryGrid:
     """One session. After `steps` halves of an operation it is cut off, for `outage` more of them."""
 
-    quota_lag_s = 0
+    quota_lag_s, folder = 0, None
 
     def __init__(self, world, steps=math.inf, outage=math.inf, secret=b"", ahead_s=0, member="ann"):
         self.world, self.steps, self.outage = world, steps, outage

@@ -5,8 +5,9 @@ import os
 
 import pytest
 
-from tenfold.client.directory.replacing import LARGEST_COPY_BYTES
 from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.walking import Place, Walk
+from tenfold.errors import BygoneError, RefusedError, UnavailableError, UnvouchedError
 from tests.members.household import Household, cut_off
 from tests.operations.test_cooperative import Member
 
@@ -72,9 +73,61 @@ def test_a_full_quota_neither_prevents_the_move_nor_costs_any_trash(shared_grid)
     member("mv", "-f", f"{top}/new", f"{top}/old")
     assert (member("ls", top).text, member("get", f"{top}/old").text) == ("old", "other")
     member("trash", "restore", f"{top}/thesis")
+    member("mv", f"{top}/old", f"{top}/new")
+    member("trash", "restore", f"{top}/old")
+    assert len(member("get", f"{top}/old").stdout) == 300_000
+    member("append", f"{top}/old", "-", stdin=os.urandom(300_000), code=4)
 
 
-@pytest.mark.xfail(strict=True, reason="only a copy can go to the trash, and that would hold the rename up")
 async def test_a_large_file_can_be_restored():
-    home = await Household.make(f"fill old {LARGEST_COPY_BYTES + 1}", "put new other", "force new old")
-    assert await home.trash() == ["old"]
+    home = await Household.make(f"fill old {17 << 20}", "put new other", "force new old", "mv old new", "restore old")
+    assert {name: len(content) for name, content in (await home.files()).items()} == {"old": 17 << 20, "new": 5}
+
+
+async def test_without_room_for_the_copy_nothing_is_replaced_until_the_target_is_removed():
+    home = await Household.make("fill old 2000000", "put new other", "fill thesis 3000000", "rm thesis")
+    before, home.world.quotas["ann"] = await home.files(), home.world.used_bytes("ann")
+    error = await home.run("force new old")
+    assert isinstance(error, RefusedError) and "tenfold rm" in str(error)
+    assert await home.files() == before
+    await home.do("rm old", "mv new old")
+    assert await home.trash() == ["thesis", "old"]
+
+
+@pytest.mark.parametrize("failure", [UnavailableError, BygoneError, UnvouchedError])
+async def test_nor_is_a_file_that_cannot_be_read_just_now(failure):
+    async def fail(_):
+        raise failure
+
+    home = await Household.make("put old text", "put new other")
+    grid = home.session()
+    grid.file(await home.cap("old")).look = fail
+    assert isinstance(await home.run("force new old", grid), failure)
+    assert await home.files() == {"old": "text", "new": "other"}
+
+
+@pytest.mark.parametrize("meanwhile", ["put", "save"])
+async def test_what_is_saved_while_the_copy_is_made_is_kept_too(meanwhile):
+    home = await Household.make("put old text", "put new other")
+    grid, changes = home.session(), [f"{meanwhile} old later"]
+    file = grid.file(await home.cap("old"))
+    look = file.look
+
+    async def slowly(function):
+        stat = await look(function)
+        await home.do(*changes)
+        changes.clear()
+        return stat
+
+    file.look = slowly
+    assert await home.run("force new old", grid) is None
+    items = (await Walk(home.session()).through([Place.of(home.top)])).items
+    assert sorted([await home.shown(item.entry.cap) for item in items]) == ["later", "other", "text"]
+
+
+@pytest.mark.parametrize("link", ["link", "d/link"])
+@pytest.mark.parametrize("then", [[], ["save f text"]], ids=["plain", "through a pointer"])
+async def test_a_link_that_is_moved_onto_its_own_file_just_goes(link, then):
+    home = await Household.make("mkdir d", "put f text", "alias f f", f"ln f: {link}", *then, f"force {link} f")
+    assert (await home.files(), await home.trash()) == ({"f": "text"}, [])
+    assert (await home.entries())["f"].counted

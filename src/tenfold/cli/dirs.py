@@ -22,7 +22,7 @@ from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.frontends.replaced import info_of
 
 _COPIES_AT_ONCE = 4
-"""Each is held in memory."""
+"""Each is held in a local file."""
 
 
 def add_mkdir(parser: argparse.ArgumentParser) -> None:

@@ -130,6 +130,11 @@ class Entry(msgspec.Struct, frozen=True):
     def names_same(self, other: "Entry") -> bool:
         return (self.cap, self.target) == (other.cap, other.target)
 
+    def is_link_to(self, other: "Entry") -> bool:
+        """Whether this is only a link, and the other a real name of what it leads to."""
+        linked = None if self.counted else self.cap
+        return bool(linked and other.counted and any(cap.index == linked.index for cap in other.caps))
+
     def modified_ns(self, stat: Stat) -> int:
         holds = self.sequence == self._version_of(stat) or (self._is_own(stat) and stat.unchanged_since(self.sequence))
         return self.mtime_ns if holds else stat.modified_ns

@@ -156,7 +156,8 @@ class Move:
         async def leave(rows: Rows) -> Entry | None:
             """Returns what is left of the old name, unless that stays."""
             old = await rows.get(self._name)
-            if old and old.mover == token and _is_name_of(await look(destination, self._new_name), stamped):
+            new = await look(destination, self._new_name) if old and old.mover == token else None
+            if old and new and (_is_name_of(new, stamped) or stamped.is_link_to(new)):
                 return await _drop(rows, old.but(turning=False), destination, self._new_name)
             return None
 

@@ -141,7 +141,8 @@ def _replaced_at(entry: Entry) -> dict[Cap, int]:
 async def _take_leave(session: Session, old: Cap, heir: Entry, if_version: str) -> int:
     """Returns the old file's number. If programs count their edits of it, an heir that has no such record gets it.
 
-    A file that cannot be asked is taken to be at its first version, so that all it has is kept.
+    A file that cannot be asked is taken to be at its first version, so that all it has is kept. So is what
+    has been saved since the trash got its copy.
     """
 
     async def inherit(draft: Draft) -> None:
@@ -158,7 +159,7 @@ async def _take_leave(session: Session, old: Cap, heir: Entry, if_version: str) 
     if stat.header and Header.parse(stat.header).section(Tag.ONCE):
         with preparing(), suppress(_NeedlessError, NotFoundError):
             await session.file(heir.write_cap).edit(inherit)
-    return stat.sequence
+    return session.chores.copied.get(old, stat.sequence)
 
 
 async def _discard(rows: Rows, name: str, cap: Cap) -> None:

@@ -187,8 +187,7 @@ class Rows:
     async def put(self, entry: Entry, *, replace: bool) -> Entry | None:
         """Gives the entry its name. Returns the one that had it, which the same edit must discard."""
         old = await self.check(entry, replace=replace)
-        linked = None if entry.counted else entry.cap
-        if old and old.counted and linked and any(cap.index == linked.index for cap in old.caps):
+        if old and entry.is_link_to(old):
             return None  # A link must not take the place of the file that it leads to.
         await self.set(entry.name, entry)
         return old
