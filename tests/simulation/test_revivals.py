@@ -1,12 +1,14 @@
 """`revive` gives up only what is lost."""
 
 import asyncio
+import io
 
 import pytest
 
 from tenfold.client.directory.aliases import Aliases
-from tenfold.errors import BygoneError, UnavailableError
-from tenfold.protocol.wire.messages import Fetch
+from tenfold.errors import BygoneError, OutcomeUnknownError, UnavailableError
+from tenfold.format.caps import WriteCap
+from tenfold.protocol.wire.messages import Fetch, Part, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
@@ -110,3 +112,50 @@ async def test_a_file_keeps_its_owner_and_its_time(world):
     assert await unrecorded(world, file, "revive") is True
     after = await unrecorded(world, file, "own_header")
     assert (after.deed, after.modified_us) == (before.deed, before.modified_us)
+
+
+@simulated(converges=False)
+async def test_an_outage_during_its_upload_leaves_what_could_be_salvaged(world):
+    content = world.random.randbytes(3 << 20)
+    file = await created(world, content)
+    await asyncio.sleep(10)
+    holders = world.holders(file)
+    await empty(world, holders[:7])
+    await world.device(timeout_s=30).create(b"begins an era")
+    parts = world.hold(Part)
+    reviving = asyncio.create_task(unrecorded(world, file, "revive"))
+    await world.until(lambda: parts.caught)
+    for server in holders[6:]:
+        server.kill()
+    parts.lift()
+    await asyncio.sleep(5)
+    holders[6].start()
+    failure = await reviving
+    world.calm()
+    await asyncio.sleep(30)
+    assert await unrecorded(world, file, "revive") is True
+    assert await unrecorded(world, file, "read") == content
+    assert isinstance(failure, OutcomeUnknownError)
+
+
+@simulated(converges=False)
+async def test_a_creation_whose_source_fails_at_the_second_attempt_leaves_no_empty_file(world):
+    class Failing(io.BytesIO):
+        def read(self, *size):
+            if lost.caught:
+                raise OSError("the disk has gone")
+            return super().read(*size)
+
+        def readinto(self, buffer):
+            data = self.read(len(buffer))
+            buffer[: len(data)] = data
+            return len(data)
+
+    device, cap, lost = world.device(), WriteCap(bytes(32)), world.hold(Write, Part)
+    creating = device.run(device.grid.create(Failing(world.random.randbytes(3 << 20)), cap=cap))
+    await world.until(lambda: lost.caught)
+    lost.lift()
+    await asyncio.wait([creating])
+    await device.run(device.grid.create(b"whole", cap=cap))
+    assert await device.run(device.grid.file(cap).read()) == b"whole"
+    assert isinstance(creating.exception(), OutcomeUnknownError)

@@ -299,6 +299,8 @@ class Saver:
             attempt.results = earlier or refused or await save.patience.excusing(apply_all(batch.edits, draft))
             if attempt.results.all_failed and self._may_end_unsaved(save):
                 return Event.NO_CHANGE
+            if not base and attempt.results.all_failed and (failure := attempt.results.each[0][1]):
+                raise failure  # With no base to repeat, the version that settles its attempts would be an empty file.
             if earlier or attempt.results.all_failed:
                 draft.stand_for_base()
             for twin in () if draft.deleted else attempt.displaced:
