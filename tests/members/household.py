@@ -2,11 +2,11 @@
 
 import asyncio
 import itertools
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
 
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.replacing import keep_replaced
+from tenfold.client.directory.replacing import force
 from tenfold.errors import NotFoundError, TenfoldError
 from tests.members.memory import MemoryGrid, World
 
@@ -37,10 +37,6 @@ class Household:
             await (path.parent / "tmp").create(other.encode())
             await (path.parent / "tmp").rename(path)
 
-        async def force():
-            await keep_replaced(path, target)
-            await path.rename(target)
-
         async def alias():
             await grid.aliases.add(name, await target.cap())
 
@@ -52,7 +48,7 @@ class Household:
             "ln": lambda: target.link(path),
             "mv": lambda: path.rename(target, replace=False),
             "mv-f": lambda: path.rename(target),
-            "force": force,
+            "force": lambda: force(path, target, nullcontext()),
             "rm": path.remove,
             "rm-r": lambda: path.remove(recursive=True),
             "final": lambda: path.remove(recursive=True, final=True),

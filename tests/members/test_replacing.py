@@ -7,8 +7,8 @@ import pytest
 
 from tenfold.client.directory.trashed import trash_cap
 from tenfold.client.directory.walking import Place, Walk
-from tenfold.errors import BygoneError, RefusedError, UnavailableError, UnvouchedError
-from tests.members.household import Household, cut_off
+from tenfold.errors import BygoneError, OutcomeUnknownError, RefusedError, UnavailableError, UnvouchedError
+from tests.members.household import Household, at_each_step, cut_off
 from tests.operations.test_cooperative import Member
 
 
@@ -121,8 +121,7 @@ async def test_what_is_saved_while_the_copy_is_made_is_kept_too(meanwhile):
 
     file.look = slowly
     assert await home.run("force new old", grid) is None
-    items = (await Walk(home.session()).through([Place.of(home.top)])).items
-    assert sorted([await home.shown(item.entry.cap) for item in items]) == ["later", "other", "text"]
+    assert await kept(home) == {"later", "other", "text"}
 
 
 @pytest.mark.parametrize("link", ["link", "d/link"])
@@ -131,3 +130,26 @@ async def test_a_link_that_is_moved_onto_its_own_file_just_goes(link, then):
     home = await Household.make("mkdir d", "put f text", "alias f f", f"ln f: {link}", *then, f"force {link} f")
     assert (await home.files(), await home.trash()) == ({"f": "text"}, [])
     assert (await home.entries())["f"].counted
+
+
+@pytest.mark.parametrize("first", [[], ["put old text"]], ids=["no target yet", "a target"])
+@pytest.mark.parametrize("source", ["new", "d/new"])
+async def test_a_file_that_takes_the_name_at_any_moment_is_kept(first, source):
+    async def rival(home):
+        return await home.run("force third old")
+
+    first = ["mkdir d", f"put {source} other", "put third later", *first]
+    async for home, error, _ in at_each_step(first, f"force {source} old", rival):
+        assert await kept(home) == {"other", "later", *["text"] * (len(first) > 3)}
+        assert not error or isinstance(error, OutcomeUnknownError)
+
+
+async def test_so_is_a_save_to_a_file_that_a_link_replaces():
+    first = ["put f other", "alias f f", "ln f: link", "put old text", "alias old old"]
+    async for home, _, refused in at_each_step(first, "force link old", lambda home: home.run("put old: later")):
+        assert refused or "later" in await kept(home)
+
+
+async def kept(home):
+    items = (await Walk(home.session()).through([Place.of(home.top)])).items
+    return {await home.shown(item.entry.cap) for item in items if not item.inside}

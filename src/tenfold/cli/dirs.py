@@ -17,7 +17,7 @@ from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
 from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError, NotEmptyError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.replacing import keep_replaced
+from tenfold.client.directory.replacing import force
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.frontends.replaced import info_of
 
@@ -115,10 +115,9 @@ async def _mv(grid: Grid, arguments: argparse.Namespace) -> None:
 
     async def move(source: GridPath) -> None:
         target = targets[source]
-        if arguments.force:
-            async with copying:
-                await keep_replaced(source, target)
-        if not await source.rename(target, replace=arguments.force) and arguments.force:
+        if not arguments.force:
+            await source.rename(target, replace=False)
+        elif not await force(source, target, copying):
             # A rename between hard links of one file does nothing, which must not pass for a move.
             left, there = await each([source, target], GridPath.find)
             if left and there and left != there and left.cap and left.names_same(there):

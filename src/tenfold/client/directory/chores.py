@@ -77,8 +77,6 @@ class Chores:
         """The directories whose next save is to say that they have a trash. See `missing_trash.py`."""
         self.revived_us: dict[Cap, int] = {}
         """For each directory that this session has revived, when its names had last changed."""
-        self.copied: dict[Cap, int] = {}
-        """Files that are about to be replaced, and the sequence number of which the trash has a copy."""
         self.settling: list[Cap | None] = []
         """Files whose other names are taken to be real, for one edit. See `pointers.Unsettled`."""
         self.moved_out: dict[str, Callable[[], Awaitable[bool]]] = {}

@@ -25,7 +25,7 @@ from tenfold.client.directory.errors import (
 )
 from tenfold.client.directory.filing import doubt_names_under
 from tenfold.client.directory.missing_trash import has_trash
-from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
+from tenfold.client.directory.moving import InUse, Kept, Moved, Terms, Trail
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.pointers import hand_over, lasting_cap, may_have_strays, with_strays
@@ -246,6 +246,7 @@ class Directory(Upkeep):
         replace: bool = True,
         keep_cap: bool = True,
         if_version: str = "",
+        kept: Kept | None = None,
         in_use: InUse = _unused,
         trail: Trail | None = None,
         program: Hashable = None,
@@ -259,7 +260,7 @@ class Directory(Upkeep):
         target.cap.write_cap()
         freeing: list[Chore] = []
 
-        terms = Terms(replace, keep_cap, in_use, if_version)
+        terms = Terms(replace, keep_cap, in_use, if_version, kept)
 
         async def move() -> Moved:
             if target.cap != self.cap:

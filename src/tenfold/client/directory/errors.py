@@ -45,6 +45,11 @@ class BeingUnsharedError(ConflictError):
         super().__init__(f"{name!r} is being unshared; if that was interrupted, run 'tenfold unshare' again")
 
 
+class NotKeptError(ConflictError):
+    def __init__(self, name: str) -> None:
+        super().__init__(f"someone else keeps replacing {name!r}")
+
+
 class MalformedDirectoryError(TenfoldError):
     """Someone with the write cap saved bytes that are not a directory."""
 

@@ -29,7 +29,14 @@ from typing import NamedTuple
 from tenfold.client.directory import nesting
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.errors import BeingUnsharedError, IntoItselfError, NoSuchEntryError, finishing, preparing
+from tenfold.client.directory.errors import (
+    BeingUnsharedError,
+    IntoItselfError,
+    NoSuchEntryError,
+    NotKeptError,
+    finishing,
+    preparing,
+)
 from tenfold.client.directory.pointers import bring_along, hand_over
 from tenfold.client.directory.register import FIRST, Register, first_register
 from tenfold.client.directory.removing import with_pointers_packed
@@ -47,6 +54,14 @@ InUse = Callable[[Entry], bool]
 Trail = Callable[[], Awaitable[list[Entry]]]
 
 
+class Kept(NamedTuple):
+    """What the trash has of a name that is about to be taken. See `replacing.py`."""
+
+    entry: Entry | None = None
+    sequence: int = 0
+    """Of the version that was copied."""
+
+
 class Terms(NamedTuple):
     """What becomes of a file that has the new name."""
 
@@ -54,6 +69,8 @@ class Terms(NamedTuple):
     keep_cap: bool
     in_use: InUse
     if_version: str = ""
+    kept: Kept | None = None
+    """If given, only this may be replaced."""
 
 
 class SameFile(Exception):
@@ -87,10 +104,15 @@ async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entr
     linked = old and old.kind is Kind.FILE and old.counted and entry.counted and old.names_same(entry)
     if old and linked and not old.mover:  # With a stamp, it is an end of an unfinished move, and cannot be relied on.
         raise SameFile
+    copied = 0
+    if old and terms.kept and not (old.names_same(entry) or entry.is_link_to(old)):
+        if not _is_name_of(terms.kept.entry, old):
+            raise NotKeptError(old.name)
+        copied = terms.kept.sequence
     if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
         old = await rows.put(entry, replace=terms.replace)
-        return Moved(entry, old), old
-    heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name), terms.if_version)
+        return Moved(entry, old), old.but(replaced_at=(copied,)) if old and copied else old
+    heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name), terms.if_version, copied)
     await rows.set(heir.name, heir)
     return Moved(heir, displaced), rest
 

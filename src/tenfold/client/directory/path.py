@@ -26,6 +26,7 @@ from tenfold.client.directory.errors import (
 )
 from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.leaving import HOME, share_left, still_shared
+from tenfold.client.directory.moving import Kept
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.pointers import lasting_cap
 from tenfold.client.directory.removing import Removal
@@ -283,12 +284,19 @@ class GridPath:
         return await (await self.holder()).set_attributes(self.name, mode=mode, mtime_ns=mtime_ns)
 
     async def rename(
-        self, target: "GridPath", *, replace: bool = True, keep_cap: bool = True, if_version: str = ""
+        self,
+        target: "GridPath",
+        *,
+        replace: bool = True,
+        keep_cap: bool = True,
+        if_version: str = "",
+        kept: Kept | None = None,
     ) -> Entry | None:
         """As POSIX `rename`. Returns the entry that lost the target's name.
 
         The caps of a file that is replaced go on to show the moved one, or without `keep_cap` stop working.
         With `keep_cap` and `if_version`, a file that would end by this must have last been changed by that version.
+        With `kept`, nothing else is replaced.
         """
         source, above = start = await self._way_to_holder()
         destination, staying = start if target.names and target.parent == self.parent else await target._way_to_holder()
@@ -299,6 +307,7 @@ class GridPath:
             replace=replace,
             keep_cap=keep_cap,
             if_version=if_version,
+            kept=kept,
             trail=target.parent.trail,
             wait=True,
         )

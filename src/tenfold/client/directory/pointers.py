@@ -42,8 +42,11 @@ class Unsettled(Exception):
         self.entry = entry
 
 
-async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "") -> Handover:
-    """Has the caps of an entry that is losing its place lead to another. The caller writes the heir's row."""
+async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "", copied: int = 0) -> Handover:
+    """Has the caps of an entry that is losing its place lead to another. The caller writes the heir's row.
+
+    If the trash has a copy of the version with the number `copied`, any later one is kept too.
+    """
     if not (old.kind is heir.kind is Kind.FILE and old.counted and heir.counted) or old.next_cap:
         return Handover(heir, old, old, False)
     # A file with another name lives on, and its own cap stays with it.
@@ -56,7 +59,8 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "") -
     old = await with_strays(rows.session, old) if ends else old
     replaced_at = _replaced_at(heir) | _replaced_at(old)
     if ends:
-        replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir, if_version)
+        sequence = await _take_leave(rows.session, old.write_cap, heir, if_version)
+        replaced_at[old.write_cap] = copied or sequence
     kept = [old.write_cap] if ends and (old.given or not old.pointers) and len(old.pointers) < MAX_POINTERS else []
     if kept and old.register:
         await _discard(rows, old.name, Register(rows.session, old).file.cap)
@@ -141,8 +145,7 @@ def _replaced_at(entry: Entry) -> dict[Cap, int]:
 async def _take_leave(session: Session, old: Cap, heir: Entry, if_version: str) -> int:
     """Returns the old file's number. If programs count their edits of it, an heir that has no such record gets it.
 
-    A file that cannot be asked is taken to be at its first version, so that all it has is kept. So is what
-    has been saved since the trash got its copy.
+    A file that cannot be asked is taken to be at its first version, so that all it has is kept.
     """
 
     async def inherit(draft: Draft) -> None:
@@ -159,7 +162,7 @@ async def _take_leave(session: Session, old: Cap, heir: Entry, if_version: str) 
     if stat.header and Header.parse(stat.header).section(Tag.ONCE):
         with preparing(), suppress(_NeedlessError, NotFoundError):
             await session.file(heir.write_cap).edit(inherit)
-    return session.chores.copied.get(old, stat.sequence)
+    return stat.sequence
 
 
 async def _discard(rows: Rows, name: str, cap: Cap) -> None:

@@ -4,14 +4,14 @@ The file itself cannot go there: its caps are to show the one that takes its nam
 So the trash gets a copy first, and without one nothing is replaced.
 """
 
-from contextlib import aclosing
+from contextlib import AbstractAsyncContextManager, aclosing, suppress
 from functools import partial
 from typing import IO
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.moving import ATTEMPTS
+from tenfold.client.directory.errors import NotKeptError, preparing
+from tenfold.client.directory.moving import ATTEMPTS, Kept
 from tenfold.client.directory.overdraft import Sections, making
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.rows import Rows
@@ -19,35 +19,47 @@ from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import ConflictError, NotFoundError, RefusedError, UnavailableError, UnvouchedError
+from tenfold.errors import NotFoundError, RefusedError, UnavailableError, UnvouchedError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.sections import Tag
 
 
-async def keep_replaced(source: GridPath, target: GridPath) -> None:
-    """A copy can take minutes, so this goes on until the name still has the file that was copied last."""
-    kept = None
-    for left in reversed(range(ATTEMPTS + 1)):
-        moved, old = await each([source, target], GridPath.find)
-        if not (moved and old) or Kind.DIRECTORY in (moved.kind, old.kind) or moved.names_same(old):
-            return
-        if moved.is_link_to(old) or (kept and kept.names_same(old)):
-            return
-        if not left:
-            raise ConflictError(f"someone else keeps replacing {target}")
-        _, holder = await each([source, target], GridPath.holder)
-        try:
-            with preparing():
-                # A hard link is copied too, since its other names may be replaced at the same moment.
-                await (_trash_copy(target, holder, old) if old.counted else holder.edit(partial(Rows.trash, entry=old)))
-        except (RefusedError, UnavailableError) as error:
-            error.args = (f"the trash got no copy of {target}, so it stays; 'tenfold rm' needs no copy ({error})",)
-            raise
-        kept = old
+async def force(source: GridPath, target: GridPath, copying: AbstractAsyncContextManager[object]) -> Entry | None:
+    """Renames, and returns the entry that lost its name. If another file has taken that meanwhile, it is copied too."""
+
+    async def attempt() -> Entry | None:
+        async with copying:
+            kept = await _keep(source, target)
+        return await source.rename(target, kept=kept)
+
+    for _ in range(ATTEMPTS):
+        with suppress(NotKeptError):
+            return await attempt()
+    return await attempt()
 
 
-async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> None:
+async def _keep(source: GridPath, target: GridPath) -> Kept:
+    moved, old = await each([source, target], GridPath.find)
+    if not (moved and old) or Kind.DIRECTORY in (moved.kind, old.kind):
+        return Kept()
+    if moved.names_same(old) or moved.is_link_to(old):
+        return Kept()
+    _, holder = await each([source, target], GridPath.holder)
+    try:
+        with preparing():
+            if old.counted:  # A hard link too, since its other names may be replaced at the same moment.
+                return Kept(old, await _trash_copy(target, holder, old))
+            await holder.edit(partial(Rows.trash, entry=old))
+            return Kept(old)
+    except (RefusedError, UnavailableError) as error:
+        error.args = (f"the trash got no copy of {target}, so it stays; 'tenfold rm' needs no copy ({error})",)
+        raise
+
+
+async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> int:
+    """Returns the number of the version, or 0 if the file is gone."""
+
     async def download(version: Snapshot) -> Stat:
         content.seek(0)
         content.truncate()
@@ -62,10 +74,10 @@ async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> None:
         except UnvouchedError:
             raise
         except NotFoundError:
-            return
+            return 0
         if stat.size:
             await making(partial(_trash_content, holder, old, stat, content))
-        holder.session.chores.copied[old.write_cap] = stat.sequence
+        return stat.sequence
 
 
 async def _trash_content(holder: Upkeep, old: Entry, stat: Stat, content: IO[bytes], sections: Sections) -> None:
