@@ -1,6 +1,6 @@
-# A device of 0.3.0 removes for good, and can cut a trash off (cannot be fixed here)
+# A device of 0.3.0 removes for good, and can cut a trash off (partly fixed)
 
-**Found by:** the list of known bugs, from the changelog. This is from reading the code; nothing was run for it.
+**Found by:** the list of known bugs, from the changelog. The last row was shown with the real release; the others are from reading the code.
 
 All of these are acts of the old release's own code, with a write cap. Servers cannot tell a directory from any other file, or a
 deletion that was meant from one that was not, and may not refuse a signed version.
@@ -15,6 +15,12 @@ deletion that was meant from one that was not, and may not refuse a signed versi
 
 That trash is still on its users' lists, so `tidy` could hang it into `home:`. But it looks exactly like the trash of a directory that a
 colleague has removed with 0.4.0 or later, under a parent that this member cannot reach. `trash empty home:` would then destroy what the
-colleague can still restore. So it is left to expire.
+colleague can still restore. So it gets no name.
+
+**Fix:** `tidy` prints the cap of such a trash, and changes nothing. `ls` shows what is in it, and `mv` takes that out, as a restore would.
+`trash restore` cannot find it, since 0.3.0 leaves nothing that says which path it had.
+
+**Test:** `tests/members/test_trash_commands.py`, `test_tidy_leads_to_a_trash_whose_directory_has_gone_without_it`.
+`test_a_trash_keeps_its_path_when_0_3_0_deletes_its_directory`, in `test_known_limits.py`, is expected to fail.
 
 A directory format that 0.3.0 refuses would stop all of this. It would also lock out 0.4.0, which reads the same format.

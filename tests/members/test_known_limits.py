@@ -77,3 +77,11 @@ async def test_a_link_between_two_aliases_reads_no_unrelated_directory():
         return 10**6 - grid.steps
 
     assert await steps_taken(30) < await steps_taken(0) + 30
+
+
+@pytest.mark.xfail(strict=True, reason="release 0.3.0 leaves nothing that says which path the trash belonged to")
+async def test_a_trash_keeps_its_path_when_0_3_0_deletes_its_directory():
+    home = await Household.make("mkdir d", "put d/f text", "rm d/f")
+    await home.session().file(await home.cap("d")).delete()
+    await home.session().directory(home.top).edit(lambda rows: rows.set("d", None))
+    assert await home.run("restore d/f") is None

@@ -180,3 +180,26 @@ def test_fsspec_removes_to_the_trash(shared_grid, root):
     assert [(one.path, one.size) for one in root.trash()] == [("d", 4)]
     (root / "d").restore()
     assert (root / "d/f").open().read() == b"kept"
+
+
+@pytest.mark.parametrize("by_old_release", [True, False])
+def test_tidy_leads_to_a_trash_whose_directory_has_gone_without_it(shared_grid, by_old_release):
+    async def remove_as_0_3_0():
+        async with tenfold.connect(member.home) as grid:
+            holder = await (path := grid.path("home:d")).holder()
+            await (await path.file()).delete()
+            await holder.edit(lambda rows: rows.set("d", None))
+
+    member = Member(shared_grid, f"mixed-{by_old_release}")
+    member("alias", "create", "home")
+    member("mkdir", "home:d")
+    member("put", "-", "home:d/f", stdin=b"text")
+    member("rm", "home:d/f")
+    if by_old_release:
+        asyncio.run(remove_as_0_3_0())
+        trash = member("tidy").text.split()[0]
+        member("mv", f"{trash}/{member('ls', trash).text}", "home:f")
+        assert member("get", "home:f").text == "text"
+    else:
+        member("rm", "home:d")
+    assert not member("tidy").text

@@ -123,12 +123,28 @@ class MemberTrash:
             due, left = await split_by_age(session, await Walk(session).in_trash(Place(None, listed.write_cap)))
             await discard(session, due)
             oldest_us = min([oldest_us, *(item.since_us for item in left)])
-            directory = session.file(VerifyCap(bytes.fromhex(listed.name), directory=True))
-            gone = not left and await presence(directory) is Presence.DELETED
+            gone = not left and await self._is_directory_deleted(listed)
             if gone:
                 await Removal(session).delete_if_empty(listed.write_cap)
             if gone or seems_due(session, listed.mtime_ns // 1000):
                 await Table(session, self._list).edit(postpone)
+
+    async def cut_off(self, reach: _Reach) -> list[WriteCap]:
+        """The listed trashes with something in them whose directories are gone, and to which nothing in reach leads."""
+
+        async def is_cut_off(listed: Entry) -> bool:
+            with suppress(TenfoldError):
+                if await self._is_directory_deleted(listed):
+                    return bool((await listing(self._session, listed.write_cap)).entries)
+            return False
+
+        led_to = {item.entry.cap if item.holder == item.place.trash else item.holder for item in reach.items}
+        left = [entry for entry in reach.elsewhere if entry.cap not in led_to]
+        return [entry.write_cap for entry, found in zip(left, await each(left, is_cut_off), strict=True) if found]
+
+    async def _is_directory_deleted(self, listed: Entry) -> bool:
+        directory = self._session.file(VerifyCap(bytes.fromhex(listed.name), directory=True))
+        return await presence(directory) is Presence.DELETED
 
     # ---- The quota ----
 
