@@ -9,6 +9,6 @@ unless the program has crashed. Appending to a missing archive also failed, beca
 
 Writers of pandas, pyarrow, numpy, tarfile, zarr, xarray, Dask and DuckDB were run on real processes too, and all saved.
 A second tester showed that an exception inside `with fsspec.open("zip://...")` saved half an archive when that was collected. The exception now reaches the file below.
-fsspec still finishes a `ZipFileSystem` that a program has made itself and that is collected after an exception, as it would on a local disk.
+What was left is in [the entry on collected archives](bug-collected-archive-replaces-the-old.md).
 
 **Test.** `tests/members/test_fsspec_libraries.py`.

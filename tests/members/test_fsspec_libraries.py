@@ -58,6 +58,75 @@ def test_an_archive_that_only_fsspec_holds_is_saved_at_exit_unless_the_program_c
     assert fs.cat(path) == b"old" if crashes else fs.cat(path).startswith(b"PK")
 
 
+@pytest.mark.parametrize("given", ["address", "cached address", "open file"])
+def test_an_archive_that_is_only_collected_is_not_saved(archive, fs, path, given):  # noqa: F811
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        cache = "simplecache::" * (given == "cached address")
+        written = ZipFileSystem(fs.open(path, "wb"), "w") if given == "open file" else archive(path, "w", cache)
+        written.pipe("first", b"of many")
+        del written
+        gc.collect()
+    assert fs.cat(path) == b"old"
+
+
+def test_an_archive_in_a_file_that_the_program_closes_is_saved(archive, fs, path):  # noqa: F811
+    with fs.open(path, "wb") as file:
+        ZipFileSystem(file, "w").pipe("note", b"new")
+    assert archive(path, "r").cat("note") == b"new"
+
+
+def test_an_archive_that_a_program_leaves_open_at_exit_is_not_saved(fs, path, shared_grid):  # noqa: F811
+    program = "import fsspec, sys; url, home = 'tenfold://' + sys.argv[2], {'home': sys.argv[1]}\n"
+    program += "archive = fsspec.filesystem('zip', fo=url, mode='w', target_options=home)\n"
+    program += "archive.pipe('first', b'of many'); sys.exit(1)"
+    done = subprocess.run([sys.executable, "-c", program, shared_grid.home, path], capture_output=True)
+    assert fs.cat(path) == b"old" and b"never closed" in done.stderr and b"Traceback" not in done.stderr
+
+
+@pytest.fixture
+def zipped(shared_grid):
+    return lambda mode: {"zip": {"mode": mode}, "tenfold": {"home": str(shared_grid.home)}}
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_closing_the_last_member_that_an_address_names_saves_the_archive(archive, fs, path, zipped, cache):  # noqa: F811
+    openers = fsspec.open_files(f"zip://part*::{cache}tenfold://{path}", "wb", num=2, **zipped("w"))
+    for opener in openers:
+        assert fs.cat(path) == b"old"
+        with opener as file:
+            file.write(b"new")
+    assert archive(path, "r").cat(["part0", "part1"]) == {"part0": b"new", "part1": b"new"}
+
+
+def test_closing_a_member_whose_archive_cannot_be_saved_says_so(path, zipped, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(GridPath, "put", refuse)
+    opener = fsspec.open(f"zip://note::tenfold://{path}", "wb", **zipped("w"))
+    with pytest.raises(tenfold.UnavailableError), opener as file:
+        file.write(b"new")
+
+
+@pytest.mark.filterwarnings("ignore:.*never closed")
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_an_archive_behind_an_address_gets_only_whole_members(archive, top, zipped, mode):  # noqa: F811
+    for name in ("whole", "half"):
+        system, _ = fsspec.url_to_fs(f"zip://::tenfold://{top}/all.zip", **zipped(mode))
+        with contextlib.suppress(KeyError), system.open(name, "wb") as file:
+            file.write(b"x")
+            if name == "half":
+                raise KeyError
+        del system, file
+        gc.collect()
+    assert archive(f"{top}/all.zip", "r").ls("", detail=False) == ["whole"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program that has finished drops it in the same way")
+def test_a_mapping_onto_an_archive_is_not_saved_after_a_failure_that_is_caught(fs, path, zipped):  # noqa: F811
+    with contextlib.suppress(KeyError):
+        fsspec.get_mapper(f"zip://::tenfold://{path}", **zipped("w"))["first"] = b"of many"
+        raise KeyError
+    assert fs.cat(path) == b"old"
+
+
 @pytest.mark.parametrize("place", ["mapped:", "mapped:inner"])
 def test_clearing_a_mapping_removes_every_key(fs, shared_grid, cli, top, place):  # noqa: F811
     alias = f"mapped{len(place)}"

@@ -9,10 +9,10 @@ from typing import Any, NamedTuple
 
 from fsspec.compression import compr, register_compression
 from fsspec.core import OpenFile
-from fsspec.implementations.zip import ZipFileSystem
 from fsspec.mapping import FSMap
 
-from tenfold.frontends.fsspec.closing import closed_at_exit, has_opened_ours, is_ours
+from tenfold.frontends.fsspec.archives import adapt_archives
+from tenfold.frontends.fsspec.closing import closed_at_exit, is_ours
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import close_after
 
@@ -37,14 +37,7 @@ def close_through_compressors() -> None:
 
 @functools.cache
 def adapt_classes() -> None:
-    plain_close, plain_clear, plain_exit = ZipFileSystem.close, FSMap.clear, OpenFile.__exit__
-
-    @functools.wraps(plain_close)
-    def close(archive: ZipFileSystem) -> None:
-        """fsspec leaves the file that it has opened to the garbage collector."""
-        plain_close(archive)
-        if has_opened_ours(archive):
-            archive.of.close()
+    plain_clear, plain_exit = FSMap.clear, OpenFile.__exit__
 
     @functools.wraps(plain_clear)
     def clear(mapping: FSMap) -> None:
@@ -59,13 +52,11 @@ def adapt_classes() -> None:
             system.mkdir(top)
 
     def leave(opener: OpenFile, *raised: Any) -> None:
-        """A failure must reach the file below, also through an archive, which would otherwise be saved later."""
-        failure, archive = raised[1] if raised else None, opener.fs
+        """A failure must reach the file below."""
         if any(map(is_ours, opener.fobjects)):
-            close_after(failure, opener.close)
-            return
-        plain_exit(opener, *raised)
-        if failure and isinstance(archive, ZipFileSystem) and archive.mode == "w" and has_opened_ours(archive):
-            close_after(failure, archive.close)
+            close_after(raised[1] if raised else None, opener.close)
+        else:
+            plain_exit(opener, *raised)
 
-    ZipFileSystem.close, FSMap.clear, OpenFile.__exit__ = close, clear, leave
+    FSMap.clear, OpenFile.__exit__ = clear, leave
+    adapt_archives(closed_at_exit)

@@ -8,9 +8,7 @@ import sys
 from contextlib import ExitStack
 from weakref import WeakSet
 
-from fsspec.core import OpenFile
-from fsspec.implementations.zip import ZipFileSystem
-
+from tenfold.frontends.fsspec.archives import is_due
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import Replacement
 
@@ -31,14 +29,6 @@ def is_ours(file: object) -> bool:
     return isinstance(file, io.BufferedIOBase) and file in _open_streams
 
 
-def has_opened_ours(archive: ZipFileSystem) -> bool:
-    """Whether it was given a file's address, perhaps behind a cache, and not an open file."""
-    system = archive.of.fs if isinstance(archive.of, OpenFile) else None
-    while system and system.protocol != "tenfold":
-        system = getattr(system, "fs", None)
-    return bool(system)
-
-
 def _close_all() -> None:
     """A wrapper may still hold the end of a whole new content, so that must not replace the old.
 
@@ -51,21 +41,14 @@ def _close_all() -> None:
         for wrapper in gc.get_referrers(*filter(_saves_in_place, writing)):
             if isinstance(wrapper, io.TextIOWrapper):
                 closing.callback(wrapper.close)
-        for archive in filter(_is_due, gc.get_objects() if writing else ()):
-            closing.callback(archive.close)
+        for archive in filter(is_due, gc.get_objects() if writing else ()):
+            if archive.mode == "a" or not _has_crashed():
+                closing.callback(archive.close)
+
+
+def _has_crashed() -> bool:
+    return hasattr(sys, "last_value") and not hasattr(sys, "ps1")  # At a prompt, an error ends nothing.
 
 
 def _saves_in_place(stream: io.BufferedIOBase) -> bool:
     return not isinstance(stream.stream if isinstance(stream, Compressing) else stream, Replacement)
-
-
-def _is_due(archive: ZipFileSystem) -> bool:
-    """Whether this is an archive that fsspec would finish later, when nothing can be saved any more.
-
-    A program that writes to `zip://name::tenfold://...` has no archive to close. One that has crashed keeps the old
-    file, unless it was adding to that, which is unreadable until it is finished.
-    """
-    if not (issubclass(type(archive), ZipFileSystem) and hasattr(archive, "zip") and has_opened_ours(archive)):
-        return False
-    has_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")  # At a prompt, an error ends nothing.
-    return archive.mode == "a" or not has_crashed
