@@ -16,8 +16,6 @@ On such a folder they are now told only what is synced there.
 
 **Cost.** Up to four more syncs for each such request, and a large upload's commit waits for its copy. Other groups pay nothing.
 
-**What is left.** More than a quarter of the room beside the keys is not carried, and `status` then says to put back three
-disks at a time. The bytes have nowhere else to go. Refusing those saves would block `revive` for good where the disks are
-really gone, which a server cannot tell.
+What does not fit beside the keys is [refused](bug-saves-beyond-the-carried-room.md).
 
 **Test.** `tests/simulation/test_carried_shares.py`

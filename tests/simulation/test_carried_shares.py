@@ -4,11 +4,13 @@ import asyncio
 
 import pytest
 
-from tenfold.admin.groups import STRANDED_ADVICE, Losses
+from tenfold.admin.groups import STRANDED_ADVICE, Losses, what_is_full
+from tenfold.errors import RefusedError
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tests.repair.scripts import head, restored
 from tests.simulation.disk import CAPACITY_BYTES
-from tests.simulation.planted import swap
+from tests.simulation.machines import outcome
+from tests.simulation.planted import nothing, swap
 from tests.simulation.test_eras import empty, unrecorded
 from tests.simulation.test_membership_schedules import stored_everywhere
 from tests.simulation.test_returning_disks import put_back
@@ -30,7 +32,8 @@ async def saved_meanwhile(world, missing):
 
 
 def leave_room(world, size):
-    """For shares, beside the keys."""
+    """For shares, beside the keys. It is as if the rest went just after each save had been admitted."""
+    world.patches.enter_context(swap("server.membership.carrier.Carrier.admit", nothing)())
     world.patches.enter_context(swap("server.membership.carrier.DISK_PART", CAPACITY_BYTES // max(size, 1))())
 
 
@@ -51,6 +54,57 @@ async def test_new_files_outlast_the_return_of_the_disks(world, missing, power):
     assert await unrecorded(world, old, "read") == b"old"
     await restored(world, old, new)
     assert not any(map(carried, disks))
+
+
+async def save_until_refused(world, together):
+    """The contents of those that were confirmed, by file."""
+    device, saved = world.device(timeout_s=30), {}
+    for size in 1_200_000, 300_000, 20_000:
+        results = []
+        while not any(isinstance(result, Exception) for result in results):
+            contents = [world.random.randbytes(size) for _ in range(together)]
+            results = await asyncio.gather(*(outcome(device.run(device.grid.create(one))) for one in contents))
+            saved |= {file: one for file, one in zip(results, contents, strict=True) if not isinstance(file, Exception)}
+            assert sum(map(len, saved.values())) < 20_000_000
+        await asyncio.sleep(70)
+    return saved
+
+
+@pytest.mark.parametrize(("missing", "together"), [(8, 1), (10, 8)])
+@simulated(converges=False)
+async def test_any_amount_that_was_confirmed_meanwhile_outlasts_the_return_of_the_disks(world, missing, together):
+    _, new, content, disks = await saved_meanwhile(world, missing)
+    for server in disks:
+        server.key_drive.fill(5_000_000)
+    saved = await save_until_refused(world, together)
+    for _ in range(4):
+        content = world.random.randbytes(len(content))
+        await new.replace(content)
+    await put_back(world, disks)
+    assert saved
+    for file, wanted in (saved | {new: content}).items():
+        assert await unrecorded(world, file, "read") == wanted
+
+
+@simulated(converges=False)
+async def test_new_files_fit_again_once_the_disks_have_been_given_up(world):
+    old, _, _, disks = await saved_meanwhile(world, 7)
+    for server in disks:
+        server.key_drive.fill(500_000)
+    device = world.device()
+    with pytest.raises(RefusedError, match="disks are full"):
+        await device.run(device.grid.create(b"new"))
+    statuses = [await server.run(server.server.reporter.status()) for server in disks]
+    assert Losses.of(statuses).stranded and set(map(what_is_full, statuses)) == {"key folder"}
+    for server in disks:
+        server.kill()
+        kept = server.key_drive.snapshot()
+        server.key_drive.restore({name: kept[name] for name in kept if not name.startswith("substitute")})
+        server.start()
+    await asyncio.sleep(20)
+    await device.run(device.grid.create(world.random.randbytes(3_000_000)))
+    assert not any(map(carried, disks))
+    assert await unrecorded(world, old, "revive") is True and await unrecorded(world, old, "read") == b"old"
 
 
 @simulated(converges=False)

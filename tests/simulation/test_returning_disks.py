@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tenfold.errors import UnavailableError
 from tenfold.protocol.wire.messages import Report
 from tenfold.server.membership import key_notes
-from tests.simulation.planted import swap
+from tests.simulation.planted import nothing, swap
 from tests.simulation.test_doubts import written_to
 from tests.simulation.test_eras import empty, new_file, unrecorded
 from tests.simulation.test_membership_schedules import read_from
@@ -73,6 +73,7 @@ async def test_liars_cannot_pass_for_disks_that_have_returned(world):
 async def revived_meanwhile(world, *, logged=True):
     """Only the substitute disks ever hear of it, and its shares stay on them."""
     world.patches.enter_context(swap("server.membership.carrier.DISK_PART", 1 << 60)())
+    world.patches.enter_context(swap("server.membership.carrier.Carrier.admit", nothing)())
     file, _, disks = await unmounted(world)
     survivors = [server for server in world.servers if server not in disks]
     for server in survivors:

@@ -7,10 +7,8 @@ import pytest
 from tenfold.errors import UnavailableError
 from tests.repair.test_leaving import replaced_while_away, stored
 from tests.simulation.machines import outcome
-from tests.simulation.test_carried_shares import leave_room, saved_meanwhile
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_membership_schedules import stored_everywhere
-from tests.simulation.test_returning_disks import put_back
 from tests.simulation.world import simulated
 
 
@@ -22,15 +20,6 @@ async def read_unrecorded(world, file, near):
     device = world.device()
     world.network.partition([device], [server for server in world.servers if server not in near])
     return await outcome(device.run(device.grid.file(file.cap).read()))
-
-
-@known("only so much fits beside the keys; the rest stays in the substitute folders")
-@simulated(converges=False)
-async def test_any_amount_that_was_saved_meanwhile_outlasts_the_return_of_eight_disks(world):
-    leave_room(world, 100_000)
-    _, new, content, disks = await saved_meanwhile(world, 8)
-    await put_back(world, disks)
-    assert await unrecorded(world, new, "read") == content
 
 
 @known("eight founders on their first disks cannot tell a new grid from one that they have forgotten")

@@ -177,7 +177,10 @@ def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Ite
     grade = _problem if blockage.full or len(causes) > TOTAL_SHARES - WRITE_QUORUM else _note
     for cause in sorted(set(causes.values())):
         names = _names([server for server in causes if causes[server] == cause], NAMED_SERVERS)
-        yield grade(f"no new files fit in the {cause} of {names}; add {cause} or servers, or delete files")
+        advice = f"add {cause} or servers, or delete files"
+        if cause == "key folder":
+            advice = f"put their missing disks back, or else on each, {GONE_DISK_ADVICE}"
+        yield grade(f"no new files fit in the {cause} of {names}; {advice}")
 
 
 def _blockage(book: AddressBook, blockage: Blockage) -> Iterator[Finding]:
@@ -234,7 +237,10 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
     if (losses := Losses.of([status])).warning:
         yield _problem(f"on this server, {losses.warning}") if losses.headline else _note(losses.warning)
     if status.awaits_disk:
-        yield _note(f"it writes new saves twice, in case its earlier disk returns; if that is gone, {GONE_DISK_ADVICE}")
+        yield _note(
+            "it writes new saves twice, in case its earlier disk returns, and refuses those that do not fit in a"
+            f" quarter of the room beside its keys; if that disk is gone, {GONE_DISK_ADVICE}"
+        )
     if status.uncarried_bytes:
         yield _problem(
             f"{show_size(status.uncarried_bytes)} of shares that were saved while this disk was missing wait in the"

@@ -31,9 +31,9 @@ BLANK_ADVICE = (
     f" copy, and each of those disks' volunteers must {GONE_DISK_ADVICE}."
 )
 STRANDED_ADVICE = (
-    "Too much has been saved since the disks were lost for the servers to carry over to them. If they are to be put"
-    " back, keep the data folders that are in use now, and put back three disks at a time, waiting in between until the"
-    " new files have ten shares."
+    "The servers have no room beside their keys to carry more over to the lost disks, and refuse new files. If the"
+    " disks are to be put back, keep the data folders that are in use now, and put back three disks at a time, waiting"
+    f" in between until the new files have ten shares. If they are gone, each volunteer must {GONE_DISK_ADVICE}."
 )
 
 
@@ -97,9 +97,11 @@ def is_hung(status: Status) -> bool:
 
 
 def what_is_full(status: Status) -> str:
-    """Why a server refuses new files and growth: "disk", "memory", or nothing."""
+    """Why a server refuses new files and growth: "disk", "key folder", "memory", or nothing."""
     if status.used_bytes + MAX_RUN_CHUNKS * RECORD_BYTES >= NEARLY_FULL * status.disk_bytes:
         return "disk"
+    if status.awaits_disk and status.stranded_files:
+        return "key folder"
     return "memory" if status.list_bytes > status.list_limit_bytes else ""
 
 

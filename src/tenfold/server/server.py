@@ -2,8 +2,10 @@
 
 from functools import partial
 
+from tenfold.format.statements import Header
 from tenfold.net.host import Host, Listener
 from tenfold.peers.peers import Peers
+from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire import messages, status_messages
@@ -57,7 +59,7 @@ class Server:
         self.reads = reads = Reads(self.shares, self.membership.standing, self.membership.former)
         self.ledger = Ledger(store, self.membership, lambda: self.repair.surplus.marks)
         self.quota = Quota(self.shares, self.ledger, newest_roster)
-        self.writes = writes = Writes(self.shares, reads, self.membership.standing, self.quota.admit)
+        self.writes = writes = Writes(self.shares, reads, self.membership.standing, self._admit)
         self.repair: Repair = Repair(self.shares, writes, self.membership, self.connections)
         self.reporter = Reporter(self.peers, store, self.quota, self.membership, self.connections, self.repair)
         self._listener: Listener | None = None
@@ -84,6 +86,10 @@ class Server:
 
     def handle(self, kind: type[Message], handler: Handler) -> None:
         self.connections.handlers[kind] = handler
+
+    def _admit(self, state: FileState, header: Header, added_chunks: int, staged_chunks: int) -> None:
+        self.quota.admit(state, header, added_chunks, staged_chunks)
+        self.membership.carrier.admit(header, added_chunks)
 
     async def _take_part(self, peer: Connection, request: messages.Part) -> Message:
         await self.budget.upload(peer, len(request.records))

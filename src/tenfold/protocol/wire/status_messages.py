@@ -93,7 +93,10 @@ class Status(Message):
     owed_examples: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_EXAMPLES)] = ()
     """Files whose slots have moved, and whose new holders have yet to prove their shares."""
     stranded_files: Count = 0
-    """Saved on a substitute data folder, with no room beside the keys to carry their shares to the real one."""
+    """Saved on a substitute data folder, with no room beside the keys to carry their shares to the real one.
+
+    At least one while new files are refused for lack of that room.
+    """
     unrecoverable: tuple[tuple[Count, Count], ...] = ()
     """For each group, the prefix and the number of saved files of which repair finds fewer than three shares."""
     twin_address: Address | None = None

@@ -2,7 +2,7 @@
 
 A substitute may be hidden or gone once the real disk is back. If eight or more return together, the files that were
 saved meanwhile would have no three shares. So each share whose header `rollback_guard.py` logs is copied too, before
-it is acknowledged. All is validated when it is taken in.
+it is acknowledged, and a version whose copy would not fit is refused. All is validated when it is taken in.
 """
 
 import asyncio
@@ -15,12 +15,12 @@ from weakref import WeakValueDictionary
 from tenfold.base.waiting import wait
 from tenfold.format import tree, validate
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version, index_in
 from tenfold.format.tree import Node, Span
 from tenfold.peers.diff import difference
 from tenfold.protocol.file import accept
-from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, Copy, FileState
 from tenfold.protocol.wire.message import Message
 from tenfold.server.limits.reserve import reserved_bytes
 from tenfold.server.membership.carried import PREFIX, Carried, Head, runs_of
@@ -32,8 +32,11 @@ from tenfold.store.store import Delta, DiskFullError, Extent, StoreError
 
 log = logging.getLogger(__name__)
 
-DISK_PART = 4
-"""The copies take at most one part in this many of the room that the key folder's disk has."""
+DISK_PART = 2
+"""The copies take at most one part in this many of the room that the key folder's disk has.
+
+New files and growth stop at half of that, which leaves room for edits.
+"""
 SLACK_BYTES = 64 << 10
 """A file's copies are written afresh once they take this much more than twice its share."""
 _PAGE = 1024
@@ -41,6 +44,7 @@ _REST_S = 0.05
 _RETRY_S = 30.0
 _PIN_S = 2.0
 _TIDY_S = 2.0
+_PROMISE_S = 60.0
 
 
 class _NoRoomError(OSError):
@@ -58,6 +62,8 @@ class Carrier:
         """What the data folder has had too. Only each file's last is added to."""
         self._turns: WeakValueDictionary[bytes, asyncio.Lock] = WeakValueDictionary()
         self._bytes = 0
+        self._promised: dict[bytes, tuple[int, float]] = {}
+        """For files that are being saved: by how much their copies will grow, and when that was last admitted."""
         self._seen_up_to = 0
         self._untaken: list[Carried] = []
         """What the data folder has yet to take, smallest first."""
@@ -72,7 +78,27 @@ class Carrier:
 
     @property
     def stranded_files(self) -> int:
-        return max(len(self.left_behind), int(self._guard.has_given_up))
+        """At least one while no new file is admitted, since the advice is the same."""
+        is_full = self._guard.is_logging and self._bytes + SLACK_BYTES > self._limit_bytes() // 2
+        return max(len(self.left_behind), int(self._guard.has_given_up or is_full))
+
+    def admit(self, header: Header, added_chunks: int) -> None:
+        """Refuses a version that the real disk would not get."""
+        index, now = header.index, self._now()
+        if header.deleted or not (self._guard.is_logging and 0 < self._guard.logged_from(index) <= header.sequence):
+            return
+        self._promised = {
+            other: (size, at)
+            for other, (size, at) in self._promised.items()
+            if other != index and (now < at + _PROMISE_S or other in self._turns)
+        }
+        own, limit = self._files.get(index, []), self._limit_bytes()
+        own_bytes, share_bytes = sum(one.size for one in own), header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
+        needed = self._bytes - own_bytes + sum(size for size, _ in self._promised.values()) + share_bytes
+        grows = all(entry.chunks < header.chunks for one in own for entry in one.entries[-1:])
+        if needed + added_chunks * RECORD_BYTES > limit or (grows and needed > limit // 2):
+            raise Refusal(Reason.DISK_FULL, "there is no room beside this server's keys to keep it for a missing disk")
+        self._promised[index] = max(0, share_bytes - own_bytes), now
 
     def keeping(self, handler: Handler, signed: str) -> Handler:
         """Holds a reply back until the real disk would get all that it tells of, even after a power cut.
@@ -141,6 +167,9 @@ class Carrier:
 
     # ---- Out ----
 
+    def _limit_bytes(self) -> int:
+        return (self._bytes + self._disk.free_bytes()) // DISK_PART
+
     def _turn(self, index: bytes) -> asyncio.Lock:
         return self._turns.setdefault(index, asyncio.Lock())
 
@@ -154,6 +183,7 @@ class Carrier:
                 if not self.left_behind:
                     log.error("cannot keep shares in the server's own folder", extra={"cause": str(error)})
                 self.left_behind.add(index)
+            self._promised.pop(index, None)
 
     async def _try_to_carry(self, index: bytes) -> bool:
         """False if a copy was replaced or found rotten meanwhile."""
@@ -188,7 +218,7 @@ class Carrier:
         for copy in copies:
             if not carried.has(copy.header.id, copy.share):
                 head = await self._head(carried, copy)
-                if self._bytes + head.size > (self._bytes + self._disk.free_bytes()) // DISK_PART:
+                if self._bytes + head.size > self._limit_bytes():
                     raise _NoRoomError("there is too little room")
                 await carried.append(head, self._records(copy, head.spans))
                 self._bytes += head.size
