@@ -7,5 +7,6 @@ Found by a run of all the audit's scripts, and by the notes on release 0.4.0.
 - **`repair_onto_added_servers`** saved with seven of thirteen servers up. Since `bug-one_liar_two_grids` that takes eight: the six that are away and
   one liar among the seven would be a second seven. This is a real cost of that fix. The script now demands a read with seven up, and a save once an
   eighth has started, each within the same 20 s.
+  The rule for three liars then raised that to ten. The script now also demands that saves with seven, eight and nine up are not confirmed.
 - **`returning_servers`** had twice been stopped before its end. It is not stuck: it reads 96 MiB ten times under its own limit on bandwidth.
   Left to run, unchanged, it held in about 20 minutes.

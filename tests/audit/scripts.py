@@ -306,9 +306,11 @@ def repair_onto_added_servers(grid, watch, random):
     grid.kill(*file.holders[3:6])
     watch.start()
     watch.within(20, "a read with seven of thirteen up", file.reads)
-    grid.start(file.holders[0])  # The six that are away and one liar could otherwise be a second grid.
+    for index in file.holders[:3]:
+        assert not file.write(), "nine may be three liars and six that have been replaced, and they confirmed a save"
+        grid.start(index)
     watch.start()
-    watch.within(20, "a save with eight up, three of them new", file.write)
+    watch.within(20, "a save with ten up, three of them new", file.write)
     assert file.reads()
 
 
