@@ -21,5 +21,7 @@ Two tests had saves with fewer, seven of 11 in `test_lost_notices.py` and eight 
 
 **A bug in the first fix.** Reads needed the spare answer too. A second tester stopped six of 13 servers: the seven others took every slot, and from then on nothing could be read,
 although six witnesses would have done. Reads now take a plain poll.
+So one liar can still give an old read if the split halves the council, since it answers both halves. Asking seven witnesses for the spare answer would not end that while six need none.
+`test_one_liar_gets_no_old_read_although_the_split_halves_the_council` is an expected failure.
 
 **Test.** `tests/simulation/test_two_grids.py`.

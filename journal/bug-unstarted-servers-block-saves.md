@@ -11,3 +11,18 @@ A save needs more since that rule: nine of 12, or ten of 13.
 A hand-over that shuts out a retired or revoked key cannot wait, and from then on every admitted server counts.
 
 **Test.** `tests/simulation/test_absent_newcomers.py`: `test_any_three_can_be_down_while_admitted_ones_have_never_run`.
+
+## Still open: a revocation while newcomers have never run
+
+**Found by** an independent tester of the operator's tools, and repeated on real processes after the fix above.
+
+**How it shows.** Ten servers run, four more are admitted and never start, and one of the ten is retired with `--gone`. Nine of 13 are up, reads work, and every save fails.
+`doctor` names the four. Starting one of them, or retiring one with `--gone`, ends it.
+
+**Why it stays.** Three liars and the four newcomers are a majority of the 13, so nine answers do not show that six holders have not been replaced. Two ways out were weighed, and neither was built.
+Keeping the old council leaves the revoked key its say, and a device would still poll the roster's council. A council without the servers that have never run needs a proof of that, which is a change of protocol.
+
+**What changed.** The save's error spoke only of holders that might have been replaced, or of seven servers. It now says how many of how many are needed.
+
+**Test.** `test_nine_go_on_saving_when_the_tenth_is_revoked_and_four_have_never_run`, an expected failure, and the one after it.
+The error's text is in `tests/simulation/test_two_grids.py`: `test_seven_of_thirteen_go_on_reading_and_ten_save`.

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.errors import UnavailableError
 from tests.repair.test_leaving import publish
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere
 from tests.simulation.world import simulated
@@ -70,6 +71,38 @@ async def test_any_three_can_be_down_while_admitted_ones_have_never_run(world, a
     await file.append(b"!")
     await world.until(lambda: set(newcomers[:started]) <= set(world.holders(file)))
     await file.append(b"!")
+
+
+async def revoke(world, *servers):
+    world.retire(*servers)
+    world.amend(revoked=(*world.roster.revoked, *(server.key for server in servers)))
+    await publish(world)
+    await asyncio.sleep(90)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="nine of 13 may be three liars and six replaced holders"
+)
+@simulated(group_bits=0, converges=False)
+async def test_nine_go_on_saving_when_the_tenth_is_revoked_and_four_have_never_run(world):
+    file, holders = await stored_everywhere(world, b"minutes")
+    await admit_without_starting(world, 4)
+    await revoke(world, holders[9])
+    await (await world.device().open(file.cap)).append(b"!")
+
+
+@pytest.mark.parametrize("remedy", ["start", "revoke"])
+@simulated(group_bits=0, converges=False)
+async def test_they_save_again_once_one_of_the_four_has_started_or_is_revoked_too(world, remedy):
+    file, holders = await stored_everywhere(world, b"minutes")
+    newcomers = await admit_without_starting(world, 4)
+    await revoke(world, holders[9])
+    if remedy == "start":
+        newcomers[0].start()
+        await asyncio.sleep(30)
+    else:
+        await revoke(world, newcomers[0])
+    await (await world.device().open(file.cap)).append(b"!")
 
 
 @simulated(group_bits=0, converges=False)

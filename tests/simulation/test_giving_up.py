@@ -32,7 +32,7 @@ async def without_four(world):
 
 async def gives_up_in_time(world, cap):
     began_s = world.clock()
-    with pytest.raises(UnavailableError, match="servers needed"):
+    with pytest.raises(UnavailableError, match=r"holders needed could answer$"):
         await (await world.device(timeout_s=TIMEOUT_S).open(cap)).append(b"A")
     assert TIMEOUT_S < world.clock() - began_s < 2 * TIMEOUT_S + LATE_S
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.format.refusal import Reason
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Announce, Done, Look, Propose, Refused, Stored, Write
@@ -20,8 +21,8 @@ from tests.simulation.world import simulated
 class Frozen:
     """Tells one device what it told it before, and says yes to all."""
 
-    def __init__(self, world, server, device, report):
-        self._server, self._device, self._report = server, device, report
+    def __init__(self, world, server, device, report, seen=None):
+        self._server, self._device, self._report, self._seen = server, device, report, seen or Refused(Reason.BUSY)
         world.history.liars += 1
         world.network.taps.append(self)
 
@@ -33,7 +34,7 @@ class Frozen:
             return body
         report = self._report
         replies = {Look: report, Propose: replace(report, granted=True), Write: Stored(report.standing, True)}
-        reply = (replies | {Announce: Done(), Poll: Refused(Reason.BUSY)}).get(type(decode(end, body)))
+        reply = (replies | {Announce: Done(), Poll: self._seen}).get(type(decode(end, body)))
         if reply and number:
             end.peer.inject(number, messages.encode(reply))
         return None if reply else body
@@ -69,6 +70,24 @@ async def test_one_liar_gets_no_old_read_and_no_save_out_of_them(world):
 @simulated(servers=20, group_bits=0, converges=False)
 async def test_two_liars_get_no_old_read_out_of_them(world):
     branch, _ = await split_with_liars(world, 2)
+    assert await outcome(branch.read()) != b"_"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the liar is in both halves of the council")
+@simulated(servers=20, group_bits=0, converges=False)
+async def test_one_liar_gets_no_old_read_although_the_split_halves_the_council(world):
+    """Eleven publish that six holders are replaced. The nine others and the liar are a poll."""
+    branch = await world.device().create(b"_")
+    await asyncio.sleep(10)
+    hand = Hand(world, branch, branch.device)
+    liar, nine = hand.holders[6], [*hand.holders[:6], *[one for one in world.servers if one not in hand.holders][:3]]
+    report, seen = await hand.ask(liar, Look(0, branch.cap.index)), await hand.ask(liar, Poll(Group(0, 0), 1, 0))
+    Frozen(world, liar, branch.device, report, seen)
+    office, rest = await world.device().open(branch.cap), [server for server in world.servers if server not in nine]
+    world.network.partition(nine, [*rest, office.device])
+    world.network.partition([branch.device], [server for server in rest if server is not liar])
+    await asyncio.sleep(60)
+    await office.append(b"O")
     assert await outcome(branch.read()) != b"_"
 
 
@@ -158,7 +177,8 @@ async def test_seven_of_thirteen_go_on_reading_and_ten_save(world):
     other = await world.device().open(file.cap)
     assert await other.read() == b"_"
     for server in down[:3]:
-        assert isinstance(await outcome(other.append(b"A")), UnavailableError)
+        with pytest.raises(UnavailableError, match="10 of the 13 servers"):
+            await other.append(b"A")
         server.start()
         await asyncio.sleep(30)
     await other.append(b"B")

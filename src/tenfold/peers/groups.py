@@ -18,7 +18,7 @@ from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.membership.view import NO_SLOT, Standing, View
+from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, View
 
 MAX_ROSTERS = 3
 """How many newer rosters one refresh follows."""
@@ -132,6 +132,11 @@ class Groups:
         known = self._of(index)
         view = view or quorum.to_poll(known.view, known.group, self.roster)
         return quorum.is_polled(view, dict.fromkeys(witnesses, True), spare=spare)
+
+    def largest_council(self, index: bytes) -> Council:
+        """Of those that a poll must hear."""
+        known = self._of(index)
+        return max(quorum.to_poll(known.view, known.group, self.roster).councils, key=quorum.poll_size)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run something until it ends or this device or server does."""

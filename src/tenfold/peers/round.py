@@ -5,7 +5,7 @@ from functools import partial
 
 from tenfold.base.waiting import Signal, abandon
 from tenfold.config.units import show_size
-from tenfold.errors import OverloadedError, RefusedError
+from tenfold.errors import OverloadedError, RefusedError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.net import budget
@@ -18,6 +18,7 @@ from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
 from tenfold.protocol.file.accounting import over_quota_numbers
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.file.witnesses import Witnesses
+from tenfold.protocol.membership.quorum import poll_size
 from tenfold.protocol.wire.messages import Look, Message, Refused, Stored
 
 _LASTING_REFUSALS = {
@@ -192,6 +193,16 @@ class Round(Witnesses):
             return True
         finally:
             abandon([poll])
+
+    def too_few_to_save(self, what: str = "too few servers answered") -> UnavailableError:
+        """Above ten servers, seven holders are not all that a save needs."""
+        council = self.peers.groups.largest_council(self.index)
+        if (needed := poll_size(council) + LIARS) > WRITE_QUORUM:
+            what += (
+                f"; a save needs all ten of the file's holders, or else seven of them and in all {needed} of the"
+                f" {len(council.members)} servers that look after it. 'tenfold doctor' names those that are missing"
+            )
+        return UnavailableError(what)
 
     def _hoped_for_s(self, most_s: float) -> float:
         """How long to wait for those that owe a reply. Not at all, if they have been silent for long."""

@@ -76,9 +76,11 @@ class Announcer:
         await sent.outcome()
         self._last = sent
         if not (sent.complete or sent.is_late):
-            raise UnavailableError(f"only {len(sent.counted)} of the {WRITE_QUORUM} servers needed stored its notice")
+            raise sent.too_few_to_save(
+                f"only {len(sent.counted)} of the {WRITE_QUORUM} holders needed stored its notice"
+            )
         if sent.complete and not await sent.are_surely_current(stored):
-            raise UnavailableError("too few servers answered to show that the file's holders have not been replaced")
+            raise sent.too_few_to_save()
         if sent.complete and header.deleted:
             self._final.append(header)
         return sent.complete and not is_outbid()

@@ -269,7 +269,7 @@ class Claims:
         proposal.started_at = max(proposal.started_at, self._granted_at - timing.quorum_round_trip_s(finder.links()))
         header = await proposal.decide(proposal.floor, unconfirmed=self.unconfirmed, refused=self._refused)
         if proposal.unconfirmed:
-            raise UnavailableError("too few servers answered to show that the file's holders have not been replaced")
+            raise proposal.too_few_to_save()
         if (passed := max(header.sequence if header else 0, proposal.least_sequence)) >= claim.sequence:
             self.note(passed)
             raise Overtaken
@@ -308,7 +308,7 @@ class Claims:
             # Unless something higher has been granted, this claim is only queued, and keeps its place.
             self._waiting_with = proposal.claim.sequence if self._turn and not proposal.is_fallback else 0
             return Overtaken()
-        return UnavailableError(f"fewer than the {WRITE_QUORUM} servers needed could answer")
+        return proposal.too_few_to_save(f"fewer than the {WRITE_QUORUM} holders needed could answer")
 
     def _withdraw(self) -> None:
         turn, self._turn = self._turn, None

@@ -471,7 +471,9 @@ class Saver:
         if len(attempts) == 1 and (invested_s := delivery.progressed_at - delivery.started_at):
             save.patience.renew()  # Time spent on a first, long upload was not spent on an outage.
             save.patience.allow(timing.outage_s(invested_s))
-        raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
+        raise delivery.too_few_to_save(
+            f"only {len(delivery.counted)} of the {WRITE_QUORUM} holders needed confirmed it"
+        )
 
     async def _yield(self, save: _Save) -> Event:
         save.losses += 1
