@@ -124,6 +124,18 @@ def test_only_json_is_held_to_the_size_that_an_open_file_was_measured_at(fs, top
             assert file.read() == content
 
 
+def test_a_reader_that_has_met_another_version_stays_failed(fs, top):  # noqa: F811
+    """A query's other threads share it."""
+    fs.pipe(path := f"{top}/export.json", b"{}")
+    with fs.open(path):
+        fs.size(path)
+        fs.pipe(path, b'{"amount": 1}')
+        with fs.open(path) as file:
+            for _ in range(2):
+                with pytest.raises(tenfold.ConflictError):
+                    file.read(2)
+
+
 @pytest.mark.parametrize(("saver", "offset"), [("program", 4), ("program", -8), ("colleague", -8)])
 def test_a_finished_query_does_not_fail_a_later_read(fs, top, saver, offset):  # noqa: F811
     fs.pipe(path := f"{top}/ledger.parquet", table(5, "parquet"))
