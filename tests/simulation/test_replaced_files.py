@@ -2,10 +2,13 @@
 
 import asyncio
 import itertools
+from unittest import mock
 
 import pytest
 
+from tenfold.client.directory import pointers
 from tenfold.client.write import once
+from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Write
@@ -142,3 +145,16 @@ async def test_a_repeat_does_not_name_the_version_of_the_file_that_took_its_plac
     await log.rotate()
     repeat = await log.device.run(mine.replace(b"mine", once="editor:1"))
     assert repeat.repeated and repeat.version != (await log.device.run(mine.stat())).version
+
+
+@simulated(converges=False)
+async def test_the_moved_files_own_cap_has_the_counts_as_soon_as_it_has_the_name(world):
+    async def cut_off(*_):
+        raise UnavailableError("cut off")
+
+    log = await Log().make(world)
+    await (await opened(world, log.cap)).append(b"a", once="till:1")
+    new = await log.device.run((log.folder / "new").create(b""))
+    with mock.patch.object(pointers, "point", cut_off), pytest.raises(OutcomeUnknownError):
+        await log.device.run((log.folder / "new").rename(log.folder / "log"))
+    assert (await log.device.run(new.append(b"a", once="till:1"))).repeated
