@@ -112,3 +112,14 @@ async def test_it_is_settled_although_three_holders_have_the_writes_of_two_dead_
             await hand.send(draft, server)
     await asyncio.sleep(40)
     assert len(await read_afresh(world, file.cap) or b"") == 9
+
+
+@pytest.mark.parametrize("cut_off", [3, 4])
+@simulated()
+async def test_it_is_fenced_soon_after_a_long_split_has_healed(world, cut_off):
+    file, holders, _ = await unsure(world)
+    world.isolate(*holders[-cut_off:])
+    await asyncio.sleep(450)  # Waits that grew by half would next end after ten minutes.
+    world.network.heal()
+    await asyncio.sleep(30)
+    assert len(await read_afresh(world, file.cap) or b"") == 9

@@ -84,6 +84,8 @@ class Overdue:
                 is_done = not _may_change(inquiry)
             if not is_done:
                 now = self._now()
+                if not any(inquiry.findings().values()):
+                    since = now  # Readers may be waiting for its fence, so the waits do not grow.
                 self._waiting[index] = since, now + min(max(OVERDUE_S, (now - since) / 2), _LONGEST_WAIT_S)
 
 
