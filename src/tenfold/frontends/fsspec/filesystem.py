@@ -13,7 +13,6 @@ import time
 from collections.abc import Callable, Coroutine
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime
-from pathlib import PurePath
 from typing import Any, TypeVar, cast
 from weakref import WeakValueDictionary
 
@@ -28,13 +27,13 @@ from tenfold.client.api.file import File
 from tenfold.client.api.usage import Usage
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError
+from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError, PathError
 from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
-from tenfold.errors import BadInputError, ConflictError, NotFoundError
+from tenfold.errors import ConflictError, NotFoundError
 from tenfold.format.caps import Cap
-from tenfold.frontends.fsspec import moving, patterns
+from tenfold.frontends.fsspec import getting, moving, patterns
 from tenfold.frontends.fsspec.adapting import adapt_classes, close_through_compressors
 from tenfold.frontends.fsspec.addresses import check_apart, place_of
 from tenfold.frontends.fsspec.closing import closed_at_exit
@@ -44,7 +43,6 @@ from tenfold.frontends.fsspec.patterns import Paths
 from tenfold.frontends.fsspec.queries import Queries
 from tenfold.frontends.fsspec.writing import Text, WholeFiles, open_stream
 from tenfold.frontends.local import open_output, pour
-from tenfold.frontends.local_names import LocalNames
 from tenfold.frontends.replaced import by_name, info_of
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 
@@ -224,8 +222,15 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _get_file(
-        self, rpath: str, lpath: Any = None, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **_: Any
+        self,
+        rpath: str,
+        lpath: Any = None,
+        callback: Any = DEFAULT_CALLBACK,
+        outfile: Any = None,
+        folder: str | None = None,
+        **_: Any,
     ) -> None:
+        """Symlinks are copied only under the `folder` that `get` was given. A cache would read what they lead to."""
         place, begun, outfile = await self._at(rpath), False, lpath if isfilelike(lpath) else outfile
 
         async def to_object(file: File) -> None:
@@ -238,13 +243,23 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
                     await asyncio.to_thread(outfile.write, part)  # It may itself be a file on the grid.
 
         async def to_disk(file: File) -> None:
-            target = os.path.abspath(lpath)
+            if is_inside:
+                getting.check_no_symlink(target)
             os.makedirs(target if file.cap.directory else os.path.dirname(target), exist_ok=True)
             if not file.cap.directory:
                 with open_output(target) as out:
                     await pour(file.stream(progress=_progress(callback)), out)
 
-        await (by_name(place.open, to_object) if outfile else by_name(place.file, to_disk))
+        if outfile:
+            await by_name(place.open, to_object)
+            return
+        is_inside = folder not in (None, target := os.path.abspath(lpath))
+        try:
+            await by_name(place.file, to_disk)
+        except PathError:
+            if not (is_inside and (entry := await place.entry()).kind is Kind.SYMLINK):
+                raise
+            getting.make_symlink(target, entry.target)
 
     @_operation
     async def _cp_file(self, path1: str, path2: str, missing_ok: bool = False, **_: Any) -> None:
@@ -316,15 +331,9 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> Any:
         sources, targets = await patterns.plan_copy(self, rpath, LOCAL, lpath, recursive, maxdepth)
-        if patterns.is_one(lpath):  # On Windows, a name that someone else chose may hold a path of its own.
-            top = os.path.abspath(LOCAL._strip_protocol(lpath))
-            if not all(PurePath(os.path.abspath(target)).is_relative_to(top) for target in targets):
-                raise BadInputError("a name on the grid would lead out of the target folder; nothing was copied")
-            names = LocalNames()
-            for target in targets:
-                for step in (PurePath(target), *PurePath(target).parents):
-                    if len(step.parts) > len(PurePath(top).parts):
-                        names.take(str(step.parent), step.name)
+        if patterns.is_one(lpath):
+            options["folder"] = os.path.abspath(LOCAL._strip_protocol(lpath))
+            getting.check_inside(options["folder"], targets)
         return await super()._get(sources, targets, recursive, *arguments, **options)
 
     # ---- Arranging ----
