@@ -7,7 +7,7 @@ import time
 from collections import Counter
 
 from tests.audit import network
-from tests.audit.outside import OLDER_PYTHON, each, python_for, wait_until
+from tests.audit.outside import OLDER_PYTHON, each, output, python_for, wait_until
 from tests.audit.programs import Program
 from tests.audit.scripting import script
 
@@ -132,15 +132,23 @@ def conflicts_of(grid, cap):
 
 
 def _twins(grid, watch, random, cases, liars=()):
+    def read(cap):
+        """Servers of release 0.4.0 fence nothing, so a newer device may have to wait for the next save."""
+        result = grid.run("get", cap)
+        if IS_MIXED and result.returncode == 3 and b"a save is unfinished" in result.stderr:
+            watch.lines.append("undecided until the next save")
+            return None
+        return output(result)
+
     def check(cap):
-        shown = grid.do("get", cap)
+        shown = read(cap)
         grid.do("append", cap, "-", data=b"next\n")
         final, kept = grid.do("get", cap), conflicts_of(grid, cap)
         assert final in [b"base\n" + line + b"next\n" for line in (b"", b"one\n", b"two\n")], final
         if (line := confirmed.get(cap)) and line not in final:
             assert liars and b"base\n" + line in kept, f"{line} was confirmed, and is lost: {final}, {kept}"
             return "displaced"
-        assert liars or final == shown + b"next\n", (shown, final)
+        assert liars or shown is None or final == shown + b"next\n", (shown, final)
         return f"{'confirmed' if line else 'unconfirmed'}{' with a conflict' * len(kept)}"
 
     grid.corrupt(grid.others(liars), ["deaf"])
