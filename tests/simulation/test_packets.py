@@ -34,6 +34,21 @@ async def test_a_device_that_is_cut_off_from_five_holders_saves_only_through_rel
         assert isinstance(await outcome(file.append(b"A")), OutcomeUnknownError) != relays
 
 
+@pytest.mark.parametrize("holders", [3, 9])
+@pytest.mark.parametrize("servers", [11, 13, 21])
+def test_relays_also_reach_the_councillors_that_a_save_and_a_read_need(servers, holders):
+    @simulated(servers=servers, group_bits=0, packets=True, converges=False)
+    async def script(world):
+        cap = (file := await world.device().create(b"_")).cap
+        cut_off = [server for server in world.servers if server not in world.holders(file)[holders:]]
+        writer, reader = world.device(), world.device(name="colleague")  # A relay has 16 tunnels for each member.
+        world.network.partition([writer, reader], cut_off)
+        await (await writer.open(cap)).append(b"A")
+        assert await (await reader.open(cap)).read() == b"_A"
+
+    script()
+
+
 @simulated(packets=True)
 async def test_replayed_datagrams_bring_a_restarted_server_an_early_write_again(world):
     file = await world.device().create(b"_")

@@ -1,6 +1,7 @@
 """Requests to one server. A link opens a session on demand, and what it holds for a silent server is bounded."""
 
 import asyncio
+from collections.abc import Collection
 
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES
 from tenfold.format.deed import Role
@@ -403,9 +404,12 @@ class Link:
             self._trial.channel.close()
             self._trial = None
 
-    def try_relay(self) -> None:
+    def try_relay(self, through: Collection[bytes] = ()) -> None:
+        """A caller that cannot do without this server names some that it has heard."""
         now = self._now()
-        if self._trial or not self._links or now < self._relay_at or not (relay := self._links.find_relay(self)):
+        if self._trial or self._closed or not self._links or now < self._relay_at:
+            return
+        if not (relay := self._links.find_relay(self, through)):
             return
         trial = _Session(self, relayed=True)
         if self._budget.take(2 * budget.DIAL) and (channel := self._host.dial_through(relay, self.server.key, trial)):
@@ -464,14 +468,14 @@ class Links:
         for link in self._links.values():
             link.close()
 
-    def find_relay(self, target: Link) -> ServerEntry | None:
+    def find_relay(self, target: Link, through: Collection[bytes] = ()) -> ServerEntry | None:
         """One of the nearest fellow holders that this device reaches. By chance, so that a retry may find a better one.
 
         None unless a save needs it. Most silent servers are away, and in a storm every device has dozens.
         """
-        fellows = (self._links.get(key) for key in target.fellows)
+        fellows = (self._links.get(key) for key in through or target.fellows)
         reached = [link for link in fellows if link and link.answers]
-        if len(reached) >= WRITE_QUORUM:
+        if len(reached) >= WRITE_QUORUM and not through:
             return None
         direct = (link for link in reached if link is not target and not link.relayed)
         nearest = sorted(direct, key=lambda link: link.least_s)[:_RELAY_CHOICES]

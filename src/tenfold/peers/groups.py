@@ -1,7 +1,7 @@
 """What a device knows of who holds each file."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterable, Mapping
+from collections.abc import Callable, Collection, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
@@ -23,6 +23,7 @@ from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, View
 MAX_ROSTERS = 3
 """How many newer rosters one refresh follows."""
 PUSH_GAP_S = 5.0
+_RELAYS_AFTER_S = POLL_TIMEOUT_S / 4
 _UNFUNDED_GAP_S = 5.0
 """Cheaper repeats can keep the budget too low for a poll, although only a poll can end them. So one needs none."""
 
@@ -124,7 +125,13 @@ class Groups:
         view = quorum.to_poll(view, self._of(index).group, self.roster)
         if self.are_poll(index, slots, view, spare):
             return True
-        known = await self._poll(index, spare=spare)
+        timer = asyncio.get_running_loop().call_later(_RELAYS_AFTER_S, self._try_relays, index, slots)
+        try:
+            known = await self._poll(index, spare=spare)
+        finally:
+            timer.cancel()
+        if not known:
+            self._try_relays(index, slots)
         return known is not None and quorum.none_replaced(known.view, view, slots.values())
 
     def are_poll(self, index: bytes, witnesses: Iterable[bytes], view: View | None = None, spare: int = 0) -> bool:
@@ -144,6 +151,12 @@ class Groups:
 
     def close(self) -> None:
         self._contacts.close()
+
+    def _try_relays(self, index: bytes, witnesses: Collection[bytes]) -> None:
+        """Links look for relays by themselves only until seven holders answer, and a poll may need more servers."""
+        for key in (*self.view(index).bidders, *self.stand_ins(index)):
+            if not (link := self.link(key)).answers:
+                link.try_relay(witnesses)
 
     def _remembered(self, index: bytes) -> Known:
         known = self._groups.get(prefix_of(index, self._bits))
