@@ -8,7 +8,6 @@
 
 **Fix.** The device keeps them in `moves` in its folder, and `status`, `doctor` and `publish` use them too.
 
-**Cost.** None. A recovery code still has the roster's addresses, so if all of those have changed it needs `--roster`
-with a roster that lists the new ones.
+**Cost.** None. Recovery codes were [mended later](bug-new-recovery-code-has-old-addresses.md).
 
 **Test.** `tests/operations/test_addresses.py`

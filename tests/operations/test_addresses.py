@@ -4,7 +4,7 @@ import json
 
 from tenfold.config.device import load_device
 from tenfold.grid import ports
-from tests.live_grid import wait_for
+from tests.live_grid import tenfold, wait_for
 
 
 def test_a_running_server_takes_the_address_that_a_new_roster_gives_it(make_grid):
@@ -20,16 +20,25 @@ def test_a_running_server_takes_the_address_that_a_new_roster_gives_it(make_grid
     assert own()["address"] == new
 
 
-def test_a_device_remembers_where_a_server_has_moved(make_grid):
-    grid = make_grid()
+def move(grid, number, new):
+    """Returns once the grid's device has learnt of it, by looking at a file."""
     cap = grid.cli("put", "-", stdin=b"diary").text
-    settings, server = grid.settings_folder(0) / "server.conf", grid.servers[0]
-    new = f"127.0.0.1:{ports.reserve_new(grid.folder, 1)[0]}"
+    settings, server = grid.settings_folder(number) / "server.conf", grid.servers[number]
     settings.write_text(f"{settings.read_text().replace(server.address, new)}address = {new}\n")
-    grid.restart(0)
+    grid.restart(number)
 
     def is_remembered():
         grid.cli("check", cap)
         return load_device(grid.home).book().find(bytes.fromhex(server.id)).address == new
 
     wait_for(is_remembered)
+
+
+def test_a_device_remembers_where_servers_have_moved_and_so_does_a_new_recovery_code(make_grid, tmp_path):
+    grid = make_grid()
+    grid.cli("alias", "create", "home")
+    grid.cli("put", "-", "home:diary", stdin=b"diary")
+    for number, port in enumerate(ports.reserve_new(grid.folder, 10)):
+        move(grid, number, f"127.0.0.1:{port}")
+    tenfold("join", grid.cli("recovery-code").text, "--home", tmp_path / "laptop")
+    assert tenfold("get", "home:diary", "--home", tmp_path / "laptop").text == "diary"

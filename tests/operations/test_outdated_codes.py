@@ -17,7 +17,7 @@ async def test_not_even_if_only_lagging_servers_answer(shared_grid, monkeypatch)
         codes.append(coop(shared_grid, "rekey", "twice robbed").text)
         publish(shared_grid)
         wait_for(lambda: not member("rekey", codes[-1], code=None).returncode)
-        rosters.append(load_device(member.home).roster_raw)
+        rosters.append(load_device(member.home).book())
 
     async def lagging(invitation):
         return rosters[0]

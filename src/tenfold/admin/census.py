@@ -107,10 +107,13 @@ class Census:
         count, serial, raw = max(rivals)
         return Rival(serial, raw, is_stray=count < takers(roster))
 
-    async def fetch_roster(self, contacts: Sequence[ServerEntry], cooperative_key: bytes) -> bytes:
-        """The roster that can replace those of the most servers, which is the newest unless some are rivals."""
-        rosters = []
-        for item in _news(await self.ask_all(contacts, News())):
+    async def fetch_roster(self, contacts: Sequence[ServerEntry], cooperative_key: bytes) -> AddressBook:
+        """The roster that can replace those of the most servers, which is the newest unless some are rivals.
+
+        It comes with the changes of address that they know.
+        """
+        rosters, news = [], _news(await self.ask_all(contacts, News()))
+        for item in news:
             with _ignoring_forgeries():
                 rosters.append((Roster.verify(item.roster, cooperative_key), item.roster))
         if not rosters:
@@ -118,7 +121,10 @@ class Census:
                 f"none of the servers in this code answered ({', '.join(server.address for server in contacts)}); "
                 "try again later, or get the cooperative's roster file and add --roster FILE"
             )
-        return max(rosters, key=lambda one: sum(one[0].continues(other) for other, _ in rosters))[1]
+        book = AddressBook(*max(rosters, key=lambda one: sum(one[0].continues(other) for other, _ in rosters)))
+        for item in news:
+            book.take_moves(item.moves)
+        return book
 
     def close(self) -> None:
         self._links.close()

@@ -18,7 +18,8 @@ from tenfold.errors import RefusedError, TenfoldError, UnavailableError
 from tenfold.format.deed import Role
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers
-from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.roster import ServerEntry
 
 FIRST_SAVE_S = 5
 _UNCONFIRMED = (
@@ -43,11 +44,15 @@ async def _join(arguments: argparse.Namespace) -> None:
         invitation = Invitation(invitation.keys.rekeyed(new.keys), new.contacts)
     keys = invitation.keys
     check_unused(arguments.home)
-    raw = read_roster(arguments.roster, keys.cooperative)[1] if arguments.roster else await _fetch_roster(invitation)
+    if arguments.roster:
+        book = AddressBook(*read_roster(arguments.roster, keys.cooperative))
+    else:
+        book = await _fetch_roster(invitation)
     if not (keys.secret or arguments.anew):
         with suppress(UnavailableError) if arguments.roster else nullcontext():  # That option works offline too.
-            await _check_first_use(keys, raw)
-    create_device(arguments.home, keys, raw)
+            await _check_first_use(keys, book)
+    create_device(arguments.home, keys, book.roster_raw)
+    load_device(arguments.home).keep(book)
     print(f"This device has joined. Its folder is {arguments.home}.")
     if not keys.secret:
         print("Now run 'tenfold recovery-code' and keep what it prints: the invitation will not bring your files back.")
@@ -60,10 +65,10 @@ async def _join(arguments: argparse.Namespace) -> None:
         _say_rekeyed(arguments.home)
 
 
-async def _check_first_use(keys: Keys, roster_raw: bytes) -> None:
+async def _check_first_use(keys: Keys, book: AddressBook) -> None:
     """Joining saves an empty list of aliases, so a member who has joined is never without usage."""
-    identity, roster = keys.identity(), Roster.verify(roster_raw, keys.cooperative)
-    with closing(Peers(Host(), identity, roster, roster_raw)) as peers:
+    identity = keys.identity()
+    with closing(Peers(Host(), identity, book.roster, book.roster_raw)) as peers:
         (used_bytes,) = (await usage_of(peers, [identity.admission.key])).values()
     if used_bytes:
         raise RefusedError(
@@ -72,7 +77,7 @@ async def _check_first_use(keys: Keys, roster_raw: bytes) -> None:
         )
 
 
-async def _fetch_roster(invitation: Invitation) -> bytes:
+async def _fetch_roster(invitation: Invitation) -> AddressBook:
     contacts = [ServerEntry(key, address, 0, "") for key, address in invitation.contacts]
     with closing(Census(invitation.keys.identity())) as census:
         return await census.fetch_roster(contacts, invitation.keys.cooperative)
@@ -88,12 +93,12 @@ async def _rekey(arguments: argparse.Namespace) -> None:
     """The servers are asked first, so that an outdated code cannot take the place of a key that works."""
     invitation = read_invitation(arguments.code, Role.MEMBER)
     device = load_device(arguments.home)
-    keys, raw = device.keys.rekeyed(invitation.keys), await _fetch_roster(invitation)
-    roster, identity = Roster.verify(raw, keys.cooperative), keys.identity()
+    keys, book = device.keys.rekeyed(invitation.keys), await _fetch_roster(invitation)
+    roster, identity = book.roster, keys.identity()
     listed = device.roster.device_keys.get(identity.admission.key)
     if device.roster.serial > roster.serial and identity.device and listed not in (None, identity.device.key):
         raise RefusedError("this code's key is not the one in this device's roster, which is newer than the servers'")
-    keep_roster(arguments.home, roster, raw)
+    keep_roster(arguments.home, roster, book.roster_raw)
     write_record(arguments.home / KEYS_FILE, keys)
     _say_rekeyed(arguments.home)
 
@@ -114,5 +119,5 @@ def add_recovery_code(parser: argparse.ArgumentParser) -> None:
 
 def _recovery_code(arguments: argparse.Namespace) -> None:
     device = load_device(arguments.home)
-    print(Invitation.for_member(device.keys, device.roster).code())
+    print(Invitation.for_member(device.keys, device.book()).code())
     print("Whoever has this code has your files. Give it to 'tenfold join' on another device.", file=sys.stderr)

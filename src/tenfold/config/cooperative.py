@@ -18,6 +18,7 @@ from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
+from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.merging import merged, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
@@ -142,7 +143,7 @@ class Cooperative:
         keys = self._keys(Role.MEMBER, member.name, member.quota_bytes)
         if serial := self._rekeyed_at(self.roster, member.key):
             keys = replace(keys, device_seed=self._device_seed(member.key, serial))
-        return Invitation.for_member(keys, self.roster)
+        return Invitation.for_member(keys, AddressBook(self.roster))
 
     def rekey(self, name: str) -> None:
         """Shuts out every device of the member until it is given their new invitation."""

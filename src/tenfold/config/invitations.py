@@ -9,6 +9,7 @@ from tenfold.config.keys import Keys
 from tenfold.errors import BadInputError
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
+from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Key, Roster
 
 CONTACTS = 7
@@ -23,10 +24,10 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
     """A server gets the roster itself: the founders have nobody to ask, and a newcomer is the first to have it."""
 
     @classmethod
-    def for_member(cls, keys: Keys, roster: Roster) -> "Invitation":
+    def for_member(cls, keys: Keys, book: AddressBook) -> "Invitation":
         """With a device's keys, which include the member's secret, this is the recovery code."""
         salt = keys.identity().signer.key
-        serving = (server for server in roster.servers if not server.retired)
+        serving = (book.find(server.key) or server for server in book.roster.servers if not server.retired)
         chosen = sorted(serving, key=lambda server: hashlib.sha256(salt + server.key).digest())[:CONTACTS]
         return cls(keys, tuple((server.key, server.address) for server in chosen))
 
