@@ -231,3 +231,22 @@ def test_a_pin_that_ends_just_after_a_checkpoint_does_not_put_off_the_next():
         await machine.run(work(await machine.start()))
 
     simulate(scenario)
+
+
+def test_a_limit_below_what_is_in_use_stops_growth_and_not_small_edits():
+    async def scenario(machine):
+        files = await machine.run(fill(await machine.start(16 << 20), staged=False))
+        await asyncio.sleep(20)
+        machine.cut_power()
+        store, used_bytes = await machine.start(8 << 20), machine.disk_bytes
+        with pytest.raises(DiskFullError):
+            await machine.run(files[0].edit(store, 65, runs=[(64, 1)]))
+        for file in files[:5]:
+            await machine.run(file.edit(store, 64, runs=[(1, 2)]))
+        for file in files * 5:
+            with suppress(DiskFullError):
+                await machine.run(file.edit(store, 64, runs=[(8, 16)]))
+        await asyncio.sleep(20)
+        assert machine.disk_bytes < used_bytes * 17 // 16
+
+    simulate(scenario)

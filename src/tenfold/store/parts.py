@@ -66,6 +66,7 @@ class Parts:
         names = volume.disk.names()
         self.volume = volume
         self.capacity_bytes = capacity_bytes
+        self._small_edits_limit_bytes = capacity_bytes
         self.catalog = Catalog(volume, names)
         self.packs = Packs(volume, names)
         disk_bytes = self.packs.size + volume.disk.free_bytes()
@@ -120,9 +121,12 @@ class Parts:
         free = self.volume.disk.free_bytes() - self._promised_bytes - reserve
         if self.capacity_bytes is not None:
             free = min(free, self.capacity_bytes - self.used_bytes)
-        # The log and the ballast grow after the data that made them grow has been accepted.
+        return max(0, free - self._due_bytes(ballast_bytes))
+
+    def _due_bytes(self, ballast_bytes: int) -> int:
+        """The log and the ballast grow after the data that made them grow has been accepted."""
         log_due = max(0, 2 * self.log.limit_bytes - sum(self.log.sizes))
-        return max(0, free - log_due - max(0, ballast_bytes - self.volume.ballast_bytes))
+        return log_due + max(0, ballast_bytes - self.volume.ballast_bytes)
 
     def require_room(self, size: int) -> None:
         if size > self._allowance_bytes:
@@ -141,9 +145,15 @@ class Parts:
         base = file.state.copy(delta.base or b"", delta.share)
         in_place = base and delta.base != delta.version and delta.chunks <= base.header.chunks
         room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - self._promised_bytes
-        if self.capacity_bytes is not None:
-            room = min(room, self.capacity_bytes - self.used_bytes)
+        if self._small_edits_limit_bytes is not None:
+            room = min(room, self._small_edits_limit_bytes - self.used_bytes)
         return bool(in_place) and room - size > ballast_for(self.packs.live_bytes) * 5 // 8
+
+    def allow_for_a_lowered_limit(self) -> None:
+        """At the start. Small edits get the room that they would have if another program had filled the disk."""
+        if self.capacity_bytes is not None and self.used_bytes > self.capacity_bytes:
+            ballast_bytes = ballast_for(self.packs.size)
+            self._small_edits_limit_bytes = self.used_bytes + self._due_bytes(ballast_bytes) + ballast_bytes
 
     # ---- Changes ----
 

@@ -67,6 +67,7 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
     await volume.drop_hollow_ballast()
     if not (formats and volume.ballast_bytes):
         await volume.fill_ballast(parts.packs.live_bytes)
+    parts.allow_for_a_lowered_limit()
     return parts
 
 
