@@ -156,3 +156,18 @@ async def test_servers_that_have_never_run_are_not_missed_by_a_save(world):
     await asyncio.sleep(30)
     await file.append(b"!")
     assert (await reports(world))[0] == "short"
+
+
+@simulated(servers=12, group_bits=3, seeds=range(2), converges=False)
+async def test_a_poll_that_failed_during_a_pause_is_not_reported_afterwards(world):
+    file = await stored(world)
+    world.servers[-1].kill()
+    await asyncio.sleep(10)
+    for server in world.servers[:8]:
+        server.pause()
+    await asyncio.sleep(20)
+    world.calm(dead=world.servers[-1:])
+    await asyncio.sleep(20)
+    tone, _, advice = await reports(world)
+    assert tone != "bad" and not advice
+    await file.append(b"!")

@@ -157,6 +157,8 @@ class Duty:
             rest_s = min(await self._replacer.supervise(answers), examine_s)
         turn_s, renewing = await self._renewal.attend()
         rest_s = min(rest_s, turn_s)
+        if not polls:  # It waits for nobody, whatever became of its last poll.
+            seat.awaited, seat.unpolled = (), False
         awaiting = renewing or self._replacer.is_watching
         self._onlooker = polls and not awaiting
         if awaiting or doubts.has_cases(seat) or seat.has_lost_states or seat.awaits_disks:
