@@ -7,7 +7,7 @@ and `test_two_grids.py`.
 | What is seen | One history | The other | What Tenfold does |
 |---|---|---|---|
 | Four holders show version 1, and six are silent | 1 is current, and six are down. The brief demands an answer | 2 is saved on those six and on one of the four, which lies | Returns 1 |
-| One or two of seven show 2, and three are silent | Its writer died after two messages | It is on those, on the silent three and on two or three liars, and was saved | Waits. Two shares cannot be read, and 1 may be old |
+| One or two of seven show 2 and three are silent, or two of eight and two are | Its writer died after two messages | It is on those, on the silent ones and on two or three liars, and was saved | Waits. Two shares cannot be read, and 1 may be old |
 | Four of ten knew 2 in time, and six got it late | All are honest, and a read must not wait for ever | One of the four lies, so a sleeping rival has seven denials | Returns 2 |
 | Six of ten show 2, and four are silent | Four died during the save. 2 will stay, and may have been saved | The four have a twin of 2, which a read on their side shows | Returns 2 |
 | Four show 2, and six are silent | 2 was saved | It is only on the four, and one will lose its disk | Returns 2 |

@@ -28,15 +28,24 @@ async def assert_saves(world, cap):
     assert not isinstance(result, TenfoldError), result
 
 
-@known("five denials cannot pass a version over, and two shares cannot restore it")
+@known("under seven denials cannot pass a version over, and two shares cannot restore it")
+@pytest.mark.parametrize("away", [2, 3])
 @simulated(converges=False)
-async def test_a_write_that_reached_two_does_not_hide_its_file_while_three_others_are_away(world):
+async def test_a_write_that_reached_two_does_not_hide_its_file_while_others_are_away(world, away):
     file, hand, _, starved = await unfinished(world, 2)
-    for server in hand.holders[7:]:
+    for server in hand.holders[-away:]:
         server.kill()
     starved.release()
     await asyncio.sleep(30)
     assert await read_afresh(world, file.cap) is not None
+
+
+@known("answers that take over 3 s are dropped, and the holders are asked anew")
+@simulated(converges=False)
+async def test_a_device_whose_round_trips_take_over_three_seconds_reads(world):
+    file, device = await world.device().create(b"_"), world.device()
+    device.latency_s = 1.7
+    assert await outcome((await device.open(file.cap)).read()) == b"_"
 
 
 @known("six answers cannot show a twin that is on the other four")
