@@ -1,21 +1,23 @@
 """After lost disks, the guide's `revive` commands leave a tree that works, and that frees nothing which is in use."""
 
+import asyncio
 import itertools
 import json
 
 import pytest
 
-from tenfold import connect_blocking
+from tenfold import connect, connect_blocking
 from tenfold.cli import reviving
 from tenfold.client.directory.belongings import visit_parts
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.recounting import name_arrivals
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.removing import change_log_cap, lease_cap
+from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
-from tenfold.errors import BygoneError, UnavailableError
+from tenfold.errors import BygoneError, UnavailableError, UnvouchedError
 from tests.live_grid import wait_for
-from tests.members.household import Household
+from tests.members.household import Household, cut_off
 
 
 def lose_seven_disks(grid, more=0):
@@ -103,6 +105,53 @@ def test_a_cap_that_is_a_pointer_stays_with_its_name(make_grid):
     cli("revive", caps["ledger"], "-", stdin=b"a better copy")
     cli("revive", "-r", "home:")
     assert cli("get", "home:ledger").stdout == cli("get", caps["ledger"]).stdout == b"a better copy"
+
+
+def test_a_name_whose_maker_had_died_gets_its_directory(make_grid):
+    async def only_name_it():
+        async with connect(grid.home) as device:
+            top = await device.path("home:d").holder()
+            entry = top.new_entry("d", Kind.DIRECTORY).but(state=State.NEW)
+            await Table(device, top.cap).edit(lambda rows: rows.set("d", entry))
+
+    grid = make_grid()
+    cli = grid.cli
+    cli("alias", "create", "home")
+    lose_seven_disks(grid)
+    cli("revive", "home:")
+    asyncio.run(only_name_it())
+    cli("ls", "-r", "home:", code=3)
+    cli("revive", "-r", "home:")
+    cli("put", "-", "home:d/f", stdin=b"text")
+    assert cli("ls", "-r", "home:").text.split() == ["d", "d/f"]
+
+
+async def unshare_after_lost_disks(home):
+    """Servers can then no longer say that a register was never made."""
+
+    async def unvouched():
+        raise UnvouchedError
+
+    grid, entry = home.session(), (await home.entries())["f"]
+    if (file := Register(grid, entry).file).cap.index not in home.world.versions:
+        file.read = unvouched
+    return await home.run("unshare f", grid)
+
+
+@pytest.mark.parametrize("refused", ["mv f d/f", "ln f d/f"])
+async def test_a_refused_move_leaves_nothing_that_could_pass_for_a_lost_name(refused):
+    home = await Household.make("mkdir d", "put d/f text", "mv d/f f", "put d/f other")
+    before = await home.entries()
+    assert isinstance(await home.run(refused), FileExistsError)
+    assert await unshare_after_lost_disks(home) is None
+    assert (await home.entries())["f"].token == before["f"].token
+
+
+@pytest.mark.xfail(strict=True, reason="a register that was never made looks like one that was on the lost disks")
+async def test_nor_does_one_that_died():
+    async for home in cut_off(["mkdir d", "put f text"], "mv f d/f"):
+        if "d/f" not in await home.entries():
+            assert await unshare_after_lost_disks(home) is None
 
 
 async def test_the_walk_finds_what_each_name_of_a_file_lists():

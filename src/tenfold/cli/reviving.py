@@ -12,7 +12,7 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.missing_trash import begin_anew
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.recounting import name_arrivals
-from tenfold.client.directory.remnants import raise_if_absent, revive_empty, revive_or_begin
+from tenfold.client.directory.remnants import begin_unmade, raise_if_absent, revive_empty, revive_or_begin
 from tenfold.errors import BadInputError, BygoneError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
@@ -117,6 +117,8 @@ async def _tree(grid: Grid, top: Entry) -> None:
 
     async def visit(part: Part) -> bool:
         try:
+            if await begin_unmade(grid, part.entry):
+                print(f"{shown(part.label)}: there is no trace of it, so it is made empty")
             revive = _if_made if part.role else _one
             if isinstance(part.cap, WriteCap) and await revive(grid, part.cap, part.role):
                 print(f"{shown(part.label)}: saved anew")

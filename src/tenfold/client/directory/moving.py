@@ -22,6 +22,7 @@ stamps on the path to its destination, so that path still leads there afterwards
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
@@ -82,6 +83,13 @@ class Moved(NamedTuple):
     displaced: Entry | None
 
 
+@dataclass
+class _Stamp:
+    entry: Entry
+    sole: Entry | None
+    """What the entry was before, if this has given it its register, and nothing else names that yet."""
+
+
 async def move_within(rows: Rows, name: str, new_name: str, terms: Terms) -> Moved:
     entry = await rows.found(name)
     await rows.set(name, None)
@@ -118,7 +126,8 @@ async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entr
 
 
 async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
-    stamped, token, is_first = await _stamp(source, name)
+    stamp = await _stamp(source, name)
+    stamped, token = stamp.entry, stamp.entry.mover
     entry = stamped.without_caps().but(name=new_name, mover=0, token=token, owned=stamped.kind is Kind.FILE)
 
     async def add(rows: Rows) -> None:
@@ -132,8 +141,8 @@ async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) ->
             raise NoSuchEntryError(f"{name!r} does not exist")
         await rows.set(now.name, now.but(mover=0) if now.mover == token else now)
 
-    counted = _counted(source, stamped, destination, entry, replace=False, is_first=is_first)
-    async with _unstamping(source, stamped), counted as (arrival, _):
+    counted = _counted(source, stamp, destination, entry, replace=False)
+    async with _unstamping(source, stamp), counted as (arrival, _):
         with preparing():
             await source.edit(confirm)
         await destination.edit(add)
@@ -159,7 +168,8 @@ class Move:
 
     async def run(self, terms: Terms, trail: Trail | None, freeing: list[Chore]) -> Moved:
         source, destination = self._source, self._destination
-        stamped, token, is_first = await _stamp(source, self._name)
+        stamp = await _stamp(source, self._name)
+        stamped, token = stamp.entry, stamp.entry.mover
         entry = stamped.without_caps().but(name=self._new_name, token=token if stamped.cap else stamped.token)
 
         async def confirm(rows: Rows) -> None:
@@ -183,13 +193,13 @@ class Move:
                 return await _drop(rows, old.but(turning=False), destination, self._new_name)
             return None
 
-        async with _unstamping(source, stamped):
+        async with _unstamping(source, stamp):
             with preparing():
                 if stamped.turning and (error := await asyncio.shield(source.point(stamped))):
                     raise error
                 if entry.kind is Kind.DIRECTORY and trail:
                     await _clear_the_way(trail, destination, stamped)
-            counted = _counted(source, stamped, destination, entry, replace=terms.replace, is_first=is_first)
+            counted = _counted(source, stamp, destination, entry, replace=terms.replace)
             async with counted as (arrival, rivals):
                 if arrival:
                     with preparing():
@@ -280,52 +290,58 @@ class Move:
             await register.confirm()
 
 
-async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int, bool]:
-    """Returns the entry, its stamp, and whether this has given it its register."""
+async def _stamp(source: Upkeep, name: str) -> _Stamp:
     token = new_token(source.session)
 
-    async def stamp(rows: Rows) -> tuple[Entry, bool]:
+    async def stamp(rows: Rows) -> _Stamp:
         entry = await rows.found(name)
         if entry.next_cap:
             raise BeingUnsharedError(name)
-        if is_first := entry.sole_name:
+        if sole := entry if entry.sole_name else None:
             entry = entry.but(register=first_register(source.cap.write_cap(), entry), token=FIRST)
             entry = entry.but(register=token) if await Register(source.session, entry).is_made() else entry
         await rows.set(entry.name, entry := entry.but(mover=token))
-        return entry, is_first
+        return _Stamp(entry.but(state=State.NAMED) if entry.state is State.CLOSING else entry, sole)
 
     with preparing():
-        stamped, is_first = await source.edit(stamp)
-        if stamped.borrowed_key:
-            await source.mend(stamped)
-            stamped, is_first = await source.edit(stamp)
-        return stamped.but(state=State.NAMED) if stamped.state is State.CLOSING else stamped, token, is_first
+        first = await source.edit(stamp)
+        if not first.entry.borrowed_key:
+            return first
+        await source.mend(first.entry)
+        return await source.edit(stamp)
 
 
 @asynccontextmanager
-async def _unstamping(source: Upkeep, stamped: Entry) -> AsyncIterator[None]:
-    """A refusal takes the stamp off again, so that the entry is not taken for one that is on its way."""
+async def _unstamping(source: Upkeep, stamp: _Stamp) -> AsyncIterator[None]:
+    """A refusal takes the stamp off again, so that the entry is not taken for one that is on its way.
+
+    A register that was never made goes too. After lost disks, it would pass for one that had other names.
+    """
 
     def unstamped(now: Entry | None) -> Entry | None:
-        return now.but(mover=0) if now and now.mover == stamped.mover else now
+        if not (now and now.mover == stamp.entry.mover):
+            return now
+        return now.but(mover=0, register=0, token=stamp.sole.token) if stamp.sole else now.but(mover=0)
 
     try:
         yield
     except (SameFile, OSError, RefusedError):
         with suppress(TenfoldError):
-            await source.edit(lambda rows: rows.swap(stamped.name, unstamped))
+            await source.edit(lambda rows: rows.swap(stamp.entry.name, unstamped))
         raise
 
 
 @asynccontextmanager
 async def _counted(
-    source: Upkeep, stamped: Entry, destination: Upkeep, entry: Entry, *, replace: bool, is_first: bool
+    source: Upkeep, stamp: _Stamp, destination: Upkeep, entry: Entry, *, replace: bool
 ) -> AsyncIterator[tuple[Arrival | None, bool]]:
     """Steps 2 and 3, which a symlink or a link does not need. Also says whether a third name is counted."""
+    stamped = stamp.entry
     if not stamped.counted:
         yield None, False
         return
     async with destination.expecting(entry, replace=replace) as arrival:
+        is_first, stamp.sole = bool(stamp.sole), None
         with preparing():
             if stamped.kind is Kind.DIRECTORY:
                 await _rule_out_a_ring(stamped, destination)

@@ -1,9 +1,11 @@
 """Reviving what must work again even if lost disks have left too little of it to read."""
 
 from tenfold.client.api import health
+from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.session import Session
 from tenfold.client.read.rot import check_lost
-from tenfold.errors import NotFoundError, UnavailableError
+from tenfold.errors import NotFoundError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.chunks import NEEDED_SHARES
 
@@ -24,6 +26,19 @@ async def revive_or_begin(session: Session, cap: Cap) -> bool:
         if not (found.bygone and found.shares < NEEDED_SHARES):
             raise
     return await revive_empty(session, cap)
+
+
+async def begin_unmade(session: Session, entry: Entry) -> bool:
+    """Makes the file of a new entry, empty, if no trace of it is left. Where disks were lost, nobody else dares to."""
+    if entry.state is State.NEW and isinstance(entry.cap, WriteCap):
+        file = session.file(entry.cap)
+        try:
+            await file.stat()
+        except UnvouchedError:
+            return await making(lambda sections: file.create(b"", None, new_key=False, sections=sections))
+        except UnavailableError:
+            pass  # What is left of it is revived like any file.
+    return False
 
 
 async def raise_if_absent(session: Session, cap: Cap) -> None:
