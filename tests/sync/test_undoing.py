@@ -337,3 +337,30 @@ def test_a_slow_rewrite_costs_no_deleted_file(member_with_quota, tmp_path):
         dump.write(b"its start")
         member_with_quota("sync", "work:", top, "--once")
     member_with_quota("trash", "restore", "work:thesis")
+
+
+@pytest.mark.parametrize("since", ["filled", "made anew"])
+def test_a_restore_with_new_times_loses_no_version_of_a_path(a, root, on_grid, tmp_path, since):
+    a.write({"plan": b"" if since == "filled" else b"Monday's", "other": b"other"})
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    if since == "made anew":
+        (root / "plan").remove()
+    (root / "plan").put(b"newer")
+    a.once()
+    shutil.copy(tmp_path / "backup/plan", a / "plan")
+    a.once()
+    restore(tmp_path / "backup", a.top, "in place")
+    a.once()
+    assert b"newer" in on_grid().values()
+
+
+def test_a_file_that_a_restore_brings_back_with_a_new_time_is_no_sign_of_the_member_at_work(a, on_grid, backup):
+    a.once()
+    a.shell("rm plan new")
+    a.once()
+    shutil.copy(backup / "plan", a / "plan")
+    a.once()
+    restore(backup, a.top, "in place")
+    a.once()
+    assert "new" in on_grid()

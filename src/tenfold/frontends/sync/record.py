@@ -23,7 +23,7 @@ from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, Times, 
 FORMAT = 1
 RECORD_FILE = "synced.db"
 MOST_PAST = 200_000
-"""So many contents that files have had are remembered at a start, each by a short hash."""
+"""So many contents that paths have had are remembered at a start, each by a short hash."""
 _TABLES = f"""
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
@@ -59,8 +59,8 @@ def _decode_attempt(raw: bytes) -> Attempt:
     return Attempt(sent and Local(Kind(sent[0]), *sent[1:]), to, executable, agreed and _decode(agreed))
 
 
-def _past(identity: str, digest: bytes) -> bytes:
-    return hashlib.sha256(identity.encode() + digest).digest()[:8]
+def _past(path: str, digest: bytes) -> bytes:
+    return hashlib.sha256(path.encode() + b"\0" + digest).digest()[:8]
 
 
 def _update(table: dict[str, _T], changes: Mapping[str, _T | None]) -> None:
@@ -113,10 +113,10 @@ class Record:
     def is_flushed(self) -> bool:
         return self._flushed == self._connection.total_changes
 
-    def has_had(self, identity: str, digest: bytes) -> bool:
-        """Whether the grid's file with this identity was synced with that content before its present one."""
+    def has_had(self, path: str, digest: bytes) -> bool:
+        """Whether a file with that content was once synced at this path, where a restore would put it back."""
         with self._explaining():
-            return bool(self._run("SELECT 1 FROM past WHERE content = ?", (_past(identity, digest),)).fetchone())
+            return bool(self._run("SELECT 1 FROM past WHERE content = ?", (_past(path, digest),)).fetchone())
 
     def put(self, nodes: Mapping[str, Synced | None]) -> None:
         """All of these or none. None forgets a path.
@@ -184,8 +184,8 @@ class Record:
             self._write_times(timeless)
             for path, node in nodes.items():
                 was = self.synced.get(path)
-                if was and was.local.size and not (node and node.local.content == was.local.content):
-                    self._run("REPLACE INTO past VALUES (?)", (_past(was.remote.identity, was.local.content),))
+                if was and was.local.kind is Kind.FILE and not (node and node.local.content == was.local.content):
+                    self._run("REPLACE INTO past VALUES (?)", (_past(path, was.local.content),))
                 if node:
                     self._run("REPLACE INTO synced VALUES (?, ?)", (path, _encode(node)))
                 else:

@@ -171,7 +171,7 @@ class Steps:
         self._check.place(step)
 
     def _note_work(self, step: Step) -> None:
-        self._folder.origin.recent.note_work(undoing.worked_s(step))
+        self._folder.origin.recent.note_work(undoing.worked_s(step, self._record))
 
     async def _agree_on_save(self, step: Step, entry: Entry, sent: Local, saved: Remote) -> None:
         self._remote.announce(saved.identity)

@@ -65,7 +65,7 @@ class Suspicions:
         if goes_back(new, step.synced):
             return Suspicion.STRONG
         is_rewritten = is_open and _is_rewritten(place, new, old)
-        return Suspicion.WEAK if is_rewritten or self._record.has_had(identity, new.content) else None
+        return Suspicion.WEAK if is_rewritten or self._record.has_had(step.path, new.content) else None
 
     def note_kept(self, step: Step) -> None:
         assert step.remote and step.synced
@@ -84,13 +84,18 @@ def _is_rewritten(place: str, new: Local, old: Local) -> bool:
     return digest_of(place, old.size) != old.content
 
 
-def worked_s(step: Step) -> float:
-    """When a move, or the sending of a closed file, shows the member at work. A restored file has an earlier time."""
+def worked_s(step: Step, record: Record) -> float:
+    """When a move, or the sending of a closed file, shows the member at work.
+
+    A restored file has an earlier time, or else a content that its path has had.
+    """
     if "/." in f"/{step.path}":  # rsync writes to hidden names.
         return 0
     if step.do is Do.MOVE_REMOTE:
         return time.time()
-    return modified_ns(step.local.stamp) / 1e9 if step.local and step.local.stamp else 0
+    if not (step.local and step.local.stamp) or record.has_had(step.path, step.local.content):
+        return 0
+    return modified_ns(step.local.stamp) / 1e9
 
 
 async def keep(holder: Directory, entry: Entry, place: str, suspicion: Suspicion) -> str:
