@@ -25,9 +25,14 @@ gives a conflict copy. And an edit after a deletion did not count if one pass se
 The copies also filled the quota, so that a later save pushed out a deleted file. They now give way first.
 
 A second tester found that old trash then left no room for a real restore's copy. So trash now gives way if the file has an older
-time. It did for a slow rewrite too, until that tester's dumps evicted a deleted file. A full local disk also blocked an undo, and now only prevents the copy.
+time. It did for a slow rewrite too, until that tester's dumps evicted a deleted file. A full local disk also blocked an undo, and was made to prevent only the copy.
 
-**Cost:** At a full quota a restore still overwrites. Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on
+That left the loss at a full quota or disk. Nothing tells an undo from a `cp -r` restore, so one of them must suffer, and the save is now
+refused until its copy is kept. Trying that showed a second way to the same loss: the next copy, or the save itself, pushed a kept version out
+of the trash. Those that may still be put back no longer give way to the folder's own saves. Keeping the version on the local disk instead was
+rejected: `rsync --delete` removes it from `.tenfold-sync`, and the device's folder holds no content.
+
+**Cost:** With no room for a copy, an undo or a file with an older time waits for room or for `tenfold put`, and a slow rewrite until it is closed. Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on
 purpose and emptying the folder within the hour, with no edit between, cannot be told from a slow emptying, so that file
 comes back too. An editor's undo and a `git checkout` pay that upload too. A restore that gives new times is missed if the
 record has no hash of the old content, as for a backup from before the upgrade: it is then an edit in every way.

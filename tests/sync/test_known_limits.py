@@ -1,6 +1,5 @@
 """What a synced folder still gets wrong. The README lists each of these."""
 
-import os
 import shutil
 import sqlite3
 from contextlib import closing
@@ -9,7 +8,6 @@ import pytest
 
 from tenfold.client.api.file import File
 from tenfold.frontends.sync.planner import Do
-from tests.cluster.test_resuming import Uploader
 from tests.sync.test_copies import restore
 from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
@@ -68,18 +66,6 @@ def test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade
     restore(tmp_path / "backup", a.top, "by renaming")
     a.once()
     assert b"newer" in a.files().values()
-
-
-@known("the version that a save replaces is kept only if the quota has room for it")
-def test_a_slow_restore_at_a_full_quota_loses_nothing(live, tmp_path):
-    member, top = Uploader(live, tmp_path, quota="10 MB"), tmp_path / "folder"
-    member("alias", "create", "work")
-    member("put", "-", "work:plan", stdin=b"Monday's"), member("sync", "work:", top, "--once")
-    shutil.copytree(top, tmp_path / "backup")
-    member("put", "-", "work:plan", stdin=(newer := os.urandom(6_000_000))), member("sync", "work:", top, "--once")
-    shutil.copy2(tmp_path / "backup/plan", top / "plan"), member("sync", "work:", top, "--once")
-    restore(tmp_path / "backup", top, "by renaming"), member("sync", "work:", top, "--once")
-    assert any(place.read_bytes() == newer for place in top.glob("plan*"))
 
 
 @known("a directory from the grid must be synced whole, or a repository in it would break")

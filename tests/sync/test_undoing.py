@@ -213,15 +213,40 @@ def test_what_was_deleted_from_an_inbox_before_the_last_file_arrived_stays_delet
     assert on_grid() == {"last": b"last", "scan": b"scan"}
 
 
-def test_a_version_that_the_quota_has_no_room_for_holds_up_no_save_and_costs_no_trash(member_with_quota, tmp_path):
+def test_an_undo_that_the_quota_has_no_room_for_is_refused_and_costs_no_trash(member_with_quota, tmp_path):
     (top := tmp_path / "folder").mkdir()
     (top / "thesis").write_bytes(os.urandom(4_000_000))
-    for content in (first := b"A" + os.urandom(3_500_000)), b"X" + first[1:], first:
+    for content in (first := b"A" + os.urandom(3_500_000)), b"X" + first[1:]:
         (top / "big").write_bytes(content)
         member_with_quota("sync", "work:", top, "--once")
         (top / "thesis").unlink(missing_ok=True)
+    (top / "big").write_bytes(first)
+    assert b"'tenfold put'" in member_with_quota("sync", "work:", top, "--once", code=4).stderr
     member_with_quota("trash", "restore", "work:thesis")
-    assert member_with_quota("get", "work:big").stdout == first
+    member_with_quota("put", top / "big", "work:big"), member_with_quota("sync", "work:", top, "--once")
+    assert member_with_quota("get", "work:big").stdout == first and not list(top.glob("*conflict*"))
+
+
+@pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["with its times", "without"])
+@pytest.mark.parametrize(
+    ("old_bytes", "new_bytes"),
+    [([8], [6_000_000]), ([2_000_000, 2_000_000], [3_000_000, 3_000_000]), ([7_000_000], [4_000_000])],
+    ids=["no room for a copy", "room for one of two", "no room for the save"],
+)
+def test_a_slow_restore_at_a_full_quota_loses_nothing(member_with_quota, tmp_path, copy, old_bytes, new_bytes):
+    member, top = member_with_quota, tmp_path / "folder"
+    newer = {f"plan{number}": os.urandom(size) for number, size in enumerate(new_bytes)}
+    for name, size in zip(newer, old_bytes, strict=True):
+        member("put", "-", f"work:{name}", stdin=os.urandom(size))
+    member("sync", "work:", top, "--once")
+    shutil.copytree(top, tmp_path / "backup")
+    for name, content in newer.items():
+        member("put", "-", f"work:{name}", stdin=content)
+    member("sync", "work:", top, "--once")
+    for name in newer:
+        copy(tmp_path / "backup" / name, top / name), member("sync", "work:", top, "--once", code=None)
+    restore(tmp_path / "backup", top, "by renaming"), member("sync", "work:", top, "--once", code=None)
+    assert {*newer.values()} <= {place.read_bytes() for place in top.glob("plan*")}
 
 
 @pytest.fixture
@@ -285,14 +310,15 @@ def test_old_trash_gives_way_for_what_an_older_file_replaces(member_with_quota, 
     assert "3000000 plan (conflict" in member_with_quota("trash", "list", "work:").text
 
 
-async def test_a_full_disk_holds_up_no_undo(a, on_grid, backup, monkeypatch):
+async def test_a_save_that_may_be_a_restores_waits_for_room_on_the_disk(a, on_grid, backup, monkeypatch):
     def full(*arguments):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     a.once()
     a.write(OLD)
     monkeypatch.setattr(steps, "_finish", full)
-    await a.once_in_process()
+    assert "No space" in (await a.once_in_process()).problems["plan"] and on_grid() == NEW
+    a.once()
     assert on_grid() == NEW | OLD
 
 
@@ -335,8 +361,10 @@ def test_a_slow_rewrite_costs_no_deleted_file(member_with_quota, tmp_path):
     member_with_quota("rm", "work:thesis")
     with (top / "dump").open("wb", buffering=0) as dump:
         dump.write(b"its start")
-        member_with_quota("sync", "work:", top, "--once")
+        member_with_quota("sync", "work:", top, "--once", code=4)
+    member_with_quota("sync", "work:", top, "--once")
     member_with_quota("trash", "restore", "work:thesis")
+    assert member_with_quota("get", "work:dump").stdout == b"its start"
 
 
 @pytest.mark.parametrize("since", ["filled", "made anew"])

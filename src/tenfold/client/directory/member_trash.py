@@ -8,7 +8,7 @@ What others have removed from shared directories is found by walking from the al
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Protocol
@@ -57,6 +57,8 @@ class MemberTrash:
     def __init__(self, session: Member) -> None:
         self.roots: set[Cap] = set()
         """The directories from which this session's paths have started."""
+        self.wanted: Callable[[], set[bytes]] = set
+        """Gives the indexes of what must not give way to this session's saves."""
         self._session = session
         self._list = WriteCap(tagged_hash("trashes", session.secret), directory=True) if session.secret else None
         self._noted: set[WriteCap] = set()
@@ -195,7 +197,7 @@ class MemberTrash:
             return False
         chosen: list[Item] = []
         found_bytes = 0
-        in_use = {refusal.index, *reach.aliases, *self._spared}
+        in_use = {refusal.index, *reach.aliases, *self._spared, *self.wanted()}
         async with aclosing(GivingWay(session, reach, refusal.owner, in_use).oldest_first()) as entries:
             async for item, size in entries:
                 chosen.append(item)

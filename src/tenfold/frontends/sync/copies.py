@@ -114,8 +114,8 @@ class Origin:
         self.directory = directory
         self._write_mark(self._turn)
 
-    def note_trashing(self, key: str, made_s: float, version_of: str = "") -> None:
-        self.recent.note(key, self._turn, version_of, made_s)
+    def note_trashing(self, key: str, made_s: float, version_of: str = "", copy: str = "") -> None:
+        self.recent.note(key, self._turn, version_of, made_s, copy)
 
     def note_added(self, path: str, identity: str) -> None:
         """The grid did not have it, so it is no colleague's work that a restore might delete or replace."""

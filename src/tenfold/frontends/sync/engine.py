@@ -49,6 +49,7 @@ _NOTES = Do.RECORD, Do.FORGET
 class Engine:
     def __init__(self, grid: Grid, place: GridPath, trail: list[Cap], folder: Folder) -> None:
         self._folder, self._record = folder, folder.record
+        grid.trash.wanted = folder.origin.recent.wanted_copies
         self._watcher, self._pulse = Watcher(folder.top), Pulse(folder.top)
         self.local = LocalTree(
             folder.top,

@@ -39,6 +39,8 @@ class Note(msgspec.Struct, array_like=True):
     made_s: float = 0
     """The folder had this change by then."""
     is_before_work: bool = False
+    copy: str = ""
+    """The identity of the file in the trash that has the version."""
 
 
 def key_of(path: str, node: Remote) -> str:
@@ -72,11 +74,17 @@ class Recent:
     def owed(self) -> dict[str, Note]:
         return {note.key: note for note in self._owed}
 
-    def note(self, key: str, turn: int, version_of: str, made_s: float) -> None:
+    def wanted_copies(self) -> set[bytes]:
+        """The indexes of those that must not give way to the folder's own saves, which may be the same restore's."""
+        self._end_after_pause()
+        notes = [*self._owed, *(note for note in self._run if not note.is_before_work)]
+        return {bytes.fromhex(note.copy) for note in notes if note.copy}
+
+    def note(self, key: str, turn: int, version_of: str, made_s: float, copy: str) -> None:
         self._end_after_pause()
         if (is_before_work := made_s < self._worked_s) and not version_of:
             return
-        note = Note(key, time.time(), turn, version_of, made_s=made_s, is_before_work=is_before_work)
+        note = Note(key, time.time(), turn, version_of, made_s=made_s, is_before_work=is_before_work, copy=copy)
         self._run.append(note)
         if self._file:
             with suppress(OSError), open(self._file, "ab") as out:  # A device's folder may be read-only.

@@ -7,7 +7,6 @@ that the path still leads there, on the disk and on the grid.
 """
 
 import asyncio
-import errno
 import logging
 import os
 import stat
@@ -156,17 +155,13 @@ class Steps:
         self._record.put_times({step.path: Times(mtime_ns, mtime_ns)})
 
     async def _keep_replaced(self, step: Step, entry: Entry, suspicion: Suspicion) -> None:
-        """Most such saves are meant, so none must need room for two files, on the grid or here."""
-        try:
-            async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
-                if not step.remote or remote.content != step.remote.content:
-                    raise ChangedError
-                key = await undoing.keep(self._remote.holder(step.path), entry, incoming, suspicion)
-            self._folder.origin.note_trashing(key, time.time(), remote.identity)
-        except (RefusedError, OSError) as error:
-            if not isinstance(error, RefusedError) and error.errno not in (errno.ENOSPC, errno.EDQUOT):
-                raise
-            log.warning("the version of %r that is being replaced cannot be kept: %s", step.path, error)
+        """If there is no room for the copy, on the grid or here, the save waits."""
+        async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
+            if not step.remote or remote.content != step.remote.content:
+                raise ChangedError
+            copy = await undoing.keep(self._remote.holder(step.path), entry, incoming, suspicion)
+        kept = node_of(copy)
+        self._folder.origin.note_trashing(key_of(copy.name, kept), time.time(), remote.identity, kept.identity)
         self._suspicions.note_kept(step)
         self._check.place(step)
 

@@ -21,7 +21,7 @@ from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.trash import Restoring
 from tenfold.client.directory.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
-from tenfold.errors import ConflictError, NotFoundError
+from tenfold.errors import ConflictError, NotFoundError, RefusedError
 from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, digest_of, modified_ns, shares_block
 from tenfold.frontends.sync.folder import Folder, conflict_name
 from tenfold.frontends.sync.patience import goes_back
@@ -98,14 +98,22 @@ def worked_s(step: Step, record: Record) -> float:
     return modified_ns(step.local.stamp) / 1e9
 
 
-async def keep(holder: Directory, entry: Entry, place: str, suspicion: Suspicion) -> str:
-    """Puts the file at `place` in the trash, as a conflict copy of the entry that never has a name. Returns its key."""
-
+async def keep(holder: Directory, entry: Entry, place: str, suspicion: Suspicion) -> Entry:
+    """Puts the file at `place` in the trash, as a conflict copy of the entry that never has a name. Returns that."""
     copy = holder.new_entry(conflict_name(entry.name), Kind.FILE, entry.mode)
     trash = partial(Rows.trash, as_precaution=suspicion is Suspicion.WEAK)
-    with preparing(), open(place, "rb") as data:
-        await upload(holder, copy, data, os.lstat(place).st_mtime_ns, trash, makes_room=suspicion is Suspicion.STRONG)
-    return key_of(copy.name, node_of(copy))
+    makes_room = suspicion is Suspicion.STRONG
+    try:
+        with preparing(), open(place, "rb") as data:
+            await upload(holder, copy, data, os.lstat(place).st_mtime_ns, trash, makes_room=makes_room)
+    except RefusedError as refusal:
+        if not refusal.short_bytes:
+            raise
+        raise RefusedError(
+            "it may be a backup's, and your quota has no room to keep the version that it replaces. "
+            "Make room, as with 'tenfold trash empty', or overwrite that version with 'tenfold put'"
+        ) from refusal
+    return copy
 
 
 async def bring_back(remote: RemoteTree, owed: Mapping[str, Note], folder: Folder, local: LocalTree) -> None:
