@@ -29,7 +29,8 @@ time. It did for a slow rewrite too, until that tester's dumps evicted a deleted
 
 That left the loss at a full quota or disk. Nothing tells an undo from a `cp -r` restore, so one of them must suffer, and the save is now
 refused until its copy is kept. Trying that showed a second way to the same loss: the next copy, or the save itself, pushed a kept version out
-of the trash. Those that may still be put back no longer give way to the folder's own saves. Keeping the version on the local disk instead was
+of the trash. Those that may still be put back no longer give way to the folder's own saves. A copy for an undo made no room at all, so earlier copies would have
+filled the quota and blocked every later undo. They now give way to it. Keeping the version on the local disk instead was
 rejected: `rsync --delete` removes it from `.tenfold-sync`, and the device's folder holds no content.
 
 **Cost:** With no room for a copy, an undo or a file with an older time waits for room or for `tenfold put`, and a slow rewrite until it is closed. Such a save uploads the replaced version whole, and that stays in the trash for 30 days. Deleting a file on

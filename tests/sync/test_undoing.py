@@ -227,6 +227,15 @@ def test_an_undo_that_the_quota_has_no_room_for_is_refused_and_costs_no_trash(me
     assert member_with_quota("get", "work:big").stdout == first and not list(top.glob("*conflict*"))
 
 
+def test_the_copies_for_earlier_undos_give_way_to_that_for_the_next(member_with_quota, tmp_path):
+    (top := tmp_path / "folder").mkdir()
+    for content in b"first", os.urandom(4_000_000), b"first", (last := os.urandom(3_500_000)), b"first":
+        (top / "big").write_bytes(content)
+        member_with_quota("sync", "work:", top, "--once")
+    (kept,) = member_with_quota("trash", "list", "work:").text.splitlines()
+    assert f"{len(last)} big (conflict" in kept
+
+
 @pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy], ids=["with its times", "without"])
 @pytest.mark.parametrize(
     ("old_bytes", "new_bytes"),

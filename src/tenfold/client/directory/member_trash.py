@@ -59,6 +59,8 @@ class MemberTrash:
         """The directories from which this session's paths have started."""
         self.wanted: Callable[[], set[bytes]] = set
         """Gives the indexes of what must not give way to this session's saves."""
+        self.precautions: set[bytes] = set()
+        """The indexes of copies that are being made only as a precaution. Only earlier ones give way to those."""
         self._session = session
         self._list = WriteCap(tagged_hash("trashes", session.secret), directory=True) if session.secret else None
         self._noted: set[WriteCap] = set()
@@ -200,6 +202,8 @@ class MemberTrash:
         in_use = {refusal.index, *reach.aliases, *self._spared, *self.wanted()}
         async with aclosing(GivingWay(session, reach, refusal.owner, in_use).oldest_first()) as entries:
             async for item, size in entries:
+                if refusal.index in self.precautions and not (item.label and item.label.is_precaution):
+                    return False
                 chosen.append(item)
                 if (found_bytes := found_bytes + size) >= refusal.short_bytes:
                     await discard(session, chosen)

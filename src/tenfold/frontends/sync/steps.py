@@ -159,7 +159,7 @@ class Steps:
         async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
             if not step.remote or remote.content != step.remote.content:
                 raise ChangedError
-            copy = await undoing.keep(self._remote.holder(step.path), entry, incoming, suspicion)
+            copy = await undoing.keep(self._grid, self._remote.holder(step.path), entry, incoming, suspicion)
         kept = node_of(copy)
         self._folder.origin.note_trashing(key_of(copy.name, kept), time.time(), remote.identity, kept.identity)
         self._suspicions.note_kept(step)

@@ -13,6 +13,7 @@ from contextlib import aclosing, suppress
 from functools import partial
 from pathlib import Path
 
+from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
@@ -39,7 +40,7 @@ _OVERTAKEN = EntryExistsError, NoSuchEntryError, NotDirectoryError, NotFoundErro
 
 class Suspicion(enum.Enum):
     WEAK = enum.auto()
-    """An earlier content, or a slow rewrite: mostly from an undo or a dump. Its copy costs no other trash."""
+    """An earlier content, or a slow rewrite: mostly from an undo or a dump. Only its like give way to its copy."""
     STRONG = enum.auto()
     """Its copy counts as a removed file, for which older trash gives way."""
 
@@ -98,14 +99,15 @@ def worked_s(step: Step, record: Record) -> float:
     return modified_ns(step.local.stamp) / 1e9
 
 
-async def keep(holder: Directory, entry: Entry, place: str, suspicion: Suspicion) -> Entry:
+async def keep(grid: Grid, holder: Directory, entry: Entry, place: str, suspicion: Suspicion) -> Entry:
     """Puts the file at `place` in the trash, as a conflict copy of the entry that never has a name. Returns that."""
     copy = holder.new_entry(conflict_name(entry.name), Kind.FILE, entry.mode)
     trash = partial(Rows.trash, as_precaution=suspicion is Suspicion.WEAK)
-    makes_room = suspicion is Suspicion.STRONG
+    if suspicion is Suspicion.WEAK:
+        grid.trash.precautions.add(copy.write_cap.index)
     try:
         with preparing(), open(place, "rb") as data:
-            await upload(holder, copy, data, os.lstat(place).st_mtime_ns, trash, makes_room=makes_room)
+            await upload(holder, copy, data, os.lstat(place).st_mtime_ns, trash)
     except RefusedError as refusal:
         if not refusal.short_bytes:
             raise
@@ -113,6 +115,8 @@ async def keep(holder: Directory, entry: Entry, place: str, suspicion: Suspicion
             "it may be a backup's, and your quota has no room to keep the version that it replaces. "
             "Make room, as with 'tenfold trash empty', or overwrite that version with 'tenfold put'"
         ) from refusal
+    finally:
+        grid.trash.precautions.discard(copy.write_cap.index)
     return copy
 
 

@@ -17,13 +17,8 @@ async def upload(
     mtime_ns: int,
     place: Callable[[Rows, Entry], Awaitable[None]],
     check: Callable[[], Awaitable[None]] | None = None,
-    *,
-    makes_room: bool = True,
 ) -> Stat:
-    """Once the content is there, `check` may call it off. Then `place` puts the entry somewhere, within one edit.
-
-    Unless it `makes_room`, no trash gives way for the content.
-    """
+    """Once the content is there, `check` may call it off. Then `place` puts the entry somewhere, within one edit."""
 
     async def receive(rows: Rows) -> None:
         await rows.receive(arrival)
@@ -31,7 +26,7 @@ async def upload(
 
     async with holder.expecting_each([new], replace=True) as (arrival,):
         with preparing():
-            await arrival.file.create(data, None, new_key=True, sections=None if makes_room else {})
+            await arrival.file.create(data, None, new_key=True)
             saved = arrival.file.last_seen or await arrival.file.stat()
         if check:
             await check()
