@@ -16,7 +16,7 @@ from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, is_revived
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.trees import Remote
+from tenfold.frontends.sync.trees import Local, Remote, Synced
 from tests.live_grid import wait_for
 from tests.sync.test_races import Killed, planned
 
@@ -217,3 +217,34 @@ def test_a_folder_that_goes_in_the_middle_of_a_pass_is_missing_and_not_restored(
         a.top.rename(a.top.with_name("away"))
         with pytest.raises(MissingError):
             folder.origin.flush()
+
+
+@pytest.mark.parametrize("files", [50, 200])
+@pytest.mark.parametrize("order", [["synced.db", "synced.db-wal"], ["synced.db-wal", "synced.db"]], ids=" then ".join)
+def test_a_record_whose_two_files_were_backed_up_at_different_moments_is_one_that_it_has_been(tmp_path, order, files):
+    def put(prefix, count):
+        record.flush()
+        record.put(
+            {f"{prefix}{n}": Synced(Local(Kind.FILE, bytes(32)), Remote(Kind.FILE, bytes(64))) for n in range(count)}
+        )
+        states.append(dict(record.synced))
+
+    (backup := tmp_path / "backup").mkdir()
+    with closing(Record(tmp_path / "synced.db")) as record:
+        states = []
+        put("a", files), put("z", 1)
+        shutil.copy(tmp_path / order[0], backup)
+        put("b", files), put("c", files), put("d", 30)
+        shutil.copy(tmp_path / order[1], backup)
+    with closing(Record(backup / "synced.db")) as record:
+        assert record.synced in states
+
+
+def test_a_running_folder_outlasts_a_restore_that_pauses_halfway_through_the_record(a, backup):
+    a.start()
+    a.wait_until_it_has(NEW)
+    (half := a.home / "half").write_bytes((backup / ".tenfold-sync/synced.db").read_bytes()[:5000])
+    half.rename(a / ".tenfold-sync/synced.db")
+    wait_for(lambda: "damaged" in a.said)
+    restore(backup, a.top, "by renaming")
+    a.wait_until_it_has(NEW)

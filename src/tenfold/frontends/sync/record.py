@@ -81,21 +81,46 @@ class UnwritableError(TenfoldError):
     """The disk is full or failing, which may pass."""
 
 
+class DamagedError(TenfoldError):
+    def __init__(self, path: Path) -> None:
+        super().__init__(
+            f"{path} is damaged. Delete it and start again: both sides are then compared, and nothing is lost"
+        )
+
+
 class Record:
     def __init__(self, path: Path) -> None:
         self.path = path
         self._log = path.with_name(f"{path.name}-wal")
         self.written_ns = max((file.stat().st_mtime_ns for file in (path, self._log) if file.exists()), default=0)
         """When it last changed before it was opened."""
-        self._connection = sqlite3.connect(path, isolation_level=None)
+        try:
+            self._open()
+        except DamagedError:  # A backup takes the database and its log at different moments, and they may not fit.
+            self._open()
+
+    def _open(self) -> None:
+        """If it is damaged, its log is dropped, which loses no more than a power cut may."""
+        self._connection = sqlite3.connect(self.path, isolation_level=None)
         self._run = self._connection.execute
         self._flushed, self.is_restored = 0, False
+        self.inode, self._log_inode = _inode(self.path), _inode(self._log)
+        try:
+            self._load()
+        except DamagedError:
+            self.close()
+            raise
+        self.inode, self._log_inode = _inode(self.path), _inode(self._log)
+
+    def _load(self) -> None:
         with self._explaining():
             self._run("PRAGMA locking_mode = EXCLUSIVE")  # It then needs no shared memory, which some disks lack.
             (written_in,) = self._run("PRAGMA user_version").fetchone()
         if written_in > FORMAT:
-            raise BadInputError(f"{path} was written by a newer release of Tenfold")
+            raise BadInputError(f"{self.path} was written by a newer release of Tenfold")
         with self._explaining():
+            if self._run("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+                raise sqlite3.DatabaseError
             self._connection.executescript(_TABLES)
             self.synced = {path: _decode(node) for path, node in self._run("SELECT * FROM synced")}
             self.times = {path: Times(*msgspec.json.decode(raw)) for path, raw in self._run("SELECT * FROM times")}
@@ -103,11 +128,10 @@ class Record:
             self.attempts: dict[str, list[Attempt]] = {}
             for path, raw in self._run("SELECT * FROM attempts ORDER BY rowid"):
                 self.attempts.setdefault(path, []).append(_decode_attempt(raw))
-        self.inode, self._log_inode = _inode(self.path), _inode(self._log)
 
     @property
     def is_replaced(self) -> bool:
-        return (_inode(self.path), _inode(self._log)) != (self.inode, self._log_inode)
+        return self.is_restored or (_inode(self.path), _inode(self._log)) != (self.inode, self._log_inode)
 
     @property
     def is_flushed(self) -> bool:
@@ -227,6 +251,5 @@ class Record:
         except sqlite3.OperationalError as error:
             raise UnwritableError(f"{self.path} cannot be used: {error}") from None
         except (sqlite3.DatabaseError, msgspec.DecodeError, ValueError, TypeError):
-            raise TenfoldError(
-                f"{self.path} is damaged. Delete it and start again: both sides are then compared, and nothing is lost"
-            ) from None
+            self.is_restored = True  # Most likely, and its log must not be played into it in any case.
+            raise DamagedError(self.path) from None

@@ -18,7 +18,7 @@ from tenfold.frontends.sync.engine import RETRY_S, Engine
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.health import LOOKING, Pulse
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
-from tenfold.frontends.sync.record import UnwritableError
+from tenfold.frontends.sync.record import DamagedError, UnwritableError
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.share import ElsewhereError
 from tenfold.frontends.sync.status import CHECKING, Status, describe, write_status
@@ -42,6 +42,7 @@ async def sync_once(grid: Grid, place: GridPath, top: Path) -> tuple[Status, int
 async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], None]) -> None:
     """Until it is cancelled. It outlasts the loss of the network, and of the folder."""
     trail = await _locate_unless_known(place, top, grid.folder)
+    has_run = is_damaged = False
     while True:
         try:
             with _opened(top, grid.folder) as folder:
@@ -51,6 +52,7 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
                 trail = trail or await _locate_patiently(place, folder, grid.folder)
                 await _bind(folder, grid, trail[-1])
                 on_ready()
+                has_run, is_damaged = True, False
                 await Engine(grid, place, trail, folder).forever()
         except DeletedError:
             if not trail or trail[-1] == (trail := await _locate(place))[-1]:
@@ -60,6 +62,13 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
             trail = None
         except (MissingError, RestoredError) as error:
             log.warning("%s", error)
+        except DamagedError as error:  # A restore may be halfway through it.
+            if not has_run:
+                raise
+            if not is_damaged:
+                log.warning("%s", error)
+            is_damaged = True
+            Pulse(top).beat(error)
         await asyncio.sleep(LOOK_S)
         while not (top / OWN_FOLDER).is_dir():
             await asyncio.sleep(LOOK_S)
