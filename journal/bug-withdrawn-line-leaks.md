@@ -10,14 +10,15 @@
 kept out just before it would be added, so the colleague's own files still arrive. Releasing one ends that line.
 
 A tester of this fix found that it also kept out conflict copies, edits that beat a deletion, and files that were renamed and saved.
-Those are now sent. The last was at first any new file of a pass in which a synced one of that line had gone, which leaked.
-It must now have about that one's size, and its directory or its name. A new file that fits that is still sent. The member's own
-change of the list now also ends a line. And a directory's line no longer holds inside a directory that came from the grid: a commit
-there sent its refs without its objects.
+The first two are now sent. So was the last, but it looks like a deletion and a new file. Letting through any new file of such a pass
+leaked, and so did letting through one of about the same size. It now stays out. The member's own change of the list also ends a line.
 
-A second tester found that a new file was sent as a conflict copy, if a colleague's took its name. That copy is now kept out, unless the
-process is killed between renaming it and its next pass.
+A directory's line at first held for each new file in a directory that came from the grid, so a commit there sent its refs without its
+objects. Syncing that directory whole let a colleague get its files by making it. Now the directory itself is kept out, on both sides.
 
-**Cost:** After a line is removed on purpose, each other device must release one file for it.
+A second tester found that a new file was sent as a conflict copy, if a colleague's took its name. That copy is kept out, and this is
+noted on disk before the rename.
+
+**Cost:** After a line is removed on purpose, each other device must release one file for it, and each directory that was kept out by then.
 
 **Test:** `tests/sync/test_withdrawn_lines.py`.

@@ -66,39 +66,3 @@ def test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade
     restore(tmp_path / "backup", a.top, "by renaming")
     a.once()
     assert b"newer" in a.files().values()
-
-
-@known("a directory from the grid must be synced whole, or a repository in it would break")
-def test_a_colleague_who_removes_a_directorys_line_and_makes_it_gets_no_file_that_is_put_there(a, root, on_grid):
-    a.write({LIST: b"private/"})
-    a.once()
-    (root / LIST).put(b""), (root / "private").mkdir()
-    a.once()
-    a.write({"private/diary": SECRET})
-    a.once()
-    assert SECRET not in on_grid().values()
-
-
-@known("it looks like a synced file that was renamed and edited")
-def test_a_new_file_of_a_withdrawn_line_stays_out_when_a_synced_one_like_it_is_deleted(a, root, on_grid):
-    a.write({LIST: b"*.key", "other": b"other"})
-    a.once()
-    (root / LIST).put(b""), (root / "sample.key").create(b"sample")
-    a.once()
-    (a / "sample.key").unlink(), a.write({"bank.key": SECRET})
-    a.once()
-    assert SECRET not in on_grid().values()
-
-
-@known("the half that was sent passes for a colleague's version once the record is put back")
-def test_a_slow_restore_leaves_no_deleted_file_cut_short(a, on_grid, tmp_path):
-    a.write({"plan": b"Monday's", "other": b"other"})
-    a.once()
-    shutil.copytree(a.top, tmp_path / "backup")
-    (a / "plan").unlink()
-    a.once()
-    a.write({"plan": b"Mon"})
-    a.once()
-    restore(tmp_path / "backup", a.top, "by renaming")
-    a.once()
-    assert on_grid().get("plan") != b"Mon"

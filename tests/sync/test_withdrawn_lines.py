@@ -2,11 +2,12 @@
 
 import pytest
 
+from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do
 from tests.live_grid import tenfold as run
 from tests.sync.test_copies import die
 from tests.sync.test_left_out import LIST, SECRET
-from tests.sync.test_races import planned
+from tests.sync.test_races import Killed, planned
 
 
 @pytest.fixture(autouse=True)
@@ -35,12 +36,31 @@ async def test_nor_does_one_who_renames_the_list_as_the_folder_is_killed(a, root
     assert on_grid().keys() == {"old list", "x"}
 
 
-def test_the_colleagues_own_files_arrive_and_their_directory_is_synced_like_any_other(a, root, on_grid):
-    (root / LIST).put(b""), (root / "private").mkdir(), (root / "private/theirs").create(b"theirs")
+def test_the_colleagues_own_files_arrive_and_their_directory_once_it_is_released(a, root, on_grid):
+    (root / LIST).put(b"*.key\nprivate/\n"), a.once()
+    (root / LIST).put(b""), (root / "private").mkdir()
+    (root / "private/theirs").create(b"theirs"), (root / "team.key").create(b"team")
     a.once()
-    a.write({"private/theirs": b"edited", "private/more": b"more", "private/new.key": SECRET})
+    assert a.files().keys() == {LIST, "x", "team.key"} and a.status()["kept_out"].keys() == {"private"}
+    run("sync", "--release", a / "private")
     a.once()
-    assert on_grid() == {LIST: b"", "x": b"x", "private/theirs": b"edited", "private/more": b"more"}
+    a.write({"private/theirs": b"edited", "private/more": b"more", "private/new.key": SECRET, "d/private/y": b"y"})
+    a.once()
+    assert on_grid() == {path: content for path, content in a.files().items() if content != SECRET}
+    assert on_grid()["private/theirs"] == b"edited"
+
+
+@pytest.mark.parametrize("how", ["makes it", "makes it as the member does", "renames another to it"])
+def test_a_colleague_who_removes_a_directorys_line_gets_no_file_that_is_put_there(a, root, on_grid, how):
+    (root / LIST).put(b""), (root / "other").mkdir()
+    a.once()
+    (root / "other").rename(root / "private") if how.startswith("renames") else (root / "private").mkdir()
+    if not how.endswith("as the member does"):
+        a.once(code=None)
+    a.write({"private/diary": SECRET})
+    a.once(code=None)
+    assert SECRET not in on_grid().values() and a.files()["private/diary"] == SECRET
+    assert a.status()["kept_out"].keys() == {"private"}
 
 
 def test_releasing_one_file_ends_its_line_and_no_other(a, root, on_grid):
@@ -67,24 +87,22 @@ def test_a_line_that_the_member_removes_ends_at_once(a, root, on_grid, command, 
     assert "new.key" in on_grid()
 
 
-@pytest.mark.parametrize("how", ["edited there too", "deleted there", "renamed here"])
+@pytest.mark.parametrize("how", ["edited there too", "deleted there"])
 def test_an_edit_of_a_synced_file_that_the_line_named_is_sent(a, root, on_grid, how):
     (root / LIST).put(b""), (root / "team.key").create(b"first")
     a.once()
-    if how == "renamed here":
-        a.shell("mv team.key final.key && sed -i s/first/mine/ final.key")
-    else:
-        (root / "team.key").remove() if how == "deleted there" else (root / "team.key").put(b"theirs")
-        a.write({"team.key": b"mine"})
-    a.write({"private/diary": SECRET})
+    (root / "team.key").remove() if how == "deleted there" else (root / "team.key").put(b"theirs")
+    a.write({"team.key": b"mine", "private/diary": SECRET})
     a.once()
     assert b"mine" in on_grid().values() and SECRET not in on_grid().values()
 
 
 @pytest.mark.parametrize(
-    ("path", "content"), [("d/bank.key", SECRET), ("bank.key", SECRET * 500)], ids=["far", "large"]
+    ("path", "content"),
+    [("d/bank.key", SECRET), ("bank.key", SECRET * 500), ("bank.key", SECRET)],
+    ids=["far", "large", "alike"],
 )
-def test_deleting_a_synced_file_of_the_line_lets_no_unlike_one_through(a, root, on_grid, path, content):
+def test_deleting_a_synced_file_of_the_line_lets_no_new_one_through(a, root, on_grid, path, content):
     (root / LIST).put(b""), (root / "sample.key").create(b"sample")
     a.once()
     (a / "sample.key").unlink(), a.write({path: content})
@@ -98,3 +116,26 @@ def test_a_new_file_stays_out_when_a_colleagues_takes_its_name(a, root, on_grid)
     (root / "new.key").create(b"theirs"), a.write({"new.key": SECRET})
     a.once(), a.once()
     assert SECRET not in on_grid().values() and {SECRET, b"theirs"} <= set(a.files().values())
+
+
+async def test_and_also_if_the_folder_is_killed_once_it_has_its_conflict_name(a, root, on_grid, monkeypatch):
+    (root / LIST).put(b"")
+    a.once()
+    (root / "new.key").create(b"theirs"), a.write({"new.key": SECRET})
+    monkeypatch.setattr(Folder, "add", lambda *arguments: die())
+    with pytest.raises(Killed):
+        await a.once_in_process()
+    assert "new.key" not in a.files()
+    a.once()
+    assert SECRET not in on_grid().values() and {SECRET, b"theirs"} <= set(a.files().values())
+
+
+def test_a_synced_file_of_the_line_that_is_renamed_and_saved_at_once_is_sent_when_it_is_released(a, root, on_grid):
+    (root / LIST).put(b""), (root / "team.key").create(b"first")
+    a.once()
+    a.shell("mv team.key final.key && sed -i s/first/mine/ final.key")
+    a.once()
+    assert a.status()["kept_out"].keys() == {"final.key"}
+    run("sync", "--release", a / "final.key")
+    a.once()
+    assert on_grid()["final.key"] == b"mine"

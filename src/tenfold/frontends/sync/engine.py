@@ -166,6 +166,9 @@ class Engine:
             steps = steps if self.remote.nodes is nodes and not self._workers.ended else self._steps()
         if isinstance(self.remote.failures.get(identity_of(self.remote.top)), DeletedError):
             raise DeletedError("the directory has been deleted, or its cap taken back; the folder stays as it is")
+        if kept := self.local.exclusions.keep_withdrawn_directories(self.local.nodes, self.remote.nodes):
+            self._dirty.update(kept)
+            return await self._plan()
         while notes := self._workers.free([step for step in steps if step.do in _NOTES]):
             await self._make_durable(notes)
             self._record.put({step.path: _agreement(step) for step in self._workers.free(notes)})
@@ -173,6 +176,7 @@ class Engine:
         busy = self._workers.busy
         steps += self._timekeeper.steps(steps, busy)
         steps = [step for step in steps if step.do not in _NOTES and not self._is_withdrawn(step, busy)]
+        self.local.exclusions.save()
         self._folder.origin.flush()
         await self._bring_back()
         self._workers.keep_failures_of(steps)

@@ -30,10 +30,20 @@ from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.displaced import Hideout
 from tenfold.frontends.sync.ignoring import CONFLICT, IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
-from tenfold.frontends.sync.likeness import Likeness, is_like_size, marks_of
+from tenfold.frontends.sync.likeness import Likeness, marks_of
 from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.system import keeps_births, mount_of, mounted_since
-from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, birth_of, child_of, is_within, name_of, parent_of
+from tenfold.frontends.sync.trees import (
+    LEFT_OUT,
+    Local,
+    Remote,
+    Synced,
+    birth_of,
+    child_of,
+    is_within,
+    name_of,
+    parent_of,
+)
 from tenfold.frontends.sync.withdrawn import EarlierList, Withdrawn
 
 MOST_GONE = 10_000
@@ -65,6 +75,7 @@ class _Stored(msgspec.Struct):
     """Of the folder's own directory. If that has another, so has everything."""
     mount: str = ""
     earlier_lists: list[EarlierList] = []
+    never_synced: dict[str, str] = {}
 
 
 class Spare(NamedTuple):
@@ -126,10 +137,8 @@ class Exclusions:
         self._elsewhere: set[str] = set()
         """The paths whose things this scan has found under another."""
         self._released: set[str] = set()
-        self._never_synced: dict[str, str] = {}
+        self._never_synced = stored.never_synced if stored else {}
         """By identity, the withdrawn lines that name what is about to become a conflict copy."""
-        self._edits: set[str] = set()
-        """What a withdrawn line names, but is a conflict copy, or may be a synced file that was renamed and saved."""
         self._requests: list[Path] = []
         self.hideouts = stored.hideouts if stored else {}
         """For `displaced.py`. They are only stored here."""
@@ -157,8 +166,9 @@ class Exclusions:
         requests = [request for request in self.requests() if request not in self._requests]
         for request in requests:
             self._released.add(path := os.fsdecode(request.read_bytes()))
+            was_directory = path in self._noted and self._noted[path].is_directory
             self._note(path, None)
-            self._withdrawn.release(path, (self._top / path).is_dir())
+            self._withdrawn.release(path, was_directory or (self._top / path).is_dir())
             self._requests.append(request)
             self._unsaved = True
         if (lists := read_lists(self._top)) == self.rules.lists:
@@ -203,26 +213,37 @@ class Exclusions:
     def keep_if_withdrawn(self, path: str, nodes: Mapping[str, Local]) -> bool:
         """Between scans, for what is about to be added to the grid. If so, it must be scanned again."""
         is_directory = nodes[path].kind is Kind.DIRECTORY
-        is_known = path in self._synced or path in self._released or path in self._edits or is_list(path)
-        never_synced = self._never_synced.get(nodes[path].identity, "") if CONFLICT.search(path) else ""
-        if not (rule := "" if is_known else never_synced or self._withdrawn.rule_for(path, is_directory)):
+        if path in self._synced or path in self._released or is_list(path):
             return False
-        gone = ((at, is_directory) for at in self._synced.keys() - nodes.keys() if self._may_have_been(at, path, nodes))
-        if not never_synced and (CONFLICT.search(path) or any(self._withdrawn.rule_for(*one) == rule for one in gone)):
-            self._edits.add(path)
-            return False
-        self._note(path, Exclusion(nodes[path].identity, nodes[parent_of(path)].identity, is_directory, rule))
-        return True
+        if CONFLICT.search(path):
+            rule = self._never_synced.pop(nodes[path].identity, "")
+        else:
+            rule = self._withdrawn.rule_for(path, is_directory)
+        if rule:
+            self._note(path, Exclusion(nodes[path].identity, nodes[parent_of(path)].identity, is_directory, rule))
+        return bool(rule)
+
+    def keep_withdrawn_directories(self, local: Mapping[str, Local], remote: Mapping[str, Remote]) -> list[str]:
+        """Between scans, for those that are new on either side. Returns them, and they must be scanned again.
+
+        Once one was synced, all that the member put there would be sent, or else a repository in it only in part.
+        """
+        kept: list[str] = []
+        new = (local.keys() | remote.keys()) - self._synced.keys() - self._released if self._withdrawn.lists else ()
+        for path in sorted(new):
+            nodes = [side[path] for side in (local, remote) if path in side]
+            is_open = any(node.kind is Kind.DIRECTORY and not node.skip for node in nodes) and path not in self._noted
+            is_due = path and is_open and not (is_within(path, kept) or CONFLICT.search(path))
+            if is_due and (rule := self._withdrawn.rule_for(path, True)):
+                self._note(path, Exclusion("", "", True, rule))
+                kept.append(path)
+        return kept
 
     def note_rival(self, path: str, node: Local) -> None:
         """The grid has the name of a new thing too. As a conflict copy, it is still the member's new one."""
-        if node.identity and (rule := self._withdrawn.rule_for(path, node.kind is Kind.DIRECTORY)):
-            self._never_synced[node.identity] = rule
-
-    def _may_have_been(self, old: str, path: str, nodes: Mapping[str, Local]) -> bool:
-        was, node = self._synced[old].local, nodes[path]
-        is_near = parent_of(old) == parent_of(path) or name_of(old) == name_of(path)
-        return is_near and was.kind is node.kind and is_like_size(node.size, was.size)
+        rule = self._withdrawn.rule_for(path, node.kind is Kind.DIRECTORY)
+        if rule and node.identity and node.identity not in self._never_synced:
+            self._never_synced[node.identity], self._unsaved = rule, True
 
     def judge(
         self,
@@ -287,6 +308,8 @@ class Exclusions:
             if one.identity and path not in present:  # Nothing that comes later is to be taken for it.
                 self._note(path, msgspec.structs.replace(one, identity=""))
                 self._strays[one.identity] = one.rule
+        for was in list(self._synced.values()) if self._never_synced else ():  # The two have turned out to be equal.
+            self._unsaved |= bool(self._never_synced.pop(was.local.identity, ""))
         self._likeness, self._has_scanned = None, True
         self._former, self._has_former, self._moved, self._elsewhere = None, True, {}, set()
         if self._outdated:
@@ -303,7 +326,7 @@ class Exclusions:
                 lists = {os.fsencode(name): data for name, data in self.rules.lists.items() if isinstance(data, bytes)}
                 noted = {os.fsencode(path): one for path, one in self._noted.items()}
                 stored = _Stored(lists, noted, self._strays, self.hideouts, self._inode, self._mount)
-                stored.earlier_lists = self._withdrawn.lists
+                stored.earlier_lists, stored.never_synced = self._withdrawn.lists, self._never_synced
                 _write(self._file, msgspec.msgpack.encode(stored))
                 if self._spare:
                     # Marks would let a reader of the device's folder test guesses at a secret.

@@ -47,7 +47,7 @@ class Withdrawn:
                 self._add(EarlierList(os.fsencode(name), data))
 
     def rule_for(self, path: str, is_directory: bool) -> str:
-        """A directory that is synced already does not count, or a repository in it would be sent only in part."""
+        """The directories above it do not count. One that a line names is kept out itself."""
         return next(self._matches(path, is_directory), "")
 
     def release(self, path: str, is_directory: bool) -> None:
