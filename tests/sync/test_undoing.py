@@ -401,3 +401,33 @@ def test_a_file_that_a_restore_brings_back_with_a_new_time_is_no_sign_of_the_mem
     restore(backup, a.top, "in place")
     a.once()
     assert "new" in on_grid()
+
+
+@pytest.mark.parametrize(("was_synced", "parts", "theirs"), [(True, 1, None), (False, 2, None), (False, 1, b"Mo")])
+def test_a_slow_restore_leaves_no_deleted_file_cut_short(a, root, on_grid, tmp_path, was_synced, parts, theirs):
+    a.write({"other": b"other"} | ({"plan": b"Monday's"} if was_synced else {}))
+    a.once()
+    a.write({"plan": b"Monday's"})
+    shutil.copytree(a.top, tmp_path / "backup")
+    (a / "plan").unlink()
+    a.once()
+    with (a / "plan").open("wb", buffering=0) as file:
+        for part in [b"Mon", b"day"][:parts]:
+            file.write(part)
+            a.once()
+    assert on_grid()["plan"] == b"Monday"[: 3 * parts]
+    if theirs:
+        (root / "plan").put(theirs)
+    restore(tmp_path / "backup", a.top, "by renaming")
+    a.once()
+    assert a.files() == on_grid() and on_grid()["plan"] == (theirs or b"Monday's")
+    assert b"Monday's" in on_grid().values()
+
+
+def test_a_colleague_can_cut_short_a_log_that_was_added_while_it_was_open(a, root):
+    with (a / "log").open("wb", buffering=0) as log:
+        log.write(b"one, two")
+        a.once()
+    (root / "log").put(b"one")
+    a.once()
+    assert a.files() == {"log": b"one"}

@@ -102,8 +102,9 @@ class Steps:
             await self._remote.check_shared(step.path, entry)
             self._check.still_allowed(step.path)
 
-        assert step.local and step.remote
+        assert step.local and step.remote and step.synced
         entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
+        unfinished, was = self._folder.origin.unfinished, step.synced.local
         with ExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
@@ -115,6 +116,8 @@ class Steps:
                 await self._keep_replaced(step, entry, suspicion)
             elif not is_open:
                 self._note_work(step)
+            if unfinished.has(step.path, was.content) and self._is_unfinished(place, step.local):
+                unfinished.note(step.path, was.content, step.local.content)
             with self._sending(step.path, step.local):
                 await self._flush()
                 await self._remote.check_shared(step.path, entry)
@@ -192,7 +195,9 @@ class Steps:
             await check_holder()
             self._check.place(step)
             self._check.wanted(step.path)
-            if step.local.kind is Kind.FILE and not self._may_be_open(place):
+            if step.local.kind is Kind.FILE and self._is_unfinished(place, step.local):
+                self._folder.origin.unfinished.note(step.path, step.local.content)
+            elif step.local.kind is Kind.FILE:
                 self._note_work(step)
                 self._folder.origin.recent.note_arrival(step.path)
             stack.enter_context(self._remote.changing(holder))
@@ -324,6 +329,10 @@ class Steps:
                 return abs(time.time() - os.lstat(place).st_mtime) < WRITER_S
         return bool(is_open)
 
+    def _is_unfinished(self, place: str, seen: Local) -> bool:
+        """A program may have closed it since `_open` settled for what the scan saw."""
+        return self._may_be_open(place) or stamp_of(os.lstat(place)) != seen.stamp
+
     # ---- Changing the folder ----
 
     async def _fetch(self, step: Step) -> None:
@@ -401,6 +410,10 @@ class Steps:
         if mine and was and was.content == theirs.content:
             # The grid has nothing that this device has not had, so the folder's content is a plain edit of it.
             return self._agree(step, replace(mine, content=theirs.content, stamp="", settled=False), remote)
+        if mine and await self._is_own_start(step, place, theirs, remote):
+            self._folder.origin.note_added(step.path, remote.identity)
+            # With no size, since there is nothing in it to keep.
+            return self._agree(step, replace(mine, content=theirs.content, size=0, stamp="", settled=False), remote)
         self._check.unmounted(step.path)
         if mine and step.synced and not has_changed(mine, was):
             with self._forgetting(step, _agreement(step, mine, step.synced.remote), _agreement(step, theirs, remote)):
@@ -415,6 +428,13 @@ class Steps:
             self._folder.add(incoming, place)
         await _make_durable(place)
         self._record.put({step.path: Synced(theirs, remote)})
+
+    async def _is_own_start(self, step: Step, place: str, theirs: Local, remote: Remote) -> bool:
+        """Whether the grid has only a start of this file that this device has sent, and a restored record lacks."""
+        is_known = step.synced and step.synced.remote.identity == remote.identity
+        if is_known or not self._folder.origin.unfinished.has(step.path, theirs.content):
+            return False
+        return await asyncio.to_thread(digest_of, place, theirs.size) == theirs.content
 
     async def _add_local(self, step: Step) -> None:
         assert step.remote

@@ -1,0 +1,18 @@
+# A slow restore left half of a deleted file under its name
+
+**Found by:** an independent tester of the synced folder.
+
+**How it showed:** A restore was halfway through a file that had been deleted since the backup, and the half was sent. Then the restore
+finished the file and put back `.tenfold-sync`. The half replaced the whole on every device.
+
+**Cause:** The restored record knew nothing of that save, so the half passed for a colleague's version.
+
+**Fix:** Before a new file is sent while it is still being written, the device's own folder notes hashes of its path and content.
+If the grid has exactly that content, and the folder's file starts with it, the folder's file is a plain edit.
+
+Noting only the file's identity would have undone a colleague's shortening of it. Without telling `copies.py` that this device added the
+file, its old time passed for a restore's again, and it was fetched without end.
+
+**Cost:** One small write for each save of a new file that is still open. Only the last 1,000 such files are remembered.
+
+**Test:** `tests/sync/test_undoing.py`, `test_a_slow_restore_leaves_no_deleted_file_cut_short` and the next.

@@ -1,0 +1,40 @@
+"""What this device has sent of new files while a program was still writing them.
+
+A slow restore may finish such a file, and then put back a record that knows nothing of it. The part that was sent would
+pass for a colleague's version. So it is noted in the device's own folder, by hashes of its path and its content.
+"""
+
+import hashlib
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from tenfold.base import system
+
+MOST_FILES = 1000
+
+
+class Unfinished:
+    def __init__(self, file: Path | None) -> None:
+        self._file = file
+        self._sent: dict[str, list[str]] = {}
+        with suppress(OSError, msgspec.DecodeError):
+            self._sent = msgspec.json.decode(file.read_bytes(), type=dict[str, list[str]]) if file else {}
+
+    def has(self, path: str, digest: bytes) -> bool:
+        return _key(path, digest) in self._sent.get(_key(path), ())
+
+    def note(self, path: str, *digests: bytes) -> None:
+        """Before a save: the contents that the grid may be left with."""
+        self._sent.pop(_key(path), None)
+        self._sent[_key(path)] = [_key(path, digest) for digest in digests]
+        self._sent = dict(list(self._sent.items())[-MOST_FILES:])
+        if self._file:
+            with suppress(OSError):  # A device's folder may be read-only.
+                (new := self._file.with_suffix(".new")).write_bytes(msgspec.json.encode(self._sent))
+                system.replace(new, self._file)
+
+
+def _key(path: str, digest: bytes = b"") -> str:
+    return hashlib.sha256(path.encode() + b"\0" + digest).hexdigest()[:24]
