@@ -39,6 +39,28 @@ async def test_a_folder_that_is_emptied_during_a_fetch_deletes_nothing(a, root, 
     assert a.files() == on_grid() == FILES | {"new": b"new"}
 
 
+@pytest.mark.parametrize(
+    ("command", "after"),
+    [("rm new", {"new": b"new"}), ("mv new renamed", {"renamed": b"new"}), ("echo more >> new", {"new": b"newmore\n"})],
+)
+async def test_an_emptying_that_is_seen_before_it_reaches_a_file_just_fetched_does_not_delete_that(
+    a, root, on_grid, monkeypatch, command, after
+):
+    async def planning(engine):
+        if commands and {"new", *FILES} <= a.files().keys() & engine._record.synced.keys():
+            a.shell(commands.pop(0))
+            engine._on_local([""])
+        return await plan_once(engine)
+
+    a.write(FILES)
+    a.once()
+    (root / "new").create(b"new")
+    commands, plan_once = ["rm -r d z", command], Engine._plan
+    monkeypatch.setattr(Engine, "_plan", planning)
+    await a.once_in_process()
+    assert not commands and a.files() == on_grid() == FILES | after
+
+
 @pytest.mark.parametrize("side", ["the grid", "the folder"])
 def test_a_path_that_has_failed_does_not_hide_that_the_folder_was_emptied(side):
     local, remote, synced = three_files()

@@ -191,7 +191,7 @@ class Engine:
         steps = plan(local, self.remote.nodes, record.synced, record.attempts, arrivals)
         if steps and steps[0].do is Do.REFILL:  # At once, since a fetch that ends would hide that.
             self._folder.origin.recent.note_emptied()
-            self._refilling.begin(local, busy)
+            self._refilling.begin(local, busy, arrivals & local.keys())
             return self._steps()
         return steps
 
