@@ -213,6 +213,14 @@ def test_the_mode_of_an_open_file_is_not_given_to_another_that_has_taken_its_nam
     assert (root / "file").entry().mode == 0o644
 
 
+def test_a_mode_is_set_even_if_it_is_the_one_that_the_mount_remembers(here, root):
+    (root / "file").create(b"x", mode=0o600)
+    with open(here / "file", "rb") as file:
+        (root / "file").set_attributes(mode=0o666)
+        os.fchmod(file.fileno(), 0o600)
+    assert (root / "file").entry().mode == 0o600
+
+
 def test_a_file_can_be_written_while_a_link_that_may_only_read_it_is_open(here, grid, root):
     stored = (root / "file").create(b"old")
     (root / "link").link(grid.path(stored.cap.read_cap()))

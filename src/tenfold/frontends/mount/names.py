@@ -128,7 +128,7 @@ class Names:
 
     async def set_attributes(self, node: Node, mode: int | None, mtime_ns: int | None) -> None:
         """The root has no entry, and nor has a removed file. Theirs last as long as the node."""
-        if mtime_ns is None and mode in (None, node.entry.mode):
+        if mtime_ns is None and (mode is None or await self._has_mode(node, mode)):
             return
         if mtime_ns is not None:
             await self._files.save_all_of(node)
@@ -152,6 +152,15 @@ class Names:
         if not (node.view and (moved := await self._find_moved(node, parent)) and moved.parent):
             raise os_error(errno.ESTALE)
         node.entry = moved.entry = await change(moved.parent, moved.entry.name)
+
+    async def _has_mode(self, node: Node, mode: int) -> bool:
+        """Another device may have changed the one that is remembered."""
+        entry: Entry | None = node.entry
+        if node.entry.mode == mode and node.parent and not node.removed:
+            entry = None
+            with contextlib.suppress(NotFoundError):
+                entry = await self._nodes.directory(node.parent).get(node.entry.name)
+        return bool(entry and entry.names_same(node.entry) and entry.mode == mode)
 
     async def _find_moved(self, node: Node, parent: Node) -> Node | None:
         """Nothing says where another device has moved a file. If it has left its directory, this reads the others."""
