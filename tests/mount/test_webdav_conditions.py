@@ -7,6 +7,7 @@ import pytest
 
 from tenfold.errors import ConflictError
 from tenfold.frontends.webdav.copying import Terms, copy
+from tests.mount.mounting import at_once
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 
 WISH = b'<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>'
@@ -100,6 +101,31 @@ def test_the_first_delete_after_a_refused_upload_is_refused_too(server, root, he
     (root / "mail").create(b"last night's")
     assert server("PUT", "mail", b"x", **headers).status in (400, 413)
     assert [server("DELETE", "mail").status for _ in range(2)] == [409, 204]
+
+
+def test_rclones_first_delete_of_a_file_that_only_an_earlier_process_has_shown_it_is_refused(server, root):
+    """It is cleaning up after an upload that the restart has broken off."""
+    for name in ("listed", "unlisted"):
+        (root / name).mkdir()
+        (root / name / "mail").create(b"last night's")
+    assert server("PROPFIND", "listed/", Depth="1", User_Agent="rclone/v1").status == 207
+    paths = ["listed/mail", "unlisted/mail", "unlisted/mail", "unlisted/"]
+    assert [server("DELETE", path, User_Agent="rclone/v1").status for path in paths] == [204, 409, 204, 204]
+
+
+@pytest.mark.parametrize("method", ["PUT", "COPY"])
+def test_racing_saves_leave_a_content_with_its_own_time(server, start_dav, shared_grid, root, method):  # noqa: F811
+    def save(side):
+        if method == "PUT":
+            return servers[side]("PUT", "doc", b"%d" % times[side], X_OC_Mtime=str(times[side]))
+        return servers[side]("COPY", str(times[side]), Destination=f"{servers[side].url}doc")
+
+    servers, stored = [server, start_dav(shared_grid.home, root.cap())], (root / "doc").create(b"old")
+    for times in ((step, step + 1) for step in range(1, 60, 2)):
+        for seconds in times if method == "COPY" else ():
+            (root / str(seconds)).create(b"%d" % seconds, mtime_ns=seconds * 10**9)
+        assert [answer.status for answer in at_once(save, 0, 1)] == [204, 204]
+        assert (root / "doc").info().mtime_ns == int(stored.read()) * 10**9
 
 
 def test_a_file_that_keeps_being_replaced_is_always_there(server, root):

@@ -222,15 +222,22 @@ class Directory(Upkeep):
         stat: Stat | None = None,
         digest: bytes = b"",
         same_as: Entry | None = None,
+        before: Entry | None = None,
     ) -> Entry:
-        """A modification time holds for one version of the file: that of `stat`, or else the current one."""
+        """A modification time holds for one version of the file: that of `stat`, or else the current one.
+
+        `before` is the entry from before the save that gave `stat`. A later save then keeps the time that it was given.
+        """
         if mtime_ns is not None and not stat and (same_as := same_as or await self.get(name)) and same_as.cap:
             stat = await self.session.file(same_as.cap).stat()
 
         async def change(rows: Rows) -> Entry:
             entry = await rows.found(name, same_as)
+            is_later = False
+            if before and stat and entry.cap and entry != before:
+                is_later = (await self.session.file(entry.cap).stat()).last_change != stat.last_change
             entry = entry.but(mode=entry.mode if mode is None else mode & MODE_BITS, ctime_ns=self._now_ns())
-            if mtime_ns is not None:
+            if mtime_ns is not None and not is_later:
                 entry = entry.timed(mtime_ns, stat, digest)
             await rows.set(entry.name, entry)
             return entry

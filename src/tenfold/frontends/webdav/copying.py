@@ -45,8 +45,8 @@ async def copy(trail: list[Entry], target: GridPath, terms: Terms, *, deep: bool
                 version = None if versions is None else (await file.stat()).last_change
                 if versions is not None and version not in versions:
                     raise ConflictError(f"another device has saved {old.name!r} since it was read")
-                await file.replace(data, if_version=version)
-                await target.set_attributes(mode=entry.mode, mtime_ns=mtime_ns)
+                stat, holder = await file.replace(data, if_version=version), await target.holder()
+                await holder.set_attributes(target.name, mode=entry.mode, mtime_ns=mtime_ns, stat=stat, before=old)
             else:
                 file = await target.create(data, mode=entry.mode, mtime_ns=mtime_ns, replace=replace)
         on_copied(entry.cap, file.cap)

@@ -70,6 +70,7 @@ class Provider(Served):
                 headers = [*headers, ("X-OC-Mtime", "accepted")]
             if status.startswith("2"):
                 self.spellings.note_success(environ)
+                self.uploads.note_success(environ)
                 with suppress(DAVError, TenfoldError):  # The holder must then read the file before it saves.
                     self._note_versions(environ, status, dict(headers))
             return start_response(status, headers, error)
@@ -78,7 +79,7 @@ class Provider(Served):
         with translated():
             if environ["REQUEST_METHOD"] == "DELETE" and self.writable:
                 # Before the lookup, which an upload may hold up until it ends.
-                self.uploads.check_deletable(key_of(environ["PATH_INFO"]))
+                self.uploads.check_deletable(environ)
                 self.spellings.check_deletable(environ)
             if environ["REQUEST_METHOD"] != "PUT":
                 check_if_header(self, environ)
@@ -217,7 +218,10 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
             expected = self.info.version if seen or self._names_a_version() else ""
             stat = self.provider.grid.thread.run(lambda: self._replace(expected))
             if stat and mtime_ns is not None:
-                self.set_time(mtime_ns)
+                holder = self.provider.grid.twin.directory(self.trail[-2].write_cap)
+                self.provider.grid.thread.run(
+                    lambda: holder.set_attributes(self.entry.name, mtime_ns=mtime_ns, stat=stat, before=self.entry)
+                )
         if not stat:
             file = self.provider.grid.open(self.provider.grid.thread.run(self._create))
             self.provider.note_made(self.path, file.cap)

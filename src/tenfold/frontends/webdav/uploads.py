@@ -7,9 +7,13 @@ then finds nothing that differs.
 
 rclone also deletes after a PUT that has failed. That would take the old content, which the failure left whole. So the
 first DELETE after a PUT that failed, or whose client hung up, is refused too, however late it comes.
+
+That PUT may have gone to an earlier process, or to none. rclone means to delete only what it has found, so for a while
+after the start, its first DELETE of a file that this process has not shown it is refused as well.
 """
 
 import threading
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http import HTTPStatus
@@ -27,6 +31,8 @@ from tenfold.frontends.webdav.gate import LENGTHS, REFUSAL
 from tenfold.frontends.webdav.listener import HAS_HUNG_UP
 
 TRICKLE_BYTES_S = 256 * 1024
+_AFTER_START_S = 600.0
+"""Twice as long as rclone waits for a server that has vanished."""
 _NOT_RCLONES = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.LOCKED)
 """Clients that use conditions and locks do not delete what they have failed to replace."""
 
@@ -44,6 +50,9 @@ class Uploads:
         self._saving: set[Key] = set()
         self._unconfirmed: set[Key] = set()
         """The paths whose last upload was not confirmed to its client."""
+        self._started_at = time.monotonic()
+        self._shown: set[Key] = set()
+        """The files and directories that rclone has asked about since then."""
 
     @contextmanager
     def receive(self, key: Key, environ: WSGIEnvironment) -> Iterator[IO[bytes]]:
@@ -58,13 +67,25 @@ class Uploads:
             with self._turn(key, environ):
                 yield content
 
-    def check_deletable(self, key: Key) -> None:
+    def note_success(self, environ: WSGIEnvironment) -> None:
+        if environ["REQUEST_METHOD"] == "PROPFIND" and self._may_be_earlier_run(environ):
+            self._shown.add(key_of(environ["PATH_INFO"]))
+
+    def check_deletable(self, environ: WSGIEnvironment) -> None:
+        key, is_file = key_of(environ["PATH_INFO"]), not environ["PATH_INFO"].endswith("/")
         with self._changed:
             if key in self._saving:
                 raise failure(HTTPStatus.CONFLICT, "an upload to this file is being saved")
-            if key in self._unconfirmed:
-                self._unconfirmed.remove(key)
-                raise failure(HTTPStatus.CONFLICT, "an upload failed and left this file whole; ask again to delete it")
+            is_unseen = is_file and self._may_be_earlier_run(environ) and self._shown.isdisjoint({key, key[:-1]})
+            if is_unseen:
+                self._shown.add(key)
+            if is_unseen or key in self._unconfirmed:
+                self._unconfirmed.discard(key)
+                raise failure(HTTPStatus.CONFLICT, "an upload may have failed to replace this; ask again to delete it")
+
+    def _may_be_earlier_run(self, environ: WSGIEnvironment) -> bool:
+        is_rclone: bool = environ.get("HTTP_USER_AGENT", "").startswith("rclone")
+        return is_rclone and time.monotonic() - self._started_at < _AFTER_START_S
 
     def _read(self, key: Key, environ: WSGIEnvironment, content: IO[bytes]) -> None:
         if status := environ[REFUSAL]:
