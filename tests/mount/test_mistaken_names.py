@@ -130,3 +130,14 @@ def test_a_second_name_that_a_move_has_left_is_found_again_after_it_is_renamed(h
     (root / "archive/photos").rename(root / "archive/pictures")
     sh("rm -r live", here.path)
     assert (root / "archive/pictures/picture").open().read() == b"x"
+
+
+@needs_fuse
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="nothing records where a killed move's other name is")
+def test_removing_the_old_name_spares_the_files_if_the_new_one_is_out_of_reach(here, grid, photos, monkeypatch):
+    elsewhere = grid.path(grid.create(directory=True).cap) / "photos"
+    monkeypatch.setattr(moving, "_drop", cut_off)
+    with pytest.raises(TenfoldError):
+        photos.rename(elsewhere)
+    sh("rm -r live/photos", here.path)
+    assert (elsewhere / "picture").open().read() == b"x"
