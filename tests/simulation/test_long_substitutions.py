@@ -11,6 +11,7 @@ from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import Endorse
 from tenfold.protocol.wire.status_messages import Status
 from tenfold.server.membership import key_notes
+from tests.repair.scripts import restored
 from tests.simulation.machines import outcome
 from tests.simulation.test_carried_shares import carried, saved_meanwhile
 from tests.simulation.test_eras import empty, unrecorded
@@ -196,3 +197,20 @@ async def test_a_substitute_that_starts_with_a_full_key_folder_keeps_its_notes(w
     server.key_drive.make_room()
     await asyncio.sleep(5)
     assert server.standing(file).witness and server.server.membership.guard._notes.missing
+
+
+@pytest.mark.parametrize(("missing", "added"), [(7, 8), (10, 11)])
+@simulated(group_bits=1, converges=False)
+async def test_old_files_return_with_the_disks_although_newcomers_have_taken_their_slots(world, missing, added):
+    founders = world.servers.copy()
+    files, disks = await on_substitutes(world, missing)
+    await world.add_servers(added)
+    await asyncio.sleep(100)
+    placed = [world.holders(file) for file in files]
+    assert min(len({*holders} & {*founders}) for holders in placed) < 7
+    files += await more_files(world)
+    await put_back(world, disks)
+    await assert_all_read(world, files)
+    assert not any(seat.since for server in world.servers for seat in server.server.membership.held())
+    assert [{*world.holders(file)} for file in files[: len(placed)]] == [{*holders} for holders in placed]
+    await restored(world, *files, limit_s=60)

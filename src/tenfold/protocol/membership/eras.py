@@ -15,7 +15,7 @@ one on an emptied disk, and an earlier one on a disk that was never lost. Seven 
 honest one that knows of every save in it. Devices then read that era again, and the other holders catch up with it.
 
 A holder whose era has ended keeps that knowledge if it then loses its slot and takes one again. `model/reaches.py`
-checks this.
+checks this. So if newcomers have taken the slots while the disks were missing, the former holders are asked back.
 """
 
 from collections.abc import Collection, Container, Iterable, Mapping
@@ -56,6 +56,22 @@ def vouched_since(era: int, since: Iterable[int]) -> int:
     """The earliest era, up to the present one, to which seven of some holders reach back, or all of four to six."""
     earliest = sorted(since)[:WRITE_QUORUM]
     return min(era, earliest[-1]) if len(earliest) >= READ_QUORUM else era
+
+
+def recalled(view: View, answers: Mapping[bytes, Seen]) -> dict[int, bytes]:
+    """Former holders, by their slots, with which seven holders would reach back to an earlier era than now.
+
+    `Reach` decides what each still knows once it has joined. Three liars gain no slot unless four others reach back.
+    """
+    holders = quorum.holders_among(view, answers)
+    vouched = vouched_since(view.era, (seen.since for seen in holders.values()))
+    reaching = {seen.kept for seen in holders.values() if seen.since < vouched}
+    former = {
+        seen.kept: key
+        for key, seen in sorted(answers.items(), key=lambda item: (item[1].aim != NO_SLOT, item[0]))
+        if seen.since < vouched and seen.kept not in (NO_SLOT, *reaching) and not (seen.leaving or key in view.servers)
+    }
+    return former if len(reaching) + len(former) >= WRITE_QUORUM else {}
 
 
 def least_sequence(asked_with: View, counted: Collection[Standing] = ()) -> int:

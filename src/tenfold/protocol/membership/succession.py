@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.membership import eras
 from tenfold.protocol.membership.placement import ZONE_SHARES, spread
 from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.membership.view import NO_SLOT, View
@@ -75,6 +76,8 @@ def plan(
 ) -> list[Change]:
     """Fill every vacant slot at once. With none to fill, move one slot towards the servers that the roster prefers.
 
+    Before that come former holders whose disks would bring an earlier era back.
+
     `remembered` has the slot that each preferred server held last.
     """
     planner = _Planner(view, council, answers, vacant, remembered)
@@ -127,6 +130,8 @@ class _Planner:
         if any(seen.aim != NO_SLOT for key, seen in self._answers.items() if key in self._staying):
             return []
         view, returning = self._view, self._returning
+        if recalled := eras.recalled(view, self._answers):
+            return sorted(recalled.items(), key=lambda move: (self._answers[move[1]].aim == NO_SLOT, move[0]))
         best = self._best(returning.values())
         unwanted = [slot for slot, key in enumerate(view.servers) if key not in best and slot not in returning]
         moves = [*returning.items(), *_pair(view, unwanted, self._new_stand_ins(best)).items()]

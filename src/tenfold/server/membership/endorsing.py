@@ -6,7 +6,8 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.membership import certificates, quorum
+from tenfold.peers.polls import Answers
+from tenfold.protocol.membership import certificates, eras, quorum
 from tenfold.protocol.membership.view import NO_SLOT, Council, Tenure
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Poll, Seen
 from tenfold.server.membership import joining
@@ -107,4 +108,10 @@ async def _may_take(seat: Seat, asker: bytes, slot: int, is_absent: Callable[[by
     if is_absent(incumbent):  # Its heartbeats have been tried already.
         return True
     seen = await local.ask(incumbent, Poll(seat.group, local.book.roster.serial, view.mark), Seen, PROBE_S)
-    return not seen or seen.leaving or seen.room < 0 or (view.servers.count(incumbent) > 1 and seen.kept != slot)
+    if not seen or seen.leaving or seen.room < 0 or (view.servers.count(incumbent) > 1 and seen.kept != slot):
+        return True
+
+    def is_recalled(answers: Answers) -> bool:
+        return incumbent in answers and eras.recalled(seat.view, answers).get(slot) == asker
+
+    return 0 < seen.since <= view.era and is_recalled(await seat.poll(is_recalled))

@@ -6,7 +6,7 @@ The others see in their views and heartbeats whether there is work, and ask the 
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.peers.polls import Answers
-from tenfold.protocol.membership import succession
+from tenfold.protocol.membership import eras, succession
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.group_messages import Invite, Poll, Seen
 from tenfold.server.membership import joining
@@ -110,6 +110,7 @@ class Replacer:
             hurried
             or overdue
             or local.leaving
+            or eras.recalled(view, answers)  # The leader may be one that lacks nothing, and seldom polls.
             or succession.first_replacer(view, seat.group.prefix, answers) == local.key
         ):
             return DEPUTY_S if urgent else min(rest_s, REPLACER_S)
