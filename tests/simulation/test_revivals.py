@@ -10,6 +10,7 @@ from tenfold.errors import BygoneError, OutcomeUnknownError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.protocol.wire.messages import Fetch, Part, Write
 from tenfold.protocol.wire.repair_messages import Supply
+from tests.repair.test_leaving import publish
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
 from tests.simulation.test_eras import empty, unrecorded
@@ -29,8 +30,9 @@ async def test_the_counts_of_once_outlast_it(world):
     assert await file.read() == b"ab"
 
 
+@pytest.mark.parametrize("retired", [False, True])
 @simulated(servers=20, group_bits=0)
-async def test_it_leaves_a_save_alone_whose_servers_are_only_switched_off(world):
+async def test_it_leaves_a_save_alone_whose_servers_are_only_switched_off(world, retired):
     file = await world.device().create(b"v1")
     await asyncio.sleep(10)
     holders = world.holders(file)
@@ -42,6 +44,10 @@ async def test_it_leaves_a_save_alone_whose_servers_are_only_switched_off(world)
         server.kill()
     world.calm(dead=holders[3:8])
     await asyncio.sleep(90)
+    if retired:
+        world.retire(*holders[3:8])
+        await publish(world)
+        await asyncio.sleep(90)
     refusal = await unrecorded(world, file, "revive")
     assert isinstance(refusal, UnavailableError) and holders[3].name in str(refusal)
     world.calm()

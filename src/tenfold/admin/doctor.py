@@ -150,8 +150,9 @@ def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Fi
         yield _note(f"{counted(len(renewed), 'group')} began afresh after losing disks; older files may be gone")
     if lost := count_unrecoverable(statuses):
         yield _problem(
-            f"repair finds fewer than three shares of {counted(lost, 'file')}. Start any servers that are down; if that"
-            " does not help, members find the files with 'tenfold check -r', and 'tenfold revive' them from a copy"
+            f"repair finds fewer than three shares of {counted(lost, 'file')}. Start any servers that are down, retired"
+            " ones too; if that does not help, members find the files with 'tenfold check -r', and 'tenfold revive'"
+            " them from a copy"
         )
     ready = [status.ready for status in statuses if status]
     if not all(ready):

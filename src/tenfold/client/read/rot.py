@@ -18,6 +18,7 @@ from tenfold.peers.possession import gaps
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
 
 
@@ -39,8 +40,8 @@ async def check_lost(peers: Peers, index: bytes, salvaged: Header | None) -> Hea
     """
     groups, inquiry = peers.groups, Inquiry(peers, index)
     holders = groups.holders(index).servers
-    keys = [key for key in dict.fromkeys((*holders, *groups.stand_ins(index))) if key not in groups.roster.barred]
-    await inquiry.take(keys)
+    await inquiry.take(_may_have_shares(peers, index))
+    await inquiry.take(keys := _may_have_shares(peers, index))  # With the former holders that those have named.
     silent, heard = {key for key in keys if key not in inquiry.answers}, inquiry.heard
     floor, known = recovery.floor_of(heard), {v: header for answer in heard for v, header in answer.known.items()}
     if salvaged and inquiry.least_sequence and len(silent.intersection(holders)) >= NEEDED_SHARES:
@@ -55,6 +56,15 @@ async def check_lost(peers: Peers, index: bytes, salvaged: Header | None) -> Hea
             ):
                 raise _may_return(peers, silent | unproved)
     return known.get(floor) or (known[max(known)] if known else None)
+
+
+def _may_have_shares(peers: Peers, index: bytes) -> list[bytes]:
+    """A retired server leaves the council even if it is switched off. Only revoking it says that its disk is gone."""
+    groups, roster = peers.groups, peers.groups.roster
+    group = Group.of(index, roster.placement.bits)
+    retired = (server.key for server in roster.servers if server.retired and roster.has_sat(server.key, group))
+    keys = dict.fromkeys((*groups.holders(index).servers, *groups.other_sources(index), *retired))
+    return [key for key in keys if key not in roster.barred]
 
 
 async def _worst_chunk(inquiry: Inquiry, header: Header) -> tuple[int, set[bytes]]:
@@ -78,7 +88,7 @@ async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: boo
     """Looks from chunk `start` on. Unless the version is `saved`, servers that lack it may have a sound older one."""
     groups, index = peers.groups, header.index
     holders = groups.holders(index).servers
-    keys = [key for key in dict.fromkeys((*holders, *groups.other_sources(index))) if key not in groups.roster.barred]
+    keys = _may_have_shares(peers, index)
     pins = await asyncio.gather(*(peers.ask(key, Pin(index, header.id), LATE_S) for key in keys))
     answers = {key: pin.shares for key, pin in zip(keys, pins, strict=True) if isinstance(pin, Pinned)}
     sources = [(key, share) for key, shares in answers.items() for share in set(shares)]
