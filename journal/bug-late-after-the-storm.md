@@ -12,3 +12,12 @@ generation for as long as repair was behind. Whether that is what happened on 90
 **Fix.** That copy runs beside the holder's duty.
 
 **Test.** `tests/simulation/test_renewal.py`
+
+**A second cause, still open.** A holder that answers over 4 s late cannot finish a poll, so it never renews its slots. It still answers heartbeats, so nobody replaces it. In the simulator its four
+groups were unrenewed after 400 s. That fits the large run, where the late groups that were looked at had holders on two full machines, but does not prove the cause there.
+No fix was built. Replacing such a holder needs a new reason for endorsers to unseat one that answers, and longer timeouts only move the limit.
+
+**What did not show it.** With every server's own work cut to its minimum, 27 servers renewed in 115 s. On 20, repair at 1 kB/s did not delay the renewal, with 0.4.0 either, and four holders that were 1.5 s late delayed it to 80 s.
+Late repair was not reproduced, nor were the stalls of busy files: no save during the renewal took over a second.
+
+**Tests.** `tests/simulation/test_heavy_load.py`, where the late holder is an expected failure.

@@ -14,5 +14,5 @@ four count as liars, which is one more than any seven of ten can outvote.
 that missed it. Dropping the header later, once seven deny it, was weighed: servers that reach back only to a new era deny old files in the same words. It costs only memory.
 
 **A former holder keeps a group's headers.** Dropping them would lower its sequence numbers, which the brief forbids, and turn its answers about doubts into false denials.
-Moving them to the graves was weighed, and not built: repair's scans and counts skip graves, so a server that took the slot again would count as complete. Every slot
-that moves would run that code, for a gain in memory alone.
+Moving them to the graves was begun, and dropped with only the job that picks the headers written. Repair's scans and counts skip graves, so a server that took the slot again would
+count as complete unless it first took them all back, and a state with votes or with no saved version could not go at all. Every slot that moves would run that code, for a gain in memory alone.
