@@ -1,11 +1,12 @@
-# `chmod` on a mount could do nothing
+# `chmod` and `utime` on a mount could do nothing
 
 Found by an independent tester of the clients. A colleague made a file 777, `chmod 644` returned 0, and it stayed 777.
 
 **Cause.** The mount skipped a change to the mode that it remembered: for a second by name, and for as long as the file was open.
+Likewise it gave a time to the version that it remembered, so the time did not show if a colleague had saved since.
 
-**Fix.** It asks the grid before it skips one.
+**Fix.** It asks the grid before it skips one, and for the current version before it sets a time.
 
-**Cost.** A `chmod` that changes nothing takes a round trip.
+**Cost.** A `chmod` that changes nothing takes a round trip, and setting a time takes one more.
 
 **Test.** `tests/mount/test_open_files.py`.

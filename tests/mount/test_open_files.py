@@ -221,6 +221,14 @@ def test_a_mode_is_set_even_if_it_is_the_one_that_the_mount_remembers(here, root
     assert (root / "file").entry().mode == 0o600
 
 
+def test_a_time_is_set_although_another_device_has_saved_since_the_file_was_opened(here, root):
+    stored = (root / "file").create(b"x")
+    with open(here / "file", "rb") as file:
+        stored.replace(b"y")
+        os.utime(file.fileno(), ns=(5, 5))
+    assert (root / "file").info().mtime_ns == 5
+
+
 def test_a_file_can_be_written_while_a_link_that_may_only_read_it_is_open(here, grid, root):
     stored = (root / "file").create(b"old")
     (root / "link").link(grid.path(stored.cap.read_cap()))

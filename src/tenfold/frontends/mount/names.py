@@ -11,6 +11,7 @@ from tenfold.client.directory.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.path import GridPath
+from tenfold.client.read.snapshot import Stat
 from tenfold.errors import NotFoundError
 from tenfold.format.sections import Tag
 from tenfold.frontends.mount.clock import NEVER
@@ -139,6 +140,8 @@ class Names:
             entry = node.entry.but(mode=node.entry.mode if mode is None else mode, ctime_ns=now_ns)
             node.entry = entry if mtime_ns is None else entry.timed(mtime_ns, stat)
             return
+        if mtime_ns is not None and node.kind is not Kind.SYMLINK:
+            stat = await self._current(node, stat)
 
         async def change(folder: Node, name: str) -> Entry:
             async with self._changing((folder, name)):
@@ -152,6 +155,16 @@ class Names:
         if not (node.view and (moved := await self._find_moved(node, parent)) and moved.parent):
             raise os_error(errno.ESTALE)
         node.entry = moved.entry = await change(moved.parent, moved.entry.name)
+
+    async def _current(self, node: Node, remembered: Stat) -> Stat:
+        """A time holds for one version, and another device may have saved since the one that is remembered."""
+        with contextlib.suppress(NotFoundError):
+            stat = await self._nodes.grid.file(node.cap).stat()
+            if stat.last_change != remembered.last_change:
+                if not node.view:
+                    node.note(stat)
+                return stat
+        return remembered
 
     async def _has_mode(self, node: Node, mode: int) -> bool:
         """Another device may have changed the one that is remembered."""
