@@ -7,6 +7,7 @@ import pytest
 
 from tenfold.base.tasks import until_one_ends
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.removing import change_log_cap
 from tenfold.errors import DeletedError
 from tenfold.frontends.sync.changes import KEPT_RECORDS, ChangeLogs
 from tenfold.frontends.sync.health import Pulse
@@ -137,3 +138,20 @@ async def test_what_was_found_during_the_pause_is_in_the_next_lap(world):
     await asyncio.sleep(LEAST_LAP_S + 12 * GAP_S)
     assert listener.has("0", stat)
     listener.task.cancel()
+
+
+@simulated(converges=False)
+async def test_a_log_that_another_writer_has_made_huge_is_cut_back_without_being_read(world):
+    other, device = world.device(), world.device()
+    top, _ = await other.run(make_directory(other.grid, 1))
+    await other.run(ChangeLogs(other.grid, top).start())
+    file = other.grid.file(change_log_cap(top))
+    await other.run(file.append(world.random.randbytes(2 << 20)))
+
+    async def announce():
+        log = ChangeLogs(device.grid, top)
+        log.announce("ab" * 8, [top])
+        await log.flush()
+
+    await device.run(announce())
+    assert device.received_bytes < 500_000 and len(await other.run(file.read())) <= 4096

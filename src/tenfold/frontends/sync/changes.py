@@ -29,6 +29,8 @@ HINT_DIGITS = 16
 RETRY_S, REFUSED_S = 3.0, 30.0
 _WRITER_BYTES = 4
 _COUNT, _RECORD = struct.Struct(">Q"), struct.Struct(f">{_WRITER_BYTES}s{HINT_DIGITS // 2}s")
+_WHOLE = 0, CHUNK_BYTES
+"""All that is ever read, since any writer of the directory can make the log larger."""
 KEPT_RECORDS = (CHUNK_BYTES - _COUNT.size) // _RECORD.size
 
 
@@ -60,7 +62,9 @@ class ChangeLogs:
             hints = self._unsent.pop(directory)
             try:
                 with suppress(NotFoundError, RefusedError):  # Trying again would not help, so the sweep has to.
-                    await self._grid.file(change_log_cap(directory)).update(partial(_extended, self._writer, hints))
+                    await self._grid.file(change_log_cap(directory)).commit(
+                        partial(_extend, self._writer, hints), _WHOLE
+                    )
             except BaseException:
                 self._unsent.setdefault(directory, set()).update(hints)
                 raise
@@ -80,7 +84,7 @@ class ChangeLogs:
     async def start(self) -> None:
         """Makes the log if need be, and notes where it stands. Call this before the directory is read."""
         with suppress(TenfoldError):
-            self._position, _ = _parse(await (await self._open()).read(0, CHUNK_BYTES))
+            self._position, _ = _parse(await (await self._open()).read(*_WHOLE))
 
     async def listen(self, on_hints: Callable[[set[str] | None], None]) -> None:
         """Passes on what other devices announce, for ever. None means that some of it has been missed."""
@@ -89,7 +93,7 @@ class ChangeLogs:
                 log = await self._open()
                 async with aclosing(log.watch()) as versions:
                     async for _ in versions:
-                        self._take(await log.read(0, CHUNK_BYTES), on_hints)
+                        self._take(await log.read(*_WHOLE), on_hints)
             except BygoneError:
                 with suppress(TenfoldError):  # Disks were lost, and the log holds nothing worth waiting for.
                     await self._grid.file(change_log_cap(self._top.cap.write_cap())).revive(_COUNT.pack(0))
@@ -130,8 +134,10 @@ def _parse(raw: bytes) -> tuple[int, list[tuple[bytes, bytes]]]:
     return int.from_bytes(raw[: _COUNT.size]), list(_RECORD.iter_unpack(body[: len(body) - len(body) % _RECORD.size]))
 
 
-def _extended(writer: bytes, hints: set[str], raw: bytes) -> bytes:
-    count, records = _parse(raw)
+async def _extend(writer: bytes, hints: set[str], draft: Draft) -> None:
+    count, records = _parse(await draft.read(*_WHOLE))
     records += [(writer, bytes.fromhex(hint)) for hint in sorted(hints)]
     packed = (_RECORD.pack(*record) for record in records[-KEPT_RECORDS:])
-    return _COUNT.pack((count + len(hints)) % (1 << 64)) + b"".join(packed)
+    raw = _COUNT.pack((count + len(hints)) % (1 << 64)) + b"".join(packed)
+    await draft.truncate(0)
+    await draft.write(0, raw)
