@@ -1,13 +1,17 @@
 """SQLite databases arrive whole, whoever has them open, in a folder or on a mount."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import pytest
 
+from tenfold.client.api.file import File
+from tenfold.client.directory.directory import Directory
+from tenfold.frontends.sync.planner import Do
 from tests.live_grid import wait_for
 from tests.mount.conftest import start_mount  # noqa: F401
 from tests.mount.mounting import needs_fuse
+from tests.sync.test_races import planned
 
 ROWS = [(bytes([1]) * 3000,)] * 100
 
@@ -76,6 +80,19 @@ def test_nothing_is_renamed_into_a_side_file(a, root):
     assert not list(a.top.glob("db-*"))
 
 
+@pytest.mark.parametrize("how", ["made", "renamed"])
+def test_no_database_is_sent_to_where_another_has_left_its_log(a, root, on_grid, tmp_path, how):
+    if how == "renamed":
+        make(a, "DELETE")
+    with connect(tmp_path / "db", "WAL") as database:
+        database.execute("CREATE TABLE t(x)")
+        (root / "seeds-wal").put((tmp_path / "db-wal").read_bytes())
+    (a / "db" if how == "renamed" else tmp_path / "db").rename(a / "seeds")
+    assert "'seeds-wal', which is left from another" in a.once(code=1) and "seeds" not in on_grid()
+    (root / "seeds-wal").remove(), a.once()
+    assert on_grid().keys() == {"seeds"}
+
+
 @needs_fuse
 class TestWithAMount:
     @pytest.fixture
@@ -104,6 +121,56 @@ class TestWithAMount:
             assert "on another device" in a.once(code=1)
         mount.stop(), a.once()
         assert rows(a / "db") == ["first", "bob"]
+
+    @pytest.mark.parametrize(
+        ("command", "do", "path"),
+        [
+            ("rm d/e/db", Do.REMOVE_REMOTE, "d/e/db"),
+            ("mv d/e/db new", Do.MOVE_REMOTE, "new"),
+            ("mv d new", Do.MOVE_REMOTE, "new/e/db"),
+        ],
+    )
+    async def test_one_that_is_opened_there_after_the_plan_keeps_its_log(self, a, on_grid, mount, command, do, path):
+        a.write({"other": b""}), make(a, "WAL"), a.shell("mkdir -p d/e && mv db d/e"), a.once()
+        a.shell(command)
+        with ExitStack() as stack:
+            async with planned(a, do):
+                bob = stack.enter_context(connect(mount / "d/e/db", "WAL"))
+                bob.execute("INSERT INTO t VALUES ('bob')")
+            assert "d/e/db" in on_grid()
+        mount.stop(), a.once()
+        assert rows(a / path) == ["first", "bob"]
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rename does not hold the database's lease")
+    async def test_one_that_is_opened_there_after_the_last_check_keeps_its_log(self, a, on_grid, mount, monkeypatch):
+        async def open_and_rename(*arguments, **options):
+            stack.enter_context(connect(mount / "db", "WAL")).execute("INSERT INTO t VALUES ('bob')")
+            return await rename(*arguments, **options)
+
+        make(a, "WAL"), a.shell("mv db new")
+        rename = Directory.rename
+        monkeypatch.setattr(Directory, "rename", open_and_rename)
+        with ExitStack() as stack:
+            await a.once_in_process()
+            assert "db" in on_grid() or "db-wal" not in on_grid()
+
+    async def test_nobody_there_can_begin_a_log_while_it_is_being_sent(self, a, mount, monkeypatch):
+        async def open_and_replace(*arguments, **options):
+            with (
+                closing(sqlite3.connect(mount / "db", timeout=0)) as bob,
+                pytest.raises(sqlite3.OperationalError, match="locked"),
+            ):
+                bob.execute("INSERT INTO t VALUES ('bob')")
+            return await send(*arguments, **options)
+
+        make(a, "WAL")
+        with connect(a / "db", "WAL") as ann:
+            ann.execute("INSERT INTO t VALUES ('ann')")
+        send = File.replace
+        monkeypatch.setattr(File, "replace", open_and_replace)
+        await a.once_in_process()
+        with closing(sqlite3.connect(mount / "db", timeout=0)) as bob:
+            assert bob.execute("SELECT x FROM t").fetchall() == [("first",), ("ann",)]
 
     @pytest.mark.parametrize("mode", ["DELETE", "MEMORY"])
     @pytest.mark.parametrize("only_reads", [False, True])

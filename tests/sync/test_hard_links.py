@@ -2,6 +2,8 @@
 
 import pytest
 
+from tenfold.frontends.sync.planner import Do
+from tenfold.frontends.sync.steps import Steps
 from tests.sync.test_left_out import sync
 
 
@@ -37,3 +39,22 @@ def test_an_edit_reaches_a_name_outside_the_directory(make_device, root, on_grid
     c.write({"now": b"shared"})
     c.once()
     assert on_grid() == {"now": b"shared", "snapshot/now": b"shared"}
+
+
+@pytest.mark.parametrize("has_name_outside", [False, True])
+async def test_an_edit_leaves_alone_a_name_that_is_newer_than_the_plan(
+    make_device, root, on_grid, monkeypatch, has_name_outside
+):
+    async def linking(steps, step):
+        if step.do is Do.SEND and "snapshot/d/copy" not in on_grid():
+            (root / "snapshot/d/copy").link(root / "snapshot" / name)
+        await run(steps, step)
+
+    (root / "snapshot/d").mkdir(), (root / "snapshot/alone").create(b"Monday's")
+    (c := make_device("c")).cap += "/snapshot"
+    c.once()
+    c.write({(name := "now" if has_name_outside else "alone"): b"mine"})
+    run = Steps.run
+    monkeypatch.setattr(Steps, "run", linking)
+    assert not (await c.once_in_process()).waiting
+    assert (on_grid()[f"snapshot/{name}"], on_grid()["snapshot/d/copy"]) == (b"mine", b"Monday's")

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from tenfold.client.api.file import File
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.frontends.mount.lease import Lease
+from tenfold.frontends.lease import Lease
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.ranges import Ranges
 from tenfold.frontends.mount.view import Make, View, current

@@ -15,6 +15,7 @@ from functools import partial
 
 from tenfold.base.waiting import abandon
 from tenfold.errors import NotFoundError
+from tenfold.frontends.lease import TERM_S, Lease
 from tenfold.frontends.mount.channel import Channel
 from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.companions import Companions
@@ -22,7 +23,6 @@ from tenfold.frontends.mount.deadlocks import Waits
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle, OpenFile
-from tenfold.frontends.mount.lease import TERM_S, Lease
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.ranges import Lock
@@ -105,7 +105,7 @@ class Locking:
             if shared.lease and shared.lease.index != handle.view.index and not shared.lease.held:
                 shared.lease = None
             if not shared.lease and node.writable and not shared.discards(node):
-                shared.lease = Lease(self._nodes.grid, handle.view.file, partial(self._waits.awaited_by, shared))
+                shared.lease = Lease(self._nodes.grid, handle.view.file, partial(self._waits.awaited_by, shared), now)
             if (lease := shared.lease) and lease.index != handle.view.index:
                 raise os_error(errno.ESTALE)  # Another file has taken this one's place.
             first = not lease.held if lease else not shared.ranges.locks

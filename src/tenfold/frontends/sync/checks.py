@@ -1,6 +1,7 @@
 """What a step makes sure of at the last moment, since its plan may be old. Most raise `ChangedError`."""
 
 import asyncio
+import os
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
@@ -13,6 +14,8 @@ from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import MOUNTED, above, parent_of
 from tenfold.frontends.sync.workers import paths_of
+
+_HOLDS_DATABASE = "it holds an SQLite database in use, and waits until the program has finished with it"
 
 
 class Checks:
@@ -51,7 +54,7 @@ class Checks:
         if not ((node := self._local.nodes.get(path)) and node.kind is Kind.DIRECTORY):
             self._folder.check_no_database_in_use(place)
         elif await asyncio.to_thread(databases.is_any_locked, place):
-            raise ChangedError("it holds an SQLite database in use, and waits until the program has finished with it")
+            raise ChangedError(_HOLDS_DATABASE)
 
     async def around(self, step: Step, path: str) -> None:
         """For a step that has no file on the grid to check: whatever the grid had of this path is still there."""
@@ -73,7 +76,7 @@ class Checks:
 
     async def idle_on_grid(self, path: str, entry: Entry) -> None:
         if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry):
-            raise ChangedError(f"{databases.IN_USE}, on another device")
+            raise ChangedError(databases.IN_USE_ELSEWHERE)
 
     async def left_out(self, path: str, entry: Entry) -> bool:
         """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
@@ -89,5 +92,20 @@ class Checks:
 
     async def no_log_on_grid(self, path: str, entry: Entry) -> None:
         """A database that is removed or renamed would be parted from the commits in its log."""
-        if any(side in self._remote.nodes for side in databases.side_files_of(path)):
+        if entry.kind is Kind.FILE and await self._remote.has_any(path, databases.side_files_of(entry.name)):
             await self.idle_on_grid(path, entry)
+
+    async def no_log_to_meet(self, path: str) -> None:
+        """Before the folder's file at this path is put there on the grid, where a log may be left under its name."""
+        if databases.is_database(place := self._local.on_disk(path)):
+            log = await databases.live_log_on_grid(self._grid, self._remote.holder(path), os.path.basename(place))
+            if log:
+                raise PathError(
+                    f"the grid has {log!r}, which is left from another SQLite database and would damage this one;"
+                    " once its program is closed, remove it with 'tenfold rm'"
+                )
+
+    async def none_locked_on_grid(self, entry: Entry) -> None:
+        """Before it is renamed, as `movable` does for the folder."""
+        if entry.kind is Kind.DIRECTORY and await databases.is_any_leased(self._grid, entry):
+            raise ChangedError(f"{_HOLDS_DATABASE}, on another device")

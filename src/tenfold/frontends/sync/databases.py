@@ -4,24 +4,30 @@ SQLite says that by its locks, and after a crash by what its side files hold. Th
 device: beside another device's copy, they would be played into it. See https://sqlite.org/fileformat.html.
 """
 
+import asyncio
 import os
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 
+from tenfold.base import system
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.removing import lease_cap
-from tenfold.errors import NotFoundError
+from tenfold.errors import NotFoundError, OutcomeUnknownError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.frontends.lease import TERM_S, Lease
 from tenfold.frontends.masked_caps import LEASE, revealed
-from tenfold.frontends.sync.content import open_file
+from tenfold.frontends.sync.content import ChangedError, open_file
 from tenfold.frontends.sync.system import is_locked
 
 IN_USE = "it is an SQLite database in use, and waits until the program has finished with it"
+IN_USE_ELSEWHERE = f"{IN_USE}, on another device"
 IN_LOG = "it is an SQLite database in use, or left open: its last commits wait in its -wal until a program closes it"
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
@@ -122,14 +128,61 @@ async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
 
 
 async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry) -> bool:
+    return await _is_leased(grid, entry) or bool(await live_log_on_grid(grid, holder, entry.name))
+
+
+async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
+    """The name of one that SQLite would play into a database of this name, if there is any."""
+    for (ending, starts), log in zip(_LOGS.items(), await holder.get_each([name + end for end in _LOGS]), strict=True):
+        if (await start_on_grid(grid, log) or b"").startswith(starts):
+            return name + ending
+    return ""
+
+
+async def is_any_leased(grid: Grid, top: Entry) -> bool:
+    """As `is_any_locked`. Each directory is read afresh, and only a database with a side file is asked about."""
+
+    async def entries(directory: Cap) -> list[Entry]:
+        with suppress(NotFoundError):
+            return await grid.directory(directory).entries()
+        return []
+
+    level, entered = {top.cap} if top.cap else set(), set[Cap]()
+    while level:
+        listings, entered = await each(level, entries), entered | level
+        for listing in listings:
+            names = {database_of(entry.name) for entry in listing}
+            if any([await _is_leased(grid, entry) for entry in listing if entry.name in names]):
+                return True
+        below = (entry for listing in listings for entry in listing if entry.kind is Kind.DIRECTORY and entry.counted)
+        level = {entry.cap for entry in below if entry.cap} - entered
+    return False
+
+
+@asynccontextmanager
+async def leased(grid: Grid, file: File) -> AsyncIterator[None]:
+    """Around a save. A program that opened the old version meanwhile would have its log played into the new one."""
+    await file.stat()  # A link may lead through a pointer.
+    lease, deadline = Lease(grid, file, list, system.now), system.now() + 2 * TERM_S
+    while not await lease.take():
+        if not lease.seems_abandoned or system.now() > deadline:
+            raise ChangedError(IN_USE_ELSEWHERE)
+        await asyncio.sleep(1)
+    try:
+        yield
+    except (OutcomeUnknownError, asyncio.CancelledError):
+        lease.abandon()
+        raise
+    finally:
+        await lease.give_back()
+
+
+async def _is_leased(grid: Grid, entry: Entry) -> bool:
     with suppress(NotFoundError):
         if entry.cap and (cap := await _lease_of(grid.file(entry.cap))):
             lease = await grid.file(cap).stat()
-            if lease.size and grid.peers.host.wall_us() / 1e6 - lease.modified_ns / 1e9 < ABANDONED_S:
-                return True
-    logs = await holder.get_each([entry.name + ending for ending in _LOGS])
-    starts = [await start_on_grid(grid, log) or b"" for log in logs]
-    return any(map(bytes.startswith, starts, _LOGS.values()))
+            return bool(lease.size) and grid.peers.host.wall_us() / 1e6 - lease.modified_ns / 1e9 < ABANDONED_S
+    return False
 
 
 async def _lease_of(file: File) -> Cap | None:

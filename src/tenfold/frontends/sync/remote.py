@@ -15,6 +15,7 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.register import Register
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
@@ -22,7 +23,7 @@ from tenfold.format.sections import Tag
 from tenfold.frontends.sync.changes import HINT_DIGITS, ChangeLogs, log_of
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
-from tenfold.frontends.sync.share import ElsewhereError, Name, Share, names_on
+from tenfold.frontends.sync.share import ElsewhereError, Name, Share, lost_of, names_on
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     LINKED,
@@ -40,6 +41,10 @@ FILES_AT_ONCE = 256
 """So many are checked between two plans, so that checking a large tree holds up no change."""
 _MOST_NAMES = 2
 """A directory has two while it is being moved. With no limit, one that holds itself would make an endless tree."""
+
+
+class UnlistedError(ChangedError):
+    """The step cannot tell what to do before the next plan has read the directories again. It has not failed."""
 
 
 def identity_of(cap: Cap) -> str:
@@ -93,6 +98,8 @@ class RemoteTree:
         self._unannounced: set[str] = set()
         self._moved_out: dict[str, str] = {}
         """By identity, the shared directory that this device has moved it out of."""
+        self._links_sought: dict[Cap, str] = {}
+        """By register, its version when all directories were last read for its file's names."""
         self._rules: Rules | None = None
         self._outdated = True
 
@@ -138,15 +145,30 @@ class RemoteTree:
             raise ChangedError
         return entry
 
-    async def check_shared(self, path: str, entry: Entry) -> None:
-        """Raises unless the member's path, and then this one, lead to the entry at this moment."""
+    async def check_shared(self, path: str, entry: Entry) -> Entry:
+        """Raises unless the member's path, and then this one, lead to the entry at this moment. Gives it as it is."""
         if not (path in self.entries and self.entries[path].names_same(entry)):
             raise ChangedError
-        names = [Name(self.holder(at).cap, self.entries[at]) for at in (path, *above(path)) if at]
-        if lost := await self._share.lost([*names, *self._way_in]):
+        names = [Name(self.holder(at).cap, self.entries[at]) for at in (path, *above(path)) if at] + self._way_in
+        found = await self._share.find([(name.holder, name.entry.name) for name in names])
+        if lost := lost_of(names, found):
             for name in lost:
                 self.suspect(identity_of(name.holder), unannounced=True)
             raise ChangedError("it has been moved or removed on the grid")
+        return (found[0] if path else None) or entry
+
+    async def has_any(self, path: str, names: list[str]) -> bool:
+        """Whether the directory of this path has one of these names at this moment."""
+        return any(await self._share.find([(self.holder(path).cap, name) for name in names]))
+
+    async def check_links_known(self, entry: Entry) -> None:
+        """For `is_hard_linked`, with an entry that was just read. A new name may be in any directory."""
+        if entry.register and entry.counted and len(await (register := Register(self.grid, entry)).tokens()) > 1:
+            seen = register.file.last_seen or await register.file.stat()
+            if self._links_sought.get(register.file.cap) != seen.version:
+                self._links_sought[register.file.cap] = seen.version
+                self._stale.update(self._listings)
+                raise UnlistedError
 
     def note_move(self, path: str, to: str, identity: str) -> None:
         source, target = ([*above(end)][::-1] for end in (path, to))

@@ -39,6 +39,10 @@ def names_on(place: GridPath, trail: list[Cap]) -> list[Name]:
     return [Name(holder, Entry.for_cap(name, cap)) for holder, name, cap in steps]
 
 
+def lost_of(names: list[Name], found: list[Entry | None]) -> list[Name]:
+    return [name for name, now in zip(names, found, strict=True) if not (now and now.names_same(name.entry))]
+
+
 class Share:
     """Questions about one directory share a read, but only one that begins after they were asked."""
 
@@ -47,18 +51,21 @@ class Share:
         self._next: dict[Cap, tuple[list[str], asyncio.Task[dict[str, Entry | None]]]] = {}
         self._turns = WeakValueDictionary[Cap, asyncio.Lock]()
 
-    async def lost(self, names: Iterable[Name]) -> list[Name]:
+    async def lost(self, names: list[Name]) -> list[Name]:
         """Those that are gone, or lead to something else. All are read at once."""
-        asked = [(name, self._ask(name)) for name in names]
-        found = [(name, (await asyncio.shield(read)).get(name.entry.name)) for name, read in asked]
-        return [name for name, now in found if not (now and now.names_same(name.entry))]
+        return lost_of(names, await self.find([(name.holder, name.entry.name) for name in names]))
 
-    def _ask(self, name: Name) -> asyncio.Task[dict[str, Entry | None]]:
-        if name.holder not in self._next:
-            ignore_failure(task := asyncio.create_task(self._read(name.holder)))
-            self._next[name.holder] = [], task
-        names, task = self._next[name.holder]
-        names.append(name.entry.name)
+    async def find(self, names: Iterable[tuple[Cap, str]]) -> list[Entry | None]:
+        """What each directory has under that name."""
+        asked = [(name, self._ask(holder, name)) for holder, name in names]
+        return [(await asyncio.shield(read)).get(name) for name, read in asked]
+
+    def _ask(self, holder: Cap, name: str) -> asyncio.Task[dict[str, Entry | None]]:
+        if holder not in self._next:
+            ignore_failure(task := asyncio.create_task(self._read(holder)))
+            self._next[holder] = [], task
+        names, task = self._next[holder]
+        names.append(name)
         return task
 
     async def _read(self, holder: Cap) -> dict[str, Entry | None]:

@@ -12,7 +12,7 @@ import os
 import stat
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import IO, cast
 
@@ -41,7 +41,7 @@ from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.ignoring import BY_RSYNC, is_list
 from tenfold.frontends.sync.planner import Do, Step, after_comparing, has_changed, is_recreated, is_revived
 from tenfold.frontends.sync.recent import key_of
-from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
+from tenfold.frontends.sync.remote import RemoteTree, UnlistedError, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
@@ -93,23 +93,32 @@ class Steps:
             await _make_durable(*map(self._local.on_disk, paths_of(step)))
         for path in paths_of(step) if step.do in _IN_FOLDER else ():
             self._check.unmounted(path)
-        await self._methods[step.do](step)
+        with suppress(UnlistedError):
+            await self._methods[step.do](step)
 
     # ---- Changing the grid ----
 
     async def _send(self, step: Step) -> None:
+        async def check_names() -> None:
+            await self._remote.check_links_known(await self._remote.check_shared(step.path, entry))
+
         async def after_upload() -> None:
-            await self._remote.check_shared(step.path, entry)
+            await check_names()
             self._check.still_allowed(step.path)
 
         assert step.local and step.remote and step.synced
         entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
         unfinished, was = self._folder.origin.unfinished, step.synced.local
-        with ExitStack() as stack:
+        async with AsyncExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
             if databases.may_be_database(databases.start_of(place)):
                 await self._check.idle_on_grid(step.path, entry)
+            if databases.is_database(place):
+                await self._remote.check_shared(step.path, entry)
+                await stack.enter_async_context(databases.leased(self._grid, file))
+                if await databases.live_log_on_grid(self._grid, self._remote.holder(step.path), entry.name):
+                    raise ChangedError(databases.IN_USE_ELSEWHERE)
             if self._remote.is_hard_linked(entry):
                 return await self._send_apart(step, entry, data, mtime_ns)
             if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):
@@ -120,7 +129,7 @@ class Steps:
                 unfinished.note(step.path, was.content, step.local.content)
             with self._sending(step.path, step.local):
                 await self._flush()
-                await self._remote.check_shared(step.path, entry)
+                await check_names()
                 with self._remote.doubting(step.remote.identity):
                     version = step.remote.content.decode()
                     saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=after_upload)
@@ -182,6 +191,7 @@ class Steps:
         async def opened() -> AsyncIterator[Data]:
             yield data
             if size > LARGE_BYTES:  # The directory may have left the share during the upload.
+                await self._check.no_log_to_meet(step.path)
                 await check_holder()
                 self._check.still_allowed(step.path)
 
@@ -192,6 +202,7 @@ class Steps:
         check_holder = partial(self._remote.check_shared, parent := parent_of(step.path), self._remote.entries[parent])
         with ExitStack() as stack:
             data, mtime_ns = await self._open(step, stack) if step.local.kind is Kind.FILE else (b"", 0)
+            await self._check.no_log_to_meet(step.path)
             await check_holder()
             self._check.place(step)
             self._check.wanted(step.path)
@@ -248,7 +259,9 @@ class Steps:
         source, target = self._remote.holder(step.path), self._remote.holder(step.to)
         trail = (self._grid.path(self._remote.top) / parent_of(step.to)).trail
         ends = {step.path: entry, parent_of(step.to): self._remote.entries[parent_of(step.to)]}
+        await self._check.none_locked_on_grid(entry)
         await self._check.no_log_on_grid(step.path, entry)
+        await self._check.no_log_to_meet(step.to)
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
             old, new = await asyncio.gather(source.get(entry.name), target.get(name))
@@ -299,7 +312,7 @@ class Steps:
                 self._record.forget_attempts(path)
             raise
 
-    async def _open(self, step: Step, stack: ExitStack) -> tuple[IO[bytes], int]:
+    async def _open(self, step: Step, stack: ExitStack | AsyncExitStack) -> tuple[IO[bytes], int]:
         """The content that the plan saw, or else `ChangedError`, now or while it is read. And its time.
 
         A database that is unlocked now, and has not changed since it was scanned, was scanned between transactions.

@@ -1,4 +1,4 @@
-"""Which device may hold locks on a file.
+"""Which device may hold locks on a file: a mount, or a synced folder while it saves a database.
 
 A small file beside it, whose key follows from the file's own, holds the token of that device. The holder saves it again
 every few seconds. Another takes over once it has itself watched one version for the whole term, so no two clocks are
@@ -7,7 +7,6 @@ ever compared.
 
 import asyncio
 import contextlib
-import errno
 from collections.abc import Callable
 
 from tenfold.client.api.file import File
@@ -16,10 +15,9 @@ from tenfold.client.directory.removing import lease_cap
 from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
+from tenfold.errors import BygoneError, ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
-from tenfold.frontends.mount.clock import now
-from tenfold.frontends.mount.errors import errno_of
 
 TERM_S = 15.0
 _TRUSTED_S = 8.0
@@ -44,15 +42,20 @@ async def _tokens(draft: Draft) -> list[bytes]:
     return [text[at : at + _TOKEN_BYTES] for at in range(0, len(text), _TOKEN_BYTES)]
 
 
+def _is_over_quota(error: TenfoldError) -> bool:
+    refusal = error.__cause__ if isinstance(error, OutcomeUnknownError) else error
+    return isinstance(refusal, RefusedError) and refusal.reason == Reason.OVER_QUOTA
+
+
 class Lease:
-    def __init__(self, grid: Grid, guarded: File, awaited: Callable[[], list[bytes]]) -> None:
+    def __init__(self, grid: Grid, guarded: File, awaited: Callable[[], list[bytes]], now: Callable[[], float]) -> None:
         self.lost = False
         self.rivals: list[bytes] = []
         """While another device has it: that one's token, and the tokens that it waits for."""
         self.undisturbed = False
         """When it was last taken, nobody had had it since this device gave it back."""
         self.given_back: Stat | None = None
-        self._awaited = awaited
+        self._awaited, self._now = awaited, now
         self._host = grid.peers.host
         self.index = guarded.content_cap.index
         """That of the one file whose locks it covers."""
@@ -75,7 +78,7 @@ class Lease:
 
     async def take(self) -> bool:
         """Tries once."""
-        started_at, pays = now(), False
+        started_at, pays = self._now(), False
         expired = self._rival[0] if self._rival and started_at - self._rival[1] > TERM_S else None
 
         async def take(draft: Draft) -> bool:
@@ -98,13 +101,13 @@ class Lease:
                 await self._file.create(b"", None, new_key=False, sections=_OVERDRAFT)
                 took_over = await self._file.edit(take)
             except TenfoldError as error:
-                if not (pays := errno_of(error) == errno.EDQUOT):  # Its owner is past even the overdraft.
+                if not (pays := _is_over_quota(error)):  # Its owner is past even the overdraft.
                     raise
                 took_over = await self._file.edit(take)
         except _Taken as taken:
             self.rivals, self.given_back = taken.tokens, None
             if not self._rival or self._rival[0] != taken.stat:
-                self._rival = taken.stat, now()
+                self._rival = taken.stat, self._now()
             return False
         except BygoneError:
             # Lost disks have hidden who holds it. A token of nobody's has everyone wait a term, and take over.
@@ -118,7 +121,7 @@ class Lease:
 
     async def confirm(self) -> None:
         """Raises unless this device has had the lease without a break."""
-        if not self.lost and now() - self._renewed_at > _TRUSTED_S:
+        if not self.lost and self._now() - self._renewed_at > _TRUSTED_S:
             await self._renew()
         if self.lost:
             raise ConflictError("a lock was lost while this device was away, and another device has used the file")
@@ -136,6 +139,12 @@ class Lease:
             with contextlib.suppress(TenfoldError):
                 self.given_back = await self._file.commit(give_back)
                 self.token = self._new_token()
+
+    def abandon(self) -> None:
+        """If a save may still be on its way. Whoever takes over after the term has that refused."""
+        if self._renewing:
+            self._renewing.cancel()
+            self._renewing = None
 
     async def delete(self) -> None:
         """For a lease whose file turns out to be deleted. Whoever did that may have found no lease to delete."""
@@ -163,7 +172,7 @@ class Lease:
                 raise _Taken(draft.base, tokens)
             await self._write(draft)
 
-        started_at = now()
+        started_at = self._now()
         try:
             await self._file.edit(renew)
             self._renewed_at = max(self._renewed_at, started_at)
