@@ -10,10 +10,11 @@ old `-wal`. If it renamed a directory above it, SQLite skipped its checkpoint, a
 **Fix:** It asks the grid for the side files just before the step. Before a directory's rename it reads all directories under that, and
 asks for the lease of each database that has a side file.
 
-A program that opens the database in the one or two round trips between that check and the step is still parted from its log, which stays
-on the grid. Holding the lease would close that for a file, at a read of every deleted file to see whether it is a database, but not for a
-directory. It was not tried.
+That left a race of a round trip or two, so the folder also holds the lease while it renames or deletes a database. For a directory it
+does not: that would take a read of every file under it, and lock all its databases at once. A log that is begun in that moment moves with its
+database, so nothing is lost, but folders lack its commits until a program on a mount opens the database again.
 
-**Cost:** One more read of the directory for each rename or deletion of a file, shared between steps. One for each directory under a renamed one.
+**Cost:** One more read of the directory for each rename or deletion of a file, shared between steps, and one of the file if its size is a multiple
+of 512. For a database, two small saves of the lease. One read for each directory under a renamed one.
 
-**Test:** `tests/sync/test_databases.py`, `test_one_that_is_opened_there_after_the_plan_keeps_its_log`. The gap is an expected failure beside it.
+**Test:** `tests/sync/test_databases.py`, `test_one_that_is_opened_there_after_the_plan_keeps_its_log` and the next two. That for a directory is expected to fail.

@@ -13,4 +13,4 @@ refused. Asking again after the upload would only have narrowed the race. A data
 **Cost:** Each save of a database takes two more small saves, of the lease, and four more reads. Programs on mounts find it locked meanwhile. After a kill
 during such a save, mounts wait 15 s for that database, and folders up to 75 s.
 
-**Test:** `tests/sync/test_databases.py`, `test_nobody_there_can_begin_a_log_while_it_is_being_sent` and `test_no_database_is_sent_to_where_another_has_left_its_log`.
+**Test:** `tests/sync/test_databases.py`, `test_nobody_there_can_begin_a_log_while_it_is` and `test_no_database_is_sent_to_where_another_has_left_its_log`.

@@ -7,6 +7,7 @@ import pytest
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory
+from tenfold.frontends.sync import steps
 from tenfold.frontends.sync.planner import Do
 from tests.live_grid import wait_for
 from tests.mount.conftest import start_mount  # noqa: F401
@@ -141,36 +142,46 @@ class TestWithAMount:
         mount.stop(), a.once()
         assert rows(a / path) == ["first", "bob"]
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rename does not hold the database's lease")
-    async def test_one_that_is_opened_there_after_the_last_check_keeps_its_log(self, a, on_grid, mount, monkeypatch):
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="renaming a directory holds no database's lease")
+    async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(self, a, on_grid, mount, monkeypatch):
         async def open_and_rename(*arguments, **options):
-            stack.enter_context(connect(mount / "db", "WAL")).execute("INSERT INTO t VALUES ('bob')")
+            stack.enter_context(connect(mount / "d/db", "WAL")).execute("INSERT INTO t VALUES ('bob')")
             return await rename(*arguments, **options)
 
-        make(a, "WAL"), a.shell("mv db new")
+        make(a, "WAL"), a.shell("mkdir d && mv db d"), a.once(), a.shell("mv d e")
         rename = Directory.rename
         monkeypatch.setattr(Directory, "rename", open_and_rename)
         with ExitStack() as stack:
             await a.once_in_process()
-            assert "db" in on_grid() or "db-wal" not in on_grid()
+            assert "e/db-wal" not in on_grid()
 
-    async def test_nobody_there_can_begin_a_log_while_it_is_being_sent(self, a, mount, monkeypatch):
-        async def open_and_replace(*arguments, **options):
+    @pytest.mark.parametrize(
+        ("command", "owner", "method"),
+        [("mv db new", Directory, "rename"), ("rm db", steps, "remove_unless_changed"), ("", File, "replace")],
+        ids=["renamed", "deleted", "saved"],
+    )
+    async def test_nobody_there_can_begin_a_log_while_it_is(
+        self, a, on_grid, mount, monkeypatch, command, owner, method
+    ):
+        async def open_and_change(*arguments, **options):
             with (
                 closing(sqlite3.connect(mount / "db", timeout=0)) as bob,
                 pytest.raises(sqlite3.OperationalError, match="locked"),
             ):
                 bob.execute("INSERT INTO t VALUES ('bob')")
-            return await send(*arguments, **options)
+            return await change(*arguments, **options)
 
-        make(a, "WAL")
+        a.write({"other": b""}), make(a, "WAL")
         with connect(a / "db", "WAL") as ann:
-            ann.execute("INSERT INTO t VALUES ('ann')")
-        send = File.replace
-        monkeypatch.setattr(File, "replace", open_and_replace)
+            ann.execute("SELECT * FROM t" if command else "INSERT INTO t VALUES ('ann')").fetchall()
+        a.shell(command)
+        change = getattr(owner, method)
+        monkeypatch.setattr(owner, method, open_and_change)
         await a.once_in_process()
-        with closing(sqlite3.connect(mount / "db", timeout=0)) as bob:
-            assert bob.execute("SELECT x FROM t").fetchall() == [("first",), ("ann",)]
+        assert on_grid() == a.files()
+        for name in on_grid().keys() - {"other"}:
+            with closing(sqlite3.connect(mount / name, timeout=0)) as bob:
+                assert len(bob.execute("SELECT x FROM t").fetchall()) == (1 if command else 2)
 
     @pytest.mark.parametrize("mode", ["DELETE", "MEMORY"])
     @pytest.mark.parametrize("only_reads", [False, True])

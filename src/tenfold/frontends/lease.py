@@ -1,4 +1,4 @@
-"""Which device may hold locks on a file: a mount, or a synced folder while it saves a database.
+"""Which device may hold locks on a file: a mount, or a synced folder while it changes a database.
 
 A small file beside it, whose key follows from the file's own, holds the token of that device. The holder saves it again
 every few seconds. Another takes over once it has itself watched one version for the whole term, so no two clocks are

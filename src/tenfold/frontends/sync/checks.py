@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
@@ -78,6 +80,15 @@ class Checks:
         if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry):
             raise ChangedError(databases.IN_USE_ELSEWHERE)
 
+    @asynccontextmanager
+    async def kept_idle(self, path: str, entry: Entry) -> AsyncIterator[None]:
+        """Around a change to a database on the grid. No program on a mount begins a log meanwhile."""
+        await self._remote.check_shared(path, entry)
+        async with databases.leased(self._grid, self._grid.file(entry.write_cap)):
+            if await databases.live_log_on_grid(self._grid, self._remote.holder(path), entry.name):
+                raise ChangedError(databases.IN_USE_ELSEWHERE)
+            yield
+
     async def left_out(self, path: str, entry: Entry) -> bool:
         """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
         if not (database := databases.database_of(path)):
@@ -90,10 +101,17 @@ class Checks:
             self._remote.leave_out(path, entry)
         return found
 
-    async def no_log_on_grid(self, path: str, entry: Entry) -> None:
-        """A database that is removed or renamed would be parted from the commits in its log."""
-        if entry.kind is Kind.FILE and await self._remote.has_any(path, databases.side_files_of(entry.name)):
-            await self.idle_on_grid(path, entry)
+    @asynccontextmanager
+    async def no_log_on_grid(self, step: Step, entry: Entry) -> AsyncIterator[None]:
+        """Around a removal or a rename, which would part a database from the commits in its log."""
+        async with AsyncExitStack() as stack:
+            if entry.kind is Kind.FILE:
+                if await self._remote.has_any(step.path, databases.side_files_of(entry.name)):
+                    await self.idle_on_grid(step.path, entry)
+                size = step.synced.local.size if step.synced else 0
+                if await databases.is_leasable(self._grid, entry, size):
+                    await stack.enter_async_context(self.kept_idle(step.path, entry))
+            yield
 
     async def no_log_to_meet(self, path: str) -> None:
         """Before the folder's file at this path is put there on the grid, where a log may be left under its name."""

@@ -36,6 +36,7 @@ _MAGIC = b"SQLite format 3\0"
 _LOGS = {"-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"), "-journal": (bytes.fromhex("d9d505f920a163d7"),)}
 """How each starts while the database needs it. SQLite empties or zeroes a finished one."""
 _SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
+_SMALLEST_PAGE_BYTES = 512
 _LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
 _SHM_LOCK_BYTES = range(120, 129)
 
@@ -127,6 +128,13 @@ async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
     return None
 
 
+async def is_leasable(grid: Grid, entry: Entry, size: int) -> bool:
+    """Whether it is a database that this device can write. The `size` that was synced spares most files a read."""
+    if not (size and size % _SMALLEST_PAGE_BYTES == 0 and isinstance(entry.cap, WriteCap)):
+        return False
+    return await start_on_grid(grid, entry) == _MAGIC
+
+
 async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry) -> bool:
     return await _is_leased(grid, entry) or bool(await live_log_on_grid(grid, holder, entry.name))
 
@@ -161,7 +169,7 @@ async def is_any_leased(grid: Grid, top: Entry) -> bool:
 
 @asynccontextmanager
 async def leased(grid: Grid, file: File) -> AsyncIterator[None]:
-    """Around a save. A program that opened the old version meanwhile would have its log played into the new one."""
+    """Raises `ChangedError` if another device has the lease."""
     await file.stat()  # A link may lead through a pointer.
     lease, deadline = Lease(grid, file, list, system.now), system.now() + 2 * TERM_S
     while not await lease.take():

@@ -73,9 +73,9 @@ class Steps:
             Do.FETCH: self._fetch,
             Do.ADD_REMOTE: self._add_remote,
             Do.ADD_LOCAL: self._add_local,
-            Do.REMOVE_REMOTE: self._remove_remote,
+            Do.REMOVE_REMOTE: partial(self._with_its_log, self._remove_remote),
             Do.REMOVE_LOCAL: self._remove_local,
-            Do.MOVE_REMOTE: self._move_remote,
+            Do.MOVE_REMOTE: partial(self._with_its_log, self._move_remote),
             Do.MOVE_LOCAL: self._move_local,
             Do.MOVE_RECORD: self._move_record,
             Do.MOVE_ASIDE: self._move_aside,
@@ -115,10 +115,7 @@ class Steps:
             if databases.may_be_database(databases.start_of(place)):
                 await self._check.idle_on_grid(step.path, entry)
             if databases.is_database(place):
-                await self._remote.check_shared(step.path, entry)
-                await stack.enter_async_context(databases.leased(self._grid, file))
-                if await databases.live_log_on_grid(self._grid, self._remote.holder(step.path), entry.name):
-                    raise ChangedError(databases.IN_USE_ELSEWHERE)
+                await stack.enter_async_context(self._check.kept_idle(step.path, entry))
             if self._remote.is_hard_linked(entry):
                 return await self._send_apart(step, entry, data, mtime_ns)
             if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):
@@ -233,11 +230,15 @@ class Steps:
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
         self._record.put_times({step.path: Times(mtime_ns if step.local.kind is Kind.FILE else None, mtime_ns)})
 
-    async def _remove_remote(self, step: Step) -> None:
+    async def _with_its_log(self, change: Callable[[Step, Entry], Awaitable[None]], step: Step) -> None:
         assert step.remote
-        entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        async with self._check.no_log_on_grid(step, entry := self._remote.entry(step.path, step.remote)):
+            await change(step, entry)
+
+    async def _remove_remote(self, step: Step, entry: Entry) -> None:
+        assert step.remote
+        holder = self._remote.holder(step.path)
         await self._check.only_name(parent_of(step.path))
-        await self._check.no_log_on_grid(step.path, entry)
         await self._remote.check_shared(step.path, entry)
         with self._remote.changing(holder), self._remote.doubting(step.remote.identity):
             now = await holder.get(entry.name)
@@ -253,14 +254,13 @@ class Steps:
                     await holder.remove(entry.name, seen=entry)
         self._record.put({step.path: None})
 
-    async def _move_remote(self, step: Step) -> None:
+    async def _move_remote(self, step: Step, entry: Entry) -> None:
         assert step.remote
-        entry, name = self._remote.entry(step.path, step.remote), os.path.basename(self._local.on_disk(step.to))
+        name = os.path.basename(self._local.on_disk(step.to))
         source, target = self._remote.holder(step.path), self._remote.holder(step.to)
         trail = (self._grid.path(self._remote.top) / parent_of(step.to)).trail
         ends = {step.path: entry, parent_of(step.to): self._remote.entries[parent_of(step.to)]}
         await self._check.none_locked_on_grid(entry)
-        await self._check.no_log_on_grid(step.path, entry)
         await self._check.no_log_to_meet(step.to)
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
