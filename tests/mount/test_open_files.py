@@ -229,6 +229,26 @@ def test_a_time_is_set_although_another_device_has_saved_since_the_file_was_open
     assert (root / "file").info().mtime_ns == 5
 
 
+@pytest.mark.parametrize("change", ["switched", "now a directory", "in a swapped directory"])
+def test_an_open_goes_by_a_symlink_as_it_is_now(here, root, change):
+    for name in ("old", "new", "site", "next"):
+        (root / name).mkdir()
+    old, new = ((root / name / "file").create(b"x") for name in ("old", "new"))
+    (link := root / "site/current").symlink("../old")
+    (root / "next/current").symlink("../new")
+    assert (here / "site/current/file").read_bytes() == b"x"
+    if change == "switched":
+        (root / "next/current").rename(link)
+    elif change == "now a directory":
+        link.remove()
+        (root / "new").rename(link)
+    else:
+        (root / "site").rename(root / "last")
+        (root / "next").rename(root / "site")
+    (here / "site/current/file").write_bytes(b"written")
+    assert (old.read(), new.read()) == (b"x", b"written")
+
+
 def test_a_file_can_be_written_while_a_link_that_may_only_read_it_is_open(here, grid, root):
     stored = (root / "file").create(b"old")
     (root / "link").link(grid.path(stored.cap.read_cap()))

@@ -221,6 +221,15 @@ class Nodes:
         if self.turns_back(folder, caller):
             raise os_error(errno.ESTALE)
 
+    async def target_of(self, link: Node, caller: int) -> str:
+        """Asks the grid, since no later step of a path can tell that it was reached through an outdated symlink."""
+        if link.entry.kind is not Kind.SYMLINK or link.removed or not (parent := link.parent):
+            return link.target
+        named, _ = await asyncio.gather(self.find(parent, link.entry.name), self.ask_about_path(parent))
+        if self.turns_back(parent, caller) or not named or named.kind is not Kind.SYMLINK:
+            raise os_error(errno.ESTALE)
+        return named.target
+
     async def _is_at_path(self, folder: Node, name: str) -> bool:
         names = [above.entry.name for above in folder.upwards()][-2::-1]
         return bool(await GridPath(self.grid, self.root.cap, (*names, name)).find())

@@ -107,7 +107,7 @@ class Operations:
         return await self.getattr(request)
 
     async def readlink(self, request: Request) -> Reply:
-        return self._nodes[request.node].target.encode()
+        return (await self._nodes.target_of(self._nodes[request.node], request.caller)).encode()
 
     async def symlink(self, request: Request) -> Reply:
         name, target = _texts(request.body)
