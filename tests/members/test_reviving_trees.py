@@ -8,7 +8,7 @@ import pytest
 
 from tenfold import connect, connect_blocking
 from tenfold.cli import reviving
-from tenfold.client.directory.belongings import visit_parts
+from tenfold.client.directory.belongings import LEASE, visit_parts
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.recounting import name_arrivals
 from tenfold.client.directory.register import Register
@@ -16,6 +16,7 @@ from tenfold.client.directory.removing import change_log_cap, lease_cap
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
 from tenfold.errors import BygoneError, UnavailableError, UnvouchedError
+from tenfold.format.caps import parse_cap
 from tests.live_grid import wait_for
 from tests.members.household import Household, cut_off
 
@@ -65,6 +66,23 @@ def test_leases_and_change_logs_are_checked_and_revived(make_grid):
     assert bygone() == {". (its change log)", "f (its lock)"}
     cli("revive", "-r", "home:")
     assert not bygone()
+
+
+def test_a_lease_that_was_never_made_has_its_group_begin_anew(make_grid):
+    """On a large grid, nothing else of the tree may be in that group."""
+
+    async def revive_lease():
+        async with connect(grid.home) as device:
+            assert not await reviving._if_made(device, lease, LEASE)
+            with pytest.raises(UnvouchedError):
+                await device.file(lease).stat()
+
+    grid = make_grid()
+    lease = lease_cap(parse_cap(grid.cli("put", "-", stdin=b"text").text))
+    grid.kill(*range(7))
+    grid.wipe(*range(7))
+    grid.start(*range(7))
+    asyncio.run(revive_lease())
 
 
 def test_trashes_and_registers_are_revived_and_so_are_the_directories_on_a_path(make_grid):

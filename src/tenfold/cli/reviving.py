@@ -12,7 +12,7 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.missing_trash import begin_anew
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.recounting import name_arrivals
-from tenfold.client.directory.remnants import begin_unmade, raise_if_absent, revive_empty, revive_or_begin
+from tenfold.client.directory.remnants import begin_unmade, has_remnants, raise_if_absent, revive_empty, revive_or_begin
 from tenfold.errors import BadInputError, BygoneError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
@@ -92,7 +92,8 @@ async def _if_made(grid: Grid, cap: Cap, role: str = "") -> bool:
     except NotFoundError:
         return False
     except UnavailableError as error:
-        if role in _ANEW and not isinstance(error, BygoneError):  # It must not be made if it never was.
+        # It must not be made if it never was.
+        if role in _ANEW and not (isinstance(error, BygoneError) or await has_remnants(grid, cap)):
             return False
     with suppress(NotFoundError):  # What is left of it may be its deletion.
         try:

@@ -5,9 +5,10 @@ from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.session import Session
 from tenfold.client.read.rot import check_lost
-from tenfold.errors import NotFoundError, UnavailableError, UnvouchedError
+from tenfold.errors import BygoneError, NotFoundError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.protocol.wire.group_messages import Reopen
 
 
 async def revive_empty(session: Session, directory: Cap) -> bool:
@@ -38,6 +39,18 @@ async def begin_unmade(session: Session, entry: Entry) -> bool:
             return await making(lambda sections: file.create(b"", None, new_key=False, sections=sections))
         except UnavailableError:
             pass  # What is left of it is revived like any file.
+    return False
+
+
+async def has_remnants(session: Session, cap: Cap) -> bool:
+    """For a file that is unavailable. A group that has lost its disks can tell only in a new era, which this begins."""
+    peers = session.peers
+    for link in peers.links_to(peers.groups.view(cap.index).bidders):
+        link.send(Reopen(cap.index), lambda reply: None)
+    try:
+        await session.file(cap).own_header()
+    except UnavailableError as error:
+        return isinstance(error, BygoneError)
     return False
 
 
