@@ -1,12 +1,15 @@
 """Members who sign and send whatever costs the servers, or other members, most."""
 
 import asyncio
+from unittest import mock
 
 from tenfold.format import tree
+from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES, RECORD_BYTES
 from tenfold.format.deed import Role
 from tenfold.format.statements import MAX_EDITORS, Claim, Header
-from tenfold.protocol.wire.messages import Done, Fetch, Part, Pin, Propose, Withdraw
+from tenfold.protocol.wire.messages import Done, Fetch, Part, Pin, Propose, Refused, Withdraw
+from tenfold.server.serving import writes
 from tests.operations.test_quotas import set_quota
 from tests.simulation.by_hand import Draft, Hand
 from tests.simulation.machines import SimDevice
@@ -101,3 +104,20 @@ async def test_a_member_keeps_only_so_much_superseded_data_pinned(world):
         kept = [bool((await hand.ask(server, pin)).shares) for pin in pins[:-1]]
         assert (await reader.ask(server, pins[-1])).shares
     assert kept == [True] * 4 + [False] * 2
+
+
+@simulated(converges=False)
+async def test_only_claims_that_no_version_follows_are_rationed(world):
+    """Unsharing begins the copy of each file with a claim."""
+
+    def new_cap():
+        return WriteCap(world.random.randbytes(32))
+
+    device = world.device()
+    hand = Hand(world, await device.create(b"text"))
+    with mock.patch.object(writes, "_BLIND_CLAIMS", 8):
+        for _ in range(40):
+            assert await device.run(device.grid.file(new_cap()).create(b"", None, new_key=False))
+        claims = [Claim.sign(new_cap().signer, 1, bytes(8)) for _ in range(12)]
+        replies = [await hand.ask(hand.holders[0], Propose(0, claim.raw, 0)) for claim in claims]
+    assert [isinstance(reply, Refused) for reply in replies] == [False] * 8 + [True] * 4

@@ -48,7 +48,10 @@ _OWN_NUMBERS = 256
 """A version so little above a late write is its writer's own, since a rival's number follows the clock."""
 _BLIND_CLAIMS = 1024
 _BLIND_CLAIM_S = 10.0
-"""A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often."""
+"""A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often.
+
+One is given back when the member stores a version of that file, which needs no claim and has limits of its own.
+"""
 
 
 def _hashed(request: Write) -> tuple[list[Run], list[Span], dict[Node, bytes]]:
@@ -77,6 +80,8 @@ class Writes:
         self._turns = Turns()
         self._bases = Bases(shares, admit)
         self._blind_until: dict[bytes, float] = {}
+        self._blind_on: dict[bytes, dict[bytes, None]] = {}
+        """By member, the indexes of the latest such claims."""
 
     async def propose(self, peer: Connection, request: Propose) -> Report:
         claim = Claim.expect(self._shares.peers.verified(request.claim))
@@ -86,7 +91,7 @@ class Writes:
         self._shares.notices.settle(index)
         state = await self._store.load(index)
         if not (state.copies or state.doubts or state.claim):
-            self._allow_blind_claim(peer.admission.key)
+            self._allow_blind_claim(peer.admission.key, index)
         granted = accept.may_grant(state, claim) and (not request.ahead or is_at_rest(state, claim))
         # A claim gets one turn. Any reader can see the claim that is held, and could take turns with it for ever.
         if granted and state.claim != claim:
@@ -128,6 +133,8 @@ class Writes:
             else:
                 rule = await self._rule_for(peer, request, header, state)
             before, state = await shares.change(index, rule)
+            if state.copies:
+                self._give_back_blind_claim(peer.admission.key, index)
             standing = self._standing(index, request.stamp)
             # The disk that this one stands in for is told nothing of earlier eras.
             is_in_reach = eras.reaches_back(standing, header.sequence)
@@ -323,9 +330,17 @@ class Writes:
             self.uploads.end(sender, staging.header, staging.share)
             raise
 
-    def _allow_blind_claim(self, member: bytes) -> None:
+    def _allow_blind_claim(self, member: bytes, index: bytes) -> None:
         now = self._now()
         until = max(self._blind_until.get(member, now), now) + _BLIND_CLAIM_S
         if until > now + _BLIND_CLAIMS * _BLIND_CLAIM_S:
             raise Refusal(Reason.BUSY, "too many claims on files that this server does not have")
         self._blind_until[member] = until
+        (indexes := self._blind_on.setdefault(member, {}))[index] = None
+        if len(indexes) > _BLIND_CLAIMS:
+            del indexes[next(iter(indexes))]
+
+    def _give_back_blind_claim(self, member: bytes, index: bytes) -> None:
+        if index in (indexes := self._blind_on.get(member, {})):
+            del indexes[index]
+            self._blind_until[member] -= _BLIND_CLAIM_S
