@@ -3,16 +3,23 @@
 import errno
 import fcntl
 import os
+import shutil
 import sqlite3
 import subprocess
 import sys
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
-from tenfold.frontends.sync import replaced
-from tenfold.frontends.sync.content import ChangedError, digest_of
+from tenfold import Kind
+from tenfold.frontends.sync import folder, replaced
+from tenfold.frontends.sync.content import ChangedError, digest_of, stamp_of
+from tenfold.frontends.sync.trees import Local
+from tests.live_grid import wait_for
 from tests.sync.test_databases import make, rows
+
+COMMIT = """import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript("INSERT INTO t VALUES ('mine')")"""
 
 
 @pytest.fixture
@@ -95,3 +102,32 @@ def test_a_directory_is_not_renamed_under_a_transaction(a, root):
         database.execute("COMMIT")
     a.once()
     assert rows(a / "e/deep/db") == ["mine"]
+
+
+@pytest.mark.parametrize("how", ["replaced", "removed", "renamed", "set aside"])
+def test_a_database_that_is_opened_just_as_it_loses_its_name_keeps_it(a, monkeypatch, how):
+    def opening_first(rename):
+        def late(source, target):
+            if not programs and place in map(str, (source, target)):
+                programs.append(subprocess.Popen([sys.executable, "-c", COMMIT, place]))
+                wait_for(lambda: programs[0].poll() is not None or is_awaited(place))
+            return rename(source, target)
+
+        return late
+
+    make(a, "WAL")
+    place, programs = str(a / "db"), []
+    for owner, name in (os, "rename"), (folder, "exchange"), (folder, "rename_new"):
+        monkeypatch.setattr(owner, name, opening_first(getattr(owner, name)))
+    with closing(folder.Folder(a.top, a.home)) as opened, pytest.raises(ChangedError):
+        seen, incoming = Local(Kind.FILE, stamp=stamp_of(os.lstat(place))), shutil.copy(place, opened.new_incoming())
+        if how in ("replaced", "removed"):
+            opened.replace(place, seen, incoming if how == "replaced" else None)
+        else:
+            opened.add(place, str(a / "new")) if how == "renamed" else opened.set_aside(place)
+    assert programs[0].wait() == 0 and a.files().keys() == {"db"} and rows(place) == ["first", "mine"]
+
+
+def is_awaited(place):
+    leases = Path("/proc/locks").read_text().splitlines()
+    return any("BREAKING" in line and f":{os.stat(place).st_ino} " in line for line in leases)

@@ -12,7 +12,8 @@ import re
 import socket
 import sys
 import time
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from tenfold.base import system
@@ -24,7 +25,7 @@ from tenfold.frontends.sync.copies import MissingError, Origin, check_not_bare
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.record import RECORD_FILE, Record
 from tenfold.frontends.sync.replaced import Replaced
-from tenfold.frontends.sync.system import exchange, is_open_for_writing, rename_new
+from tenfold.frontends.sync.system import exchange, holding_off_writers, is_open_for_writing, rename_new
 from tenfold.frontends.sync.trees import Local
 
 LOCK_FILE = "lock"
@@ -92,7 +93,7 @@ class Folder:
         databases.check_no_stray_log(place)
         if source != place and source.lower() == place.lower() and not _is_listed(place):
             return os.rename(source, place)  # On a disk that ignores case, it has the new name already.
-        rename_new(source, place)
+        self._rename(source, place)
 
     def replace(self, place: str, seen: Local, incoming: str | None = None, digest: bytes = b"") -> None:
         """Removes the file that was `seen`, and puts the `incoming` one with this digest in its place."""
@@ -100,10 +101,13 @@ class Folder:
         kept = self.replaced.place_for(place, [seen.content, digest] if incoming else [seen.content])
         if incoming:
             os.rename(incoming, kept)
-            if exchange(str(kept), place):
-                return
+            with self._watching_database(place) as is_opened:
+                if exchange(str(kept), place):
+                    if is_opened() and exchange(str(kept), place):
+                        raise ChangedError(databases.IN_USE)
+                    return
             os.rename(kept, incoming)
-        os.rename(place, kept)
+        self._rename(place, str(kept))
         if incoming:
             rename_new(incoming, place)
 
@@ -112,9 +116,34 @@ class Folder:
         directory, name = os.path.split(place or source)
         for number in itertools.count(1):
             with suppress(FileExistsError):
-                rename_new(source, target := os.path.join(directory, conflict_name(name, number)))
+                self._rename(source, target := os.path.join(directory, conflict_name(name, number)))
                 break
         return target
+
+    def _rename(self, source: str, target: str) -> None:
+        with self._watching_database(source) as is_opened:
+            rename_new(source, target)
+            if is_opened():
+                rename_new(target, source)
+                raise ChangedError(databases.IN_USE)
+
+    @contextmanager
+    def _watching_database(self, place: str) -> Iterator[Callable[[], bool]]:
+        """Around a change of its name. Gives a test for whether a program has just opened it, and is held up.
+
+        It must then get its name back, since that program will look for its log under that.
+        """
+        with ExitStack() as stack:
+            is_opened: Callable[[], bool] = bool
+            if databases.is_database(place):
+                try:
+                    is_opened = stack.enter_context(holding_off_writers(place)) if self._tells_writers else is_opened
+                except BlockingIOError:
+                    raise ChangedError(databases.IN_USE) from None
+                except PermissionError:  # It is another user's.
+                    pass
+                self.check_no_database_in_use(place)
+            yield is_opened
 
 
 def conflict_name(name: str, number: int = 1) -> str:

@@ -8,7 +8,7 @@ import signal
 import struct
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -119,17 +119,29 @@ def is_open_for_writing(path: str) -> bool | None:
 
     Windows itself refuses to rename such a file, and macOS never says.
     """
+    try:
+        with holding_off_writers(path):
+            return False
+    except OSError as error:
+        return isinstance(error, BlockingIOError) or None
+
+
+@contextmanager
+def holding_off_writers(path: str) -> Iterator[Callable[[], bool]]:
+    """On Linux, a program that opens the file for writing waits until the end. Gives a test for whether one does.
+
+    Raises `BlockingIOError` if one has it open already.
+    """
     if sys.platform == "linux":
         import fcntl
 
-        try:
-            with open_file(path, buffering=0) as file:
-                # A program that opens the file during the lease causes a signal. The usual one would end this process.
-                fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        except OSError as error:
-            return isinstance(error, BlockingIOError) or None
-    return False
+        with open_file(path, buffering=0) as file:
+            # A program that opens the file during the lease causes a signal. The usual one would end this process.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            yield lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_UNLCK
+    else:
+        yield lambda: False
 
 
 def uptime_s() -> float:
