@@ -17,8 +17,11 @@ That trash is still on its users' lists, so `tidy` could hang it into `home:`. B
 colleague has removed with 0.4.0 or later, under a parent that this member cannot reach. `trash empty home:` would then destroy what the
 colleague can still restore. So it gets no name.
 
-**Fix:** `tidy` prints the cap of such a trash, and changes nothing. `ls` shows what is in it, and `mv` takes that out, as a restore would.
+**Fix:** `tidy` prints the read cap of such a trash, and changes nothing. `ls` shows what is in it, and `cp -r` copies that out.
 `trash restore` cannot find it, since 0.3.0 leaves nothing that says which path it had.
+
+**A first fix did harm.** It printed the write cap and advised `mv`. An independent tester of the fix moved out a directory that had been removed from the
+bottom up. That is a listed trash itself, so its files gave way to the next save at a full quota, under their new names.
 
 **Test:** `tests/members/test_trash_commands.py`, `test_tidy_leads_to_a_trash_whose_directory_has_gone_without_it`.
 `test_a_trash_keeps_its_path_when_0_3_0_deletes_its_directory`, in `test_known_limits.py`, is expected to fail.

@@ -198,8 +198,10 @@ def test_tidy_leads_to_a_trash_whose_directory_has_gone_without_it(shared_grid, 
     if by_old_release:
         asyncio.run(remove_as_0_3_0())
         trash = member("tidy").text.split()[0]
-        member("mv", f"{trash}/{member('ls', trash).text}", "home:f")
+        removed = f"{trash}/{member('ls', trash).text}"
+        assert member("mv", removed, "home:f", code=None).returncode  # What is moved out could still be a trash.
+        member("cp", removed, "home:f")
         assert member("get", "home:f").text == "text"
     else:
         member("rm", "home:d")
-    assert not member("tidy").text
+        assert not member("tidy").text

@@ -69,8 +69,9 @@ async def _tidy(grid: Grid, arguments: argparse.Namespace) -> None:
         print(f"{shown(seen[cap])} had dropped out of its tree; {now}", flush=True)
     reach = await grid.trash.expire_everywhere()
     for cap in await grid.trash.cut_off(reach):
-        advice = "until that expires, 'ls' shows it and 'mv' takes it out"
-        print(f"{cap} has what was removed from a directory that is gone; {advice}", flush=True)
+        # Only the read cap: a removed directory that was moved out would still be a listed trash, and expire.
+        advice = "until that expires, 'ls' shows it and 'cp -r' copies it out"
+        print(f"{cap.read_cap()} has what was removed from a directory that is gone; {advice}", flush=True)
     in_use = {cap.index for item in reach.items for cap in item.entry.caps} | (reach.aliases or set())
     async for cap in unprinted_caps(grid, in_use):
         advice = "look at it, and remove it only if nobody uses it"
