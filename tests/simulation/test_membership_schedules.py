@@ -268,6 +268,7 @@ async def a_claim_hides_behind_an_unsaved_version(world):
 
 NO_POLL = edit("peers.groups:Groups.confirm", "if self.are_poll(index, slots, view, spare):", "if True:")
 ANY_STAMP = edit("protocol.file.witnesses:Witnesses.add", "setdefault(standing.stamp,", "setdefault(0,")
+NEVER_OUTBID = swap("protocol.file.witnesses.Witnesses.are_outbid", lambda *_: False)
 NO_JOIN = edit("server.membership.seat:Seat.restate", "witness = ", "witness = self.slot != NO_SLOT or ")
 
 SCHEDULES = [
@@ -282,7 +283,7 @@ SCHEDULES = [
         edit("protocol.membership.refutation:configurations", "return found", "return found[:1]"),
     ),
     (paused_holders_wake_after_being_replaced, 14, NO_POLL),
-    (a_stand_in_joins_between_acknowledgements, 14, ANY_STAMP),
+    (a_stand_in_joins_between_acknowledgements, 14, together(ANY_STAMP, NEVER_OUTBID)),
     (an_acknowledgement_is_lost_with_a_disk, 10, ANY_STAMP),
     (six_replaced_holders_return_with_a_rolled_back_seventh, 21, NO_JOIN),
     (

@@ -18,7 +18,7 @@ CAUGHT_BY = {
     "free-for-incomplete": ("a saved chunk given up", "miss_edits_in_turn"),
     "skip-unsaved-base": ("a chunk saved on too few", "miss_edits_in_turn"),
     "accept-older": ("sequence lowered", None),
-    "acknowledge-when-overtaken": ("edit not applied exactly once", None),
+    "acknowledge-when-overtaken": ("edit not applied exactly once", "pause"),
     "retry-applies-again": ("edit not applied exactly once", None),
     "unknown-called-failed": ("wrong data", None),
     "refusals-are-final": ("edit not applied exactly once", "run_out_of_room"),
