@@ -182,3 +182,26 @@ def test_an_archive_whose_member_fails_halfway_is_not_saved(fs, path, shared_gri
     del file
     gc.collect()
     assert fs.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("mode", ["wt", "wb"])
+def test_a_cached_file_whose_block_fails_is_not_saved(fs, path, shared_grid, cache, mode):  # noqa: F811
+    opener = fsspec.open(f"{cache}::tenfold://{path}", mode, tenfold={"home": str(shared_grid.home)})
+    for block, half in ((lambda: opener, text_for(mode)), (lambda: opener.fs.open(path, "wb"), b"half")):
+        with pytest.raises(KeyError), block() as file:
+            file.write(half)
+            raise KeyError
+        assert (fs.cat(path), opener.fs.cat(path)) == (b"old", b"old")
+    with opener as file:
+        file.write(text_for(mode))
+    assert fs.cat(path) == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the end of a `with` block tells it of a failure")
+def test_a_cached_file_that_is_closed_during_a_failure_is_not_saved(fs, path):  # noqa: F811
+    cached = fsspec.filesystem("simplecache", fs=fs)
+    with pytest.raises(KeyError), contextlib.closing(cached.open(path, "wb")) as file:
+        file.write(b"half")
+        raise KeyError
+    assert fs.cat(path) == b"old"

@@ -208,7 +208,7 @@ class Replacement(io.BufferedIOBase):
         if self.closed:
             return
         failure = sys.exception()
-        if failure and failure is not self._earlier_exception and not _is_orderly(failure):
+        if failure and failure is not self._earlier_exception and not is_orderly(failure):
             self.discard()
             failure.add_note("The tenfold:// file that was being written has not been saved.")
             raise failure  # It is on its way up anyway, unless a handler is closing the file and must not miss this.
@@ -228,5 +228,5 @@ def close_after(failure: BaseException | None, close: Callable[[], object]) -> N
         close()
 
 
-def _is_orderly(exception: BaseException) -> bool:
+def is_orderly(exception: BaseException) -> bool:
     return isinstance(exception, GeneratorExit) or (isinstance(exception, SystemExit) and not exception.code)

@@ -4,17 +4,19 @@ They are not a file system's to override. Each does for other file systems what 
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
 from fsspec.compression import compr, register_compression
 from fsspec.core import OpenFile
+from fsspec.implementations.cached import LocalTempFile
 from fsspec.mapping import FSMap
 
-from tenfold.frontends.fsspec.archives import adapt_archives
+from tenfold.frontends.fsspec.archives import adapt_archives, ours_behind
 from tenfold.frontends.fsspec.closing import closed_at_exit, is_ours
 from tenfold.frontends.fsspec.writing import Compressing
-from tenfold.frontends.streams import close_after
+from tenfold.frontends.streams import close_after, is_orderly
 
 _WRITING = ("w", "x", "a")
 
@@ -35,9 +37,25 @@ def close_through_compressors() -> None:
             register_compression(name, _Compression(plain), [], force=True)
 
 
+@contextmanager
+def _unless_failed(file: object, failure: BaseException | None) -> Iterator[None]:
+    """Around the end of a `with` block. A cache would send what its file has so far, and keep that for readers."""
+    is_sent = isinstance(file, LocalTempFile) and file.autocommit and not file.closed and ours_behind(file.fs)
+    cached: Any = file
+    if not (is_sent and cached.mode[0] in "wx" and failure and not is_orderly(failure)):
+        yield
+        return
+    cached.autocommit = False
+    try:
+        yield
+    finally:
+        with suppress(FileNotFoundError):
+            cached.discard()
+
+
 @functools.cache
 def adapt_classes() -> None:
-    plain_clear, plain_exit = FSMap.clear, OpenFile.__exit__
+    plain_clear, plain_exit, plain_cached_exit = FSMap.clear, OpenFile.__exit__, LocalTempFile.__exit__
 
     @functools.wraps(plain_clear)
     def clear(mapping: FSMap) -> None:
@@ -53,10 +71,16 @@ def adapt_classes() -> None:
 
     def leave(opener: OpenFile, *raised: Any) -> None:
         """A failure must reach the file below."""
+        failure = raised[1] if raised else None
         if any(map(is_ours, opener.fobjects)):
-            close_after(raised[1] if raised else None, opener.close)
-        else:
+            close_after(failure, opener.close)
+            return
+        with _unless_failed(next(iter(opener.fobjects), None), failure):
             plain_exit(opener, *raised)
 
-    FSMap.clear, OpenFile.__exit__ = clear, leave
+    def leave_cached(file: LocalTempFile, *raised: Any) -> None:
+        with _unless_failed(file, raised[1]):
+            plain_cached_exit(file, *raised)
+
+    FSMap.clear, OpenFile.__exit__, LocalTempFile.__exit__ = clear, leave, leave_cached
     adapt_archives(closed_at_exit)

@@ -102,7 +102,11 @@ def _members_of(system: object) -> _Members | None:
 
 def _system_under(archive: ZipFileSystem) -> Any:
     """Ours, if the archive was given a file's address, perhaps behind a cache, and not an open file."""
-    system = archive.of.fs if isinstance(archive.of, OpenFile) else None
+    return ours_behind(archive.of.fs) if isinstance(archive.of, OpenFile) else None
+
+
+def ours_behind(system: Any) -> Any:
+    """Our file system, if it is this one or lies behind its caches."""
     while system and system.protocol != "tenfold":
         system = getattr(system, "fs", None)
     return system
