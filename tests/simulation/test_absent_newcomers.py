@@ -105,6 +105,19 @@ async def test_they_save_again_once_one_of_the_four_has_started_or_is_revoked_to
     await (await world.device().open(file.cap)).append(b"!")
 
 
+@simulated(group_bits=0)
+async def test_a_holder_that_stops_does_not_bring_in_a_council_whose_saves_need_all_ten(world):
+    file, _ = await stored_everywhere(world, b"minutes")
+    for server in (await admit_without_starting(world, 11))[:4]:
+        server.start()
+    await asyncio.sleep(90)
+    next(server for server in world.holders(file) if server in world.servers[:10]).kill()
+    for _ in range(10):
+        await asyncio.sleep(15)
+        await file.append(b"!")
+    assert council_sizes(world, file) == {10}
+
+
 @simulated(group_bits=0, converges=False)
 async def test_endorsers_refuse_a_hand_over_that_an_older_release_would_begin(world):
     file, holders = await stored_everywhere(world, b"minutes")

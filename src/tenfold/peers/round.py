@@ -18,7 +18,7 @@ from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
 from tenfold.protocol.file.accounting import over_quota_numbers
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.file.witnesses import Witnesses
-from tenfold.protocol.membership.quorum import poll_size
+from tenfold.protocol.membership.quorum import save_size
 from tenfold.protocol.wire.messages import Look, Message, Refused, Stored
 
 _LASTING_REFUSALS = {
@@ -197,7 +197,7 @@ class Round(Witnesses):
     def too_few_to_save(self, what: str = "too few servers answered") -> UnavailableError:
         """Above ten servers, seven holders are not all that a save needs."""
         council = self.peers.groups.largest_council(self.index)
-        if (needed := poll_size(council) + LIARS) > WRITE_QUORUM:
+        if (needed := save_size(council)) > WRITE_QUORUM:
             what += (
                 f"; a save needs all ten of the file's holders, or else seven of them and in all {needed} of the"
                 f" {len(council.members)} servers that look after it. 'tenfold doctor' names those that are missing"

@@ -15,7 +15,7 @@ A server that has not caught up since it started may be running on an old disk. 
 
 from collections.abc import Collection, Container, Iterable, Mapping
 
-from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory
@@ -38,8 +38,8 @@ def poll_size(council: Council) -> int:
 
 
 def save_size(council: Council) -> int:
-    """How many must be up for saves to go on: a poll with three to spare, or enough to fill all ten slots."""
-    return min(poll_size(council) + LIARS, max(TOTAL_SHARES, majority(council)))
+    """How many must be up for saves to go on: a poll with three to spare, since a holder may be among those down."""
+    return poll_size(council) + LIARS
 
 
 def is_robust(council: Council, staying: Container[bytes]) -> bool:
