@@ -2,6 +2,9 @@
 
 import json
 
+import pytest
+
+from tenfold import connect_blocking
 from tenfold.config.device import load_device
 from tenfold.grid import ports
 from tests.live_grid import tenfold, wait_for
@@ -42,3 +45,29 @@ def test_a_device_remembers_where_servers_have_moved_and_so_does_a_new_recovery_
         move(grid, number, f"127.0.0.1:{port}")
     tenfold("join", grid.cli("recovery-code").text, "--home", tmp_path / "laptop")
     assert tenfold("get", "home:diary", "--home", tmp_path / "laptop").text == "diary"
+
+
+def relist(grid, addresses):
+    """All move at once, and the keeper publishes their addresses from the grid's device."""
+    cooperative = grid.folder / "cooperative"
+    for number, (server, new) in enumerate(zip(grid.servers, addresses, strict=True)):
+        settings = grid.settings_folder(number) / "server.conf"
+        settings.write_text(settings.read_text().replace(server.address, new))
+        grid.cli("coop", "change", f"server-{number}", "--address", new, "--dir", cooperative)
+    grid.restart(*range(10))
+    grid.cli("publish", cooperative / "roster")
+
+
+@pytest.mark.parametrize("in_a_roster", [False, True])
+def test_an_idle_program_finds_the_servers_that_its_devices_folder_has_learnt_of(make_grid, in_a_roster):
+    grid = make_grid()
+    addresses = [f"127.0.0.1:{port}" for port in ports.reserve_new(grid.folder, 10)]
+    with connect_blocking(grid.home) as program:
+        diary = program.create(b"diary")
+        if in_a_roster:
+            relist(grid, addresses)
+        else:
+            for number, new in enumerate(addresses):
+                move(grid, number, new)
+        diary.append(b"!")
+        assert diary.read() == b"diary!"

@@ -8,10 +8,12 @@ import msgspec
 
 from tenfold.config.keys import ROSTER_FILE, Keys, create_keys, keep_roster, read_keys, read_roster
 from tenfold.config.private import locked, write_private
+from tenfold.config.text import read_bounded
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.deed import Role
 from tenfold.protocol.membership.addresses import AddressBook, Move
 from tenfold.protocol.membership.roster import Identity, Roster
+from tenfold.protocol.wire.group_messages import News
 
 MOVES_FILE = "moves"
 
@@ -35,6 +37,10 @@ class Device(msgspec.Struct, frozen=True):
         book = AddressBook(self.roster, self.roster_raw)
         book.take_moves(self.moves())
         return book
+
+    def news(self) -> News:
+        """What its folder has now, unchecked."""
+        return News(roster=read_bounded(self.path / ROSTER_FILE), moves=tuple(self.moves()))
 
     def keep(self, book: AddressBook) -> None:
         """Otherwise it would find no server once all had moved. A read-only folder only means asking again."""

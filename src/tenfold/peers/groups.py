@@ -19,6 +19,7 @@ from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, View
+from tenfold.protocol.wire.group_messages import News
 
 MAX_ROSTERS = 3
 """How many newer rosters one refresh follows."""
@@ -37,6 +38,8 @@ class Holders(NamedTuple):
 class Groups:
     def __init__(self, host: Host, links: Links, roster: Roster, roster_raw: bytes = b"") -> None:
         self.on_news: Callable[[AddressBook], object] = lambda book: None
+        self.kept_news: Callable[[], News] | None = None
+        """What the device's other programs have heard. All the servers that this one knows may be gone."""
         self.book = AddressBook(roster, roster_raw)
         self._contacts = Contacts(host, links, self.book, self._on_news)
         self._bits = roster.placement.bits
@@ -195,6 +198,9 @@ class Groups:
                 await self._contacts.settle_news(POLL_TIMEOUT_S)
             if polled and known is self._of(index):
                 return known
+            if not polled and self.kept_news:
+                with suppress(OSError, Refusal, TenfoldError):
+                    self._contacts.take(self.kept_news())
             if news == (self.roster.serial, self.book.digest):
                 break
         return None

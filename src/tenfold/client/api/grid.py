@@ -137,6 +137,7 @@ async def connect(
     )
     grid.peers.groups.book.take_moves(device.moves())
     grid.peers.groups.on_news = device.keep
+    grid.peers.groups.kept_news = device.news
     expiring = asyncio.create_task(grid.trash.keep_expiring())
     try:
         yield grid
