@@ -7,7 +7,8 @@ import asyncio
 
 import pytest
 
-from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError
+from tenfold.client.api.health import repair
+from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError, UnvouchedError
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed
 from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
@@ -90,6 +91,17 @@ def test_a_reader_that_ignores_eras_is_caught():
 
     with pytest.raises(AssertionError, match="v1"):
         simulated(converges=False)(script)()
+
+
+@simulated(converges=False, group_bits=0)
+async def test_every_call_says_that_a_file_may_have_been_on_the_lost_disks(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    await empty(world, holders)
+    await new_file(world)
+    device = world.device()
+    assert isinstance(await unrecorded(world, file, "read"), UnvouchedError)
+    assert isinstance(await unrecorded(world, file, "append", b"!"), UnvouchedError)
+    assert isinstance(await outcome(device.run(repair(device.grid.peers, file.cap.index))), UnvouchedError)
 
 
 @simulated(converges=False)

@@ -201,7 +201,7 @@ async def repair(peers: Peers, index: bytes) -> Health:
         health = await inspection.run()
         unheard_of = not health.version and recovery.floor_of(inspection.inquiry.heard) == NO_VERSION
         if unheard_of and len(inspection.inquiry.counted) >= WRITE_QUORUM:
-            raise absent_error()
+            raise absent_error(inspection.inquiry.least_sequence)
         # Incomplete copies may find the chunks that they lack under other versions, so they get one try.
         if inspection.fewest < NEEDED_SHARES and (tried or distinct_shares(inspection.gaps) < NEEDED_SHARES):
             raise UnavailableError(health.summary())

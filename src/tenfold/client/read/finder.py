@@ -41,8 +41,9 @@ def check_exists(header: Header) -> None:
         raise error
 
 
-def absent_error() -> NotFoundError:
-    return NotFoundError("no server that should hold this file has it")
+def absent_error(least_sequence: int) -> NotFoundError:
+    """For holders that lack the file, and vouch for no number below that one."""
+    return UnvouchedError() if least_sequence else NotFoundError("no server that should hold this file has it")
 
 
 class _Watches(Round):
@@ -196,7 +197,7 @@ class Finder:
                     await asyncio.wait([beside])
                 return snapshot, survey
             if survey.choice.verdict is Verdict.ABSENT:
-                raise UnvouchedError() if survey.least_sequence else absent_error()
+                raise absent_error(survey.least_sequence)
             if survey.choice.verdict is Verdict.BYGONE:
                 raise BygoneError
             if refusal := survey.lasting_refusal():

@@ -204,7 +204,7 @@ class Claims:
             await self._spread(proposal.choice.header)
             raise UnavailableError(TOO_FEW_SHARES)
         elif not edit.creates:
-            raise absent_error()
+            raise absent_error(proposal.least_sequence)
         return None
 
     async def claim_ahead(self, session: bytes) -> StandingClaim | None:
