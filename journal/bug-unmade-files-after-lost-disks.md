@@ -12,7 +12,7 @@ then makes a new entry's file, and a register that is missing stands for other n
 
 **What is left:** A move that died before it made its register, or that an older release was refused. `revive -r` could begin that register with
 one name, but on a large grid it may really be lost, and list a colleague's hard link. Their file would then be deleted, which is worse. Moving the file to
-another directory and back ends it.
+another directory and back ends it. For commands that die after the revival, see `bug-unmade-files-after-a-revival.md`.
 
 **Test:** `tests/members/test_reviving_trees.py`, `test_a_name_whose_maker_had_died_gets_its_directory` and
 `test_a_refused_move_leaves_nothing_that_could_pass_for_a_lost_name`. `test_nor_does_one_that_died` is expected to fail.

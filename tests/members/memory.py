@@ -20,6 +20,7 @@ from tenfold.errors import (
     OutcomeUnknownError,
     RefusedError,
     UnavailableError,
+    UnvouchedError,
 )
 from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
@@ -82,6 +83,8 @@ class World:
         """By index, the section that makes a file a pointer."""
         self.revived, self.times_us = set(), {}
         """Indexes; and the time of a directory by its content, or of a deletion by its index."""
+        self.era = 0
+        """Above 0, disks have been lost, and servers cannot say that a file was never made."""
         self.now_s = 10**9
         self.owners, self.quotas = {}, {}
         """By index, the member who is charged; and by member, how many bytes they may store."""
@@ -117,7 +120,7 @@ class MemoryFile:
             error = DeletedError("the file has been deleted")
             error.deleted_us = self.grid.world.times_us.get(self.cap.index, 0)
             raise error
-        raise NotFoundError("the file was never made")
+        raise UnvouchedError() if self.grid.world.era else NotFoundError("the file was never made")
 
     def _header(self):
         def section(tag):
@@ -260,6 +263,7 @@ class MemoryGrid:
         self.world, self.steps, self.outage = world, steps, outage
         host = SimpleNamespace(random=world.random, wall_us=lambda: (world.now_s + ahead_s) * 10**6)
         self.peers, self.servers_clock = SimpleNamespace(host=host), world
+        self.peers.groups = SimpleNamespace(view=lambda index: world, views=dict)
         self.member, self.peers.identity = member, SimpleNamespace(admission=pass_of(member))
         self.chores, self.guesses = Chores(), Guesses()
         self._files = {}

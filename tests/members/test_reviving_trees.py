@@ -10,7 +10,7 @@ from tenfold import connect, connect_blocking
 from tenfold.cli import reviving
 from tenfold.client.directory.belongings import LEASE, visit_parts
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.recounting import name_arrivals
+from tenfold.client.directory.recounting import disown_moved, name_arrivals
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.removing import change_log_cap, lease_cap
 from tenfold.client.directory.table import Table
@@ -170,6 +170,57 @@ async def test_nor_does_one_that_died():
     async for home in cut_off(["mkdir d", "put f text"], "mv f d/f"):
         if "d/f" not in await home.entries():
             assert await unshare_after_lost_disks(home) is None
+
+
+async def cut_off_after_a_revival(first, command):
+    for steps in itertools.count():
+        home = await Household.make(*first, seed=steps)
+        home.world.era = 1
+        await home.run(command, grid := home.session(steps=steps))
+        yield home
+        if grid.steps >= 0:
+            return
+
+
+async def test_a_mkdir_that_dies_after_a_revival_can_be_repeated():
+    async for home in cut_off_after_a_revival([], "mkdir d"):
+        await home.do("mkdir d", "put d/f text")
+        assert await home.files() == {"d/f": "text"}
+
+
+async def test_an_empty_file_has_no_name_after_a_revival_until_it_is_made():
+    """A mount may die at any moment after `open`."""
+    home = await Household.make()
+    home.world.era, grid = 1, home.session()
+    await grid.directory(home.top).add_empty("f")
+    grid.steps = 0
+    await grid.chores.close()
+    assert await home.files() == {"f": ""}
+
+
+@pytest.mark.parametrize("command", ["mv p/a p/b/a", "ln p/a/f p/f", "mv p/a/f p/f", "mv p/a inner:x"])
+async def test_a_move_that_dies_or_is_refused_after_a_revival_keeps_nothing_alive(command):
+    first = ["mkdir p/a/s", "mkdir p/b", "put p/a/f text", "alias inner p/a/s"]
+    async for home in cut_off_after_a_revival(first, command):
+        caps = [entry.cap for entry in (await home.entries()).values()]
+        await home.do("final p")
+        assert not home.world.stored & {cap.index for cap in caps}
+
+
+async def test_a_register_that_was_only_begun_does_not_show_that_the_name_had_left():
+    async for home in cut_off_after_a_revival(["mkdir d", "put f text"], "mv f d/f"):
+        home.world.revived.add(home.top.index)
+        await disown_moved(home.session(), home.top)
+        assert all(entry.counted for entry in (await home.entries()).values())
+
+
+async def test_a_removal_says_that_it_keeps_a_file_whose_register_may_be_lost(caplog):
+    home = await Household.make("put f text", "ln f g")
+    del home.world.versions[Register(home.session(), (await home.entries())["f"]).file.cap.index]
+    home.world.era = 1
+    await home.do("final f")
+    assert await home.files() == {"g": "text"}
+    assert "'f' is kept, and its caps work" in caplog.text
 
 
 async def test_the_walk_finds_what_each_name_of_a_file_lists():

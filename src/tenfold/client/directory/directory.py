@@ -91,14 +91,25 @@ class Directory(Upkeep):
     async def add_empty(self, name: str, kind: Kind = Kind.FILE, mode: int | None = None) -> Entry:
         """The name comes first, in one save. A file is made by `fill`, or else soon, empty. A directory is made now."""
         entry = self.new_entry(name, kind, mode)
-        return await (self.make(entry) if kind is Kind.DIRECTORY else self._add_new(entry))
+        return await (
+            self.make(entry) if kind is Kind.DIRECTORY or self._knows_of_loss(entry) else self._add_new(entry)
+        )
 
     async def make(self, entry: Entry, *, overdraw: bool = False) -> Entry:
         """Adds an entry that has a fresh key, and makes its file, empty.
 
         Others see the name at once, and may make the file and use it. So a failure takes back only a file that nobody
         has made, and otherwise is none.
+
+        Where disks have been lost, a file that was never made passes for one of theirs. So there the name comes last.
         """
+
+        async def fill() -> None:
+            with preparing():
+                await (making(partial(self.fill, entry, b"")) if overdraw else self.fill(entry))
+
+        async def name_it(rows: Rows) -> None:
+            await _put(await rows.receive(arrival), rows, replace=False)
 
         async def unless_made(draft: Draft) -> None:
             if draft.snapshot:
@@ -107,10 +118,15 @@ class Directory(Upkeep):
         def giving_up(now: Entry | None) -> Entry | None:
             return now.but(until_s=1) if now and now.cap == entry.cap and now.state is State.NEW else now
 
+        if self._knows_of_loss(entry):
+            async with self.expecting(entry, replace=False) as arrival:
+                self._chores.new_keys.add(entry.write_cap)
+                await fill()
+                await self.edit(name_it)
+            return entry
         await self._add_new(entry)
         try:
-            with preparing():
-                await (making(partial(self.fill, entry, b"")) if overdraw else self.fill(entry))
+            await fill()
         except NotFoundError:
             pass  # Someone has removed it already.
         except TenfoldError:
@@ -527,6 +543,11 @@ class Directory(Upkeep):
         await self.add(entry)
         self._chores.new_keys.add(entry.write_cap)
         return entry
+
+    def _knows_of_loss(self, entry: Entry) -> bool:
+        """Other groups count too: the file's may have lost the same disks, and not have been heard from since."""
+        groups = self.session.peers.groups
+        return any(view.era for view in (groups.view(entry.write_cap.index), *groups.views().values()))
 
     def _release(self, entry: Entry | None, in_use: InUse) -> None:
         """The file may have been closed while its name was being removed."""

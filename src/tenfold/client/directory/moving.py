@@ -39,7 +39,7 @@ from tenfold.client.directory.errors import (
     preparing,
 )
 from tenfold.client.directory.pointers import bring_along, hand_over
-from tenfold.client.directory.register import FIRST, Register, first_register
+from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, first_register
 from tenfold.client.directory.removing import with_pointers_packed
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session, new_token
@@ -87,7 +87,7 @@ class Moved(NamedTuple):
 class _Stamp:
     entry: Entry
     sole: Entry | None
-    """What the entry was before, if this has given it its register, and nothing else names that yet."""
+    """What the entry was before, if this has given it its register, which is neither made nor named elsewhere yet."""
 
 
 async def move_within(rows: Rows, name: str, new_name: str, terms: Terms) -> Moved:
@@ -299,16 +299,26 @@ async def _stamp(source: Upkeep, name: str) -> _Stamp:
             raise BeingUnsharedError(name)
         if sole := entry if entry.sole_name else None:
             entry = entry.but(register=first_register(source.cap.write_cap(), entry), token=FIRST)
-            entry = entry.but(register=token) if await Register(source.session, entry).is_made() else entry
+            if (use := await Register(source.session, entry).use()) is Use.USED:
+                use = await Register(source.session, entry := entry.but(register=token)).use()
+            sole = sole if use is Use.UNMADE else None
         await rows.set(entry.name, entry := entry.but(mover=token))
         return _Stamp(entry.but(state=State.NAMED) if entry.state is State.CLOSING else entry, sole)
 
+    async def stamp_once_begun() -> _Stamp:
+        for _ in range(ATTEMPTS):
+            try:
+                return await source.edit(stamp)
+            except MustBegin as needed:
+                await needed.register.begin()
+        raise ConflictError(f"{name!r} was moved or changed by someone else meanwhile")
+
     with preparing():
-        first = await source.edit(stamp)
+        first = await stamp_once_begun()
         if not first.entry.borrowed_key:
             return first
         await source.mend(first.entry)
-        return await source.edit(stamp)
+        return await stamp_once_begun()
 
 
 @asynccontextmanager

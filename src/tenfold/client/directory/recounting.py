@@ -18,7 +18,7 @@ from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.pointers import lasting_cap
-from tenfold.client.directory.register import FIRST, Register, first_register
+from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, first_register
 from tenfold.client.directory.rows import Presence, Rows, presence
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.table import Table
@@ -82,13 +82,18 @@ async def recount(session: Session, names: Iterable[Edge]) -> None:
 async def disown_moved(session: Session, directory: WriteCap) -> None:
     """If the directory has been revived, its sole names that had been moved or linked since become links."""
 
+    async def was_used(since_us: int, entry: Entry) -> bool:
+        with suppress(MustBegin):
+            return await Register(session, entry).use(since_us=since_us) is Use.USED
+        return False
+
     async def disown(entry: Entry) -> None:
         # It may also have gone to the trash first, and been restored.
         registers = [entry.but(register=first_register(cap, entry)) for cap in (directory, trash_cap(directory))]
         # A name that release 0.4.0 has moved back has the first token again. Only the times show that it is back.
         label = Label.split(entry.name)
         since_us = 0 if entry.token else max(names_us, label[0].removed_us if label else 0)
-        if any(await each(registers, lambda one: Register(session, one).is_made(since_us=since_us))):
+        if any(await each(registers, partial(was_used, since_us))):
             cap = await lasting_cap(session, entry) or entry.cap
             link = {"cap": cap, "owned": False, "token": 0, "pointers": (), "turning": False, "next_cap": None}
             with suppress(NoSuchEntryError):

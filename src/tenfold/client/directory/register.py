@@ -7,22 +7,31 @@ The first name has the token 0, and a register that has not been made yet stands
 deleted after its file, or once its last name has become a sole name again, so a deleted one leaves nothing to do.
 A token that is removed before it was added is listed as negative, so that it cannot be added later.
 
+A group that has lost its disks cannot tell a register that was never made from one that was on them. There, a register
+is made before an entry names it, and lists just the first name.
+
 A move or link that is cut off leaves a token that stands for no name, and a name in the trash is still counted. So a
 hard link that is known to be in use is also listed as `~token`, and only such a name makes another one spare.
 """
 
+import enum
+import logging
 from contextlib import suppress
 
 import msgspec
 
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError
 from tenfold.client.directory.overdraft import Sections, making
 from tenfold.client.directory.session import Session
+from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
+from tenfold.format.sections import Tag
+
+log = logging.getLogger(__name__)
 
 FIRST = 0
 _UNKNOWN = 1 << 64
@@ -33,6 +42,20 @@ class LastName(Exception):
     """The name is still counted, because the file has no other."""
 
 
+class MustBegin(Exception):
+    """The register may be named only after `begin`."""
+
+    def __init__(self, register: "Register") -> None:
+        self.register = register
+
+
+class Use(enum.Enum):
+    UNMADE = enum.auto()
+    BEGUN = enum.auto()
+    """It lists just the first name."""
+    USED = enum.auto()
+
+
 class Register:
     def __init__(self, session: Session, entry: Entry) -> None:
         self.file = session.file(WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8))))
@@ -41,15 +64,25 @@ class Register:
     async def tokens(self) -> list[int]:
         return [token for token in await self._listed() if token >= 0]
 
-    async def is_made(self, *, since_us: int = 0) -> bool:
-        """Even if it has been deleted, unless that was before this time."""
+    async def use(self, *, since_us: int = 0) -> Use:
+        """One that is deleted has been used, unless that was before this time. Raises `MustBegin` if nobody can say."""
+
+        async def use(version: Snapshot) -> Use:
+            is_bare = _decode(await version.read(0, version.size)) == [FIRST]
+            return Use.BEGUN if is_bare and not version.header.section(Tag.REVIVAL) else Use.USED
+
         try:
-            await self.file.stat()
+            return await self.file.look(use)
         except BygoneError:
-            return True
+            return Use.USED
+        except UnvouchedError:
+            raise MustBegin(self) from None
         except NotFoundError as error:
-            return isinstance(error, DeletedError) and error.deleted_us >= since_us
-        return True
+            return Use.USED if isinstance(error, DeletedError) and error.deleted_us >= since_us else Use.UNMADE
+
+    async def begin(self) -> None:
+        with suppress(DeletedError):
+            await self._create(msgspec.msgpack.encode([FIRST]))
 
     async def add(self, token: int, *, new_key: bool, stays: bool) -> int:
         """Counts a further name, provided that this entry's own still counts. That one either `stays` or is to go.
@@ -158,6 +191,8 @@ class Register:
                 if _UNKNOWN in await self._listed():
                     if unless_last:
                         raise LastName from None
+                    name = self._entry.name.partition(HIDDEN)[0]
+                    log.warning("%r is kept, and its caps work: the list of its names may be on lost disks", name)
                     return False
                 if token == FIRST and unless_last:
                     raise LastName from None
