@@ -113,6 +113,15 @@ def test_rclones_first_delete_of_a_file_that_only_an_earlier_process_has_shown_i
     assert [server("DELETE", path, User_Agent="rclone/v1").status for path in paths] == [204, 409, 204, 204]
 
 
+def test_rclone_does_not_take_a_directory_of_symlinks_for_an_empty_one(server, root):
+    for name in ("empty", "links"):
+        (root / name).mkdir()
+    (root / "links/current").symlink("v2")
+    assert [server("DELETE", path, User_Agent="rclone/v1").status for path in ("empty/", "links/")] == [204, 409]
+    assert (root / "links/current").entry().target == "v2"
+    assert server("DELETE", "links/").status == 204
+
+
 @pytest.mark.parametrize("method", ["PUT", "COPY"])
 def test_racing_saves_leave_a_content_with_its_own_time(server, start_dav, shared_grid, root, method):  # noqa: F811
     def save(side):

@@ -30,7 +30,7 @@ from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import CLEANUP, MTIME_NS, reveal
 from tenfold.frontends.webdav.locking import Versions
 from tenfold.frontends.webdav.resource import Resource, Served
-from tenfold.frontends.webdav.uploads import key_of
+from tenfold.frontends.webdav.uploads import is_rclone, key_of
 
 _FOUND = "tenfold.found"
 _CONTENT = "tenfold.content"
@@ -130,6 +130,13 @@ class Folder(Arrangeable, DAVCollection):  # type: ignore[misc]
         for member, info in zip(members, infos, strict=True):
             member.info = info
         return members
+
+    @translated()
+    def handle_delete(self) -> bool:
+        """rclone removes what looks empty, and counts on the server to refuse the rest, as `rmdir` does."""
+        if is_rclone(self.environ) and {entry.kind for entry in self.inside.entries()} == {Kind.SYMLINK}:
+            raise failure(HTTPStatus.CONFLICT, "this directory holds symlinks, which WebDAV cannot show")
+        return super().handle_delete()
 
     def versions(self) -> Versions:
         return {key: version for member in self.get_member_list() for key, version in member.versions().items()}

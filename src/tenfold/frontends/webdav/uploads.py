@@ -39,6 +39,11 @@ _NOT_RCLONES = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.LOCKED)
 Key = tuple[str, ...]
 
 
+def is_rclone(environ: WSGIEnvironment) -> bool:
+    agent: str = environ.get("HTTP_USER_AGENT", "")
+    return agent.startswith("rclone")
+
+
 def key_of(path: str) -> Key:
     return tuple(map(fold, split_path(path)))
 
@@ -84,8 +89,7 @@ class Uploads:
                 raise failure(HTTPStatus.CONFLICT, "an upload may have failed to replace this; ask again to delete it")
 
     def _may_be_earlier_run(self, environ: WSGIEnvironment) -> bool:
-        is_rclone: bool = environ.get("HTTP_USER_AGENT", "").startswith("rclone")
-        return is_rclone and time.monotonic() - self._started_at < _AFTER_START_S
+        return is_rclone(environ) and time.monotonic() - self._started_at < _AFTER_START_S
 
     def _read(self, key: Key, environ: WSGIEnvironment, content: IO[bytes]) -> None:
         if status := environ[REFUSAL]:
