@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 PROGRAM = """
 import asyncio, signal
 from tenfold.base import interrupts
@@ -29,6 +31,14 @@ async def twice():
     print("not yet")
     signal.raise_signal(signal.SIGINT)
     print("too late")
+
+async def in_the_last_step():
+    signal.raise_signal(signal.SIGINT)
+    print("done")
+
+async def after_the_last_step():
+    asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGINT)
+    print("done")
 
 def early():
     interrupts.system.new_event_loop = lambda: signal.raise_signal(signal.SIGINT)
@@ -65,3 +75,8 @@ def test_the_handler_is_put_back():
 
 def test_an_interrupt_before_the_loop_runs_prints_no_warning():
     assert run("early") == ["interrupted"]
+
+
+@pytest.mark.parametrize("moment", ["in_the_last_step", "after_the_last_step"])
+def test_an_interrupt_that_comes_too_late_leaves_the_result(moment):
+    assert run(moment) == ["done"]

@@ -9,6 +9,7 @@ import inspect
 import signal
 import threading
 from collections.abc import Awaitable
+from contextlib import ExitStack
 from types import FrameType
 from typing import TypeVar
 
@@ -19,9 +20,10 @@ T = TypeVar("T")
 
 def run(work: Awaitable[T]) -> T:
     """As `asyncio.run`. A second Ctrl-C raises at once, even in a call that blocks the loop."""
-    main = _with_deferred_interrupt(work)
+    handlers = ExitStack()
+    main = _with_deferred_interrupt(work, handlers)
     try:
-        with asyncio.Runner(loop_factory=system.new_event_loop) as runner:
+        with asyncio.Runner(loop_factory=system.new_event_loop) as runner, handlers:
             return runner.run(main)
     finally:
         for one in (main, work):  # Python would warn of one that an early Ctrl-C has kept from starting.
@@ -29,18 +31,20 @@ def run(work: Awaitable[T]) -> T:
                 one.close()
 
 
-async def _with_deferred_interrupt(work: Awaitable[T]) -> T:
-    loop, cancel = asyncio.get_running_loop(), signal.getsignal(signal.SIGINT)
-    if not callable(cancel) or threading.current_thread() is not threading.main_thread():
+async def _with_deferred_interrupt(work: Awaitable[T], handlers: ExitStack) -> T:
+    """The handler stays until the loop has stopped. asyncio's would raise once the work is done, and break that."""
+    loop, task, cancel = asyncio.get_running_loop(), asyncio.current_task(), signal.getsignal(signal.SIGINT)
+    if not (task and callable(cancel)) or threading.current_thread() is not threading.main_thread():
         return await work
 
     def defer(number: int, frame: FrameType | None) -> None:
         signal.signal(number, signal.default_int_handler)
-        loop.call_soon_threadsafe(cancel, number, frame)
+        loop.call_soon_threadsafe(lambda: task.done() or cancel(number, frame))
+
+    @handlers.callback
+    def put_back() -> None:
+        if signal.getsignal(signal.SIGINT) is defer:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
 
     signal.signal(signal.SIGINT, defer)
-    try:
-        return await work
-    finally:
-        if signal.getsignal(signal.SIGINT) is defer:
-            signal.signal(signal.SIGINT, cancel)
+    return await work
