@@ -1,13 +1,16 @@
 """SQLite databases arrive whole, whoever has them open, in a folder or on a mount."""
 
 import sqlite3
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, asynccontextmanager, closing
 
 import pytest
 
+import tenfold
 from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory
-from tenfold.frontends.sync import steps
+from tenfold.errors import OutcomeUnknownError
+from tenfold.frontends import lease
+from tenfold.frontends.sync import databases, steps
 from tenfold.frontends.sync.planner import Do
 from tests.live_grid import wait_for
 from tests.mount.conftest import start_mount  # noqa: F401
@@ -92,6 +95,52 @@ def test_no_database_is_sent_to_where_another_has_left_its_log(a, root, on_grid,
     assert "'seeds-wal', which is left from another" in a.once(code=1) and "seeds" not in on_grid()
     (root / "seeds-wal").remove(), a.once()
     assert on_grid().keys() == {"seeds"}
+
+
+@asynccontextmanager
+async def leased(device):
+    async with tenfold.connect(device.home) as grid:
+        file = grid.file(await (grid.path(device.cap) / "db").cap())
+        async with databases.leased(grid, file):
+            yield
+
+
+@pytest.mark.parametrize("then", ["", "rm db", "mv db new"])
+@pytest.mark.parametrize("taken_by", ["itself", "another device"])
+async def test_taking_over_an_abandoned_lease_is_no_edit(a, on_grid, monkeypatch, then, taken_by):
+    async def cut_off(*arguments, **options):
+        raise OutcomeUnknownError("no answer")
+
+    a.write({"other": b""}), make(a, "DELETE")
+    with connect(a / "db", "DELETE") as database:
+        database.executemany("INSERT INTO t VALUES (?)", ROWS)
+    with monkeypatch.context() as patch:
+        patch.setattr(File, "replace", cut_off)
+        with pytest.raises(OutcomeUnknownError):
+            async with planned(a, Do.SEND):
+                pass
+    monkeypatch.setattr(databases, "ABANDONED_S", 0)
+    monkeypatch.setattr(lease, "TERM_S", 0)
+    monkeypatch.setattr(lease.Lease, "seems_abandoned", True)
+    if taken_by == "another device":
+        async with leased(a):
+            pass
+    a.shell(then)
+    files = a.files()
+    await a.once_in_process()
+    assert a.files() == on_grid() == files
+
+
+async def test_a_lease_that_a_killed_mount_has_left_does_not_undo_a_deletion(a, on_grid, monkeypatch):
+    a.write({"other": b""}), make(a, "DELETE")
+    with pytest.raises(OutcomeUnknownError):
+        async with leased(a):
+            raise OutcomeUnknownError("no answer")
+    monkeypatch.setattr(lease, "TERM_S", 0)
+    monkeypatch.setattr(lease.Lease, "seems_abandoned", True)
+    (a / "db").unlink()
+    await a.once_in_process()
+    assert a.files() == on_grid() == {"other": b""}
 
 
 @needs_fuse

@@ -55,6 +55,8 @@ class Lease:
         self.undisturbed = False
         """When it was last taken, nobody had had it since this device gave it back."""
         self.given_back: Stat | None = None
+        self.fenced: tuple[Stat, Stat] | None = None
+        """The guarded file's versions before and after the last taking over. They have the same content."""
         self._awaited, self._now = awaited, now
         self._host = grid.peers.host
         self.index = guarded.content_cap.index
@@ -114,7 +116,7 @@ class Lease:
             await self._file.revive(self._new_token())
             return False
         if took_over:
-            await self._guarded.edit(_fence)
+            self.fenced = await _fence(self._guarded)
         self.lost, self.rivals, self._rival, self._renewed_at = False, [], None, started_at
         self._renewing = asyncio.create_task(self._keep())
         return True
@@ -180,6 +182,13 @@ class Lease:
             self.lost = True
 
 
-async def _fence(draft: Draft) -> None:
+async def _fence(file: File) -> tuple[Stat, Stat]:
     """Seals the first chunk afresh, so that a save which the last holder still has on its way is refused."""
-    await draft.write(0, await draft.read(0, 1))
+
+    async def seal(draft: Draft) -> None:
+        bases.append(draft.base)
+        await draft.write(0, await draft.read(0, 1))
+
+    bases: list[Stat] = []
+    saved = await file.commit(seal, (0, 1))
+    return bases[-1], saved

@@ -5,16 +5,19 @@ import os
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 
+from msgspec.structs import replace
+
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
+from tenfold.client.read.snapshot import Stat
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.ignoring import read_lists
 from tenfold.frontends.sync.planner import Do, Step
-from tenfold.frontends.sync.remote import RemoteTree
+from tenfold.frontends.sync.remote import OutdatedError, RemoteTree, identity_of
 from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.trees import MOUNTED, above, parent_of
+from tenfold.frontends.sync.trees import MOUNTED, Synced, above, parent_of
 from tenfold.frontends.sync.workers import paths_of
 
 _HOLDS_DATABASE = "it holds an SQLite database in use, and waits until the program has finished with it"
@@ -84,10 +87,24 @@ class Checks:
     async def kept_idle(self, path: str, entry: Entry) -> AsyncIterator[None]:
         """Around a change to a database on the grid. No program on a mount begins a log meanwhile."""
         await self._remote.check_shared(path, entry)
-        async with databases.leased(self._grid, self._grid.file(entry.write_cap)):
+        async with databases.leased(self._grid, self._grid.file(entry.write_cap)) as lease:
+            if lease.fenced:
+                self._note_fence(path, identity_of(entry.write_cap), *lease.fenced)
+                raise OutdatedError
             if await databases.live_log_on_grid(self._grid, self._remote.holder(path), entry.name):
                 raise ChangedError(databases.IN_USE_ELSEWHERE)
             yield
+
+    def _note_fence(self, path: str, identity: str, before: Stat, after: Stat) -> None:
+        """Taking over a lease saves the file as it is, which must not pass for a colleague's edit."""
+        record = self._folder.record
+        self._remote.suspect(identity)
+        self._remote.announce(identity)
+        was, attempts = record.synced.get(path), record.attempts.get(path, [])
+        if was and (was.remote.identity, was.remote.content) == (identity, before.last_change.encode()):
+            record.put({path: Synced(was.local, replace(was.remote, content=after.last_change.encode()))})
+            for attempt in attempts:
+                record.begin(path, attempt)
 
     async def left_out(self, path: str, entry: Entry) -> bool:
         """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""

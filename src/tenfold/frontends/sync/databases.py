@@ -168,7 +168,7 @@ async def is_any_leased(grid: Grid, top: Entry) -> bool:
 
 
 @asynccontextmanager
-async def leased(grid: Grid, file: File) -> AsyncIterator[None]:
+async def leased(grid: Grid, file: File) -> AsyncIterator[Lease]:
     """Raises `ChangedError` if another device has the lease."""
     await file.stat()  # A link may lead through a pointer.
     lease, deadline = Lease(grid, file, list, system.now), system.now() + 2 * TERM_S
@@ -177,7 +177,7 @@ async def leased(grid: Grid, file: File) -> AsyncIterator[None]:
             raise ChangedError(IN_USE_ELSEWHERE)
         await asyncio.sleep(1)
     try:
-        yield
+        yield lease
     except (OutcomeUnknownError, asyncio.CancelledError):
         lease.abandon()
         raise

@@ -43,8 +43,8 @@ _MOST_NAMES = 2
 """A directory has two while it is being moved. With no limit, one that holds itself would make an endless tree."""
 
 
-class UnlistedError(ChangedError):
-    """The step cannot tell what to do before the next plan has read the directories again. It has not failed."""
+class OutdatedError(ChangedError):
+    """The step cannot tell what to do before the next plan has looked at the grid again. It has not failed."""
 
 
 def identity_of(cap: Cap) -> str:
@@ -168,7 +168,7 @@ class RemoteTree:
             if self._links_sought.get(register.file.cap) != seen.version:
                 self._links_sought[register.file.cap] = seen.version
                 self._stale.update(self._listings)
-                raise UnlistedError
+                raise OutdatedError
 
     def note_move(self, path: str, to: str, identity: str) -> None:
         source, target = ([*above(end)][::-1] for end in (path, to))

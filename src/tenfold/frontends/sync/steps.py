@@ -31,9 +31,10 @@ from tenfold.client.directory.trash import remove_unless_changed
 from tenfold.client.local.source import Data
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
-from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 from tenfold.frontends.sync import databases, undoing
 from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
@@ -41,12 +42,12 @@ from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.ignoring import BY_RSYNC, is_list
 from tenfold.frontends.sync.planner import Do, Step, after_comparing, has_changed, is_recreated, is_revived
 from tenfold.frontends.sync.recent import key_of
-from tenfold.frontends.sync.remote import RemoteTree, UnlistedError, identity_of, node_of
+from tenfold.frontends.sync.remote import OutdatedError, RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.time_steps import TimeSteps
-from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, parent_of
+from tenfold.frontends.sync.trees import DELETED, TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, parent_of
 from tenfold.frontends.sync.undoing import Suspicion, Suspicions
 from tenfold.frontends.sync.uploading import upload
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
@@ -93,7 +94,7 @@ class Steps:
             await _make_durable(*map(self._local.on_disk, paths_of(step)))
         for path in paths_of(step) if step.do in _IN_FOLDER else ():
             self._check.unmounted(path)
-        with suppress(UnlistedError):
+        with suppress(OutdatedError):
             await self._methods[step.do](step)
 
     # ---- Changing the grid ----
@@ -537,14 +538,21 @@ class Steps:
         if not attempts and is_recreated(step.local, step.remote, step.synced):
             return await self._compare_with_removed(step, entry)
         sent = {one.sent.content: one.sent for one in attempts if one.sent and one.sent.kind is Kind.FILE}
-        if not (known and known.version) or any(local.size == known.size for local in sent.values()):
+        was = step.synced
+        is_next = bool(was and known and _follows(known, was.remote))
+        if is_next or not (known and known.version) or any(local.size == known.size for local in sent.values()):
             like = self._local.on_disk(step.path) if step.local and step.local.kind is Kind.FILE else None
             async with self._fetched(step.path, entry, like) as (_, theirs, remote):
                 if step.synced and is_revived(remote, step.synced.remote):
                     raise ChangedError
             if theirs.content in sent:
                 return await self._agree_on_save(step, entry, sent[theirs.content], remote)
-        if (was := step.synced) and step.local and has_changed(step.local, was.local):
+            is_next = is_next and bool(known and remote.content == known.last_change.encode())
+            if was and is_next and theirs.content == was.local.content.removeprefix(DELETED):
+                # The only save since has changed nothing, as when a lease is taken over. So this one never arrived.
+                self._record.put({step.path: Synced(was.local, replace(was.remote, content=remote.content))})
+                return self._record.forget_attempts(step.path)
+        if was and step.local and has_changed(step.local, was.local):
             # The save may have arrived, and been undone. So even the last agreed content is now a colleague's edit.
             self._record.put({step.path: Synced(replace(was.local, content=UNKNOWN, settled=False), was.remote)})
         self._record.forget_attempts(step.path)
@@ -590,6 +598,11 @@ def _agreement(step: Step, local: Local, remote: Remote) -> Synced:
         local = replace(local, executable=was.local.executable, settled=settled)
         remote = replace(remote, executable=was.remote.executable)
     return Synced(local, remote)
+
+
+def _follows(now: Stat, was: Remote) -> bool:
+    """Whether no other version came between them."""
+    return bool(now.header) and Header.parse(now.header).parent.hex().encode() == was.content
 
 
 def _taken(kind: Kind | None) -> OSError:
