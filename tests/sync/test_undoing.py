@@ -431,3 +431,16 @@ def test_a_colleague_can_cut_short_a_log_that_was_added_while_it_was_open(a, roo
     (root / "log").put(b"one")
     a.once()
     assert a.files() == {"log": b"one"}
+
+
+@pytest.mark.parametrize("is_sent_open", [False, True])
+def test_a_colleague_can_rotate_a_log_that_was_added_while_it_was_open_and_empty(a, root, on_grid, is_sent_open):
+    with (a / "log").open("wb", buffering=0) as log:
+        a.once()
+        log.write(b"one")
+        if is_sent_open:
+            a.once()
+    a.once()
+    (root / "log").rename(root / "old"), (root / "log").create(b"")
+    a.once()
+    assert a.files() == on_grid() == {"old": b"one", "log": b""}

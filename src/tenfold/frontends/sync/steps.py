@@ -123,14 +123,16 @@ class Steps:
                 await self._keep_replaced(step, entry, suspicion)
             elif not is_open:
                 self._note_work(step)
-            if unfinished.has(step.path, was.content) and self._is_unfinished(place, step.local):
-                unfinished.note(step.path, was.content, step.local.content)
+            is_part = unfinished.has(step.path, step.remote.identity, was.content)
+            if is_part := is_part and self._is_unfinished(place, step.local):
+                unfinished.note(step.path, step.remote.identity, was.content, step.local.content)
             with self._sending(step.path, step.local):
                 await self._flush()
                 await check_names()
                 with self._remote.doubting(step.remote.identity):
                     version = step.remote.content.decode()
                     saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=after_upload)
+        unfinished.note_saved(step.path, step.remote.identity, step.local.content, is_unfinished=is_part)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         self._suspicions.note_sent(step.remote.identity, saved.last_change.encode(), is_open=is_open)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
@@ -194,7 +196,7 @@ class Steps:
                 self._check.still_allowed(step.path)
 
         assert step.local
-        size = step.local.size
+        size, unfinished = step.local.size, self._folder.origin.unfinished
         holder, place = self._remote.holder(step.path), self._local.on_disk(step.path)
         name, found, version = os.path.basename(place), os.lstat(place), ""
         check_holder = partial(self._remote.check_shared, parent := parent_of(step.path), self._remote.entries[parent])
@@ -204,8 +206,8 @@ class Steps:
             await check_holder()
             self._check.place(step)
             self._check.wanted(step.path)
-            if step.local.kind is Kind.FILE and self._is_unfinished(place, step.local):
-                self._folder.origin.unfinished.note(step.path, step.local.content)
+            if is_part := step.local.kind is Kind.FILE and self._is_unfinished(place, step.local):
+                unfinished.note(step.path, "", step.local.content)
             elif step.local.kind is Kind.FILE:
                 self._note_work(step)
                 self._folder.origin.recent.note_arrival(step.path)
@@ -226,6 +228,7 @@ class Steps:
                 if (saved := file.last_seen or await file.stat()).sequence == entry.sequence:
                     self._remote.note(identity_of(file.cap), saved)
                     version = saved.last_change
+        unfinished.note_saved(step.path, node_of(entry).identity, step.local.content, is_unfinished=is_part)
         self._folder.origin.note_added(step.path, node_of(entry).identity)
         await check_holder()
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
@@ -446,7 +449,7 @@ class Steps:
     async def _is_own_start(self, step: Step, place: str, theirs: Local, remote: Remote) -> bool:
         """Whether the grid has only a start of this file that this device has sent, and a restored record lacks."""
         is_known = step.synced and step.synced.remote.identity == remote.identity
-        if is_known or not self._folder.origin.unfinished.has(step.path, theirs.content):
+        if is_known or not self._folder.origin.unfinished.has(step.path, remote.identity, theirs.content):
             return False
         return await asyncio.to_thread(digest_of, place, theirs.size) == theirs.content
 

@@ -1,7 +1,8 @@
 """What this device has sent of new files while a program was still writing them.
 
 A slow restore may finish such a file, and then put back a record that knows nothing of it. The part that was sent would
-pass for a colleague's version. So it is noted in the device's own folder, by hashes of its path and its content.
+pass for a colleague's version. So it is noted in the device's own folder, by hashes of its path, identity and content,
+until the whole has been sent.
 """
 
 import hashlib
@@ -22,19 +23,28 @@ class Unfinished:
         with suppress(OSError, msgspec.DecodeError):
             self._sent = msgspec.json.decode(file.read_bytes(), type=dict[str, list[str]]) if file else {}
 
-    def has(self, path: str, digest: bytes) -> bool:
-        return _key(path, digest) in self._sent.get(_key(path), ())
+    def has(self, path: str, identity: str, digest: bytes) -> bool:
+        return any(_key(path, one, digest) in self._sent.get(_key(path), ()) for one in (identity, ""))
 
-    def note(self, path: str, *digests: bytes) -> None:
-        """Before a save: the contents that the grid may be left with."""
+    def note(self, path: str, identity: str, *digests: bytes) -> None:
+        """The contents that the grid may be left with. A file that is being added has no identity yet."""
         self._sent.pop(_key(path), None)
-        self._sent[_key(path)] = [_key(path, digest) for digest in digests]
+        self._sent[_key(path)] = [_key(path, identity, digest) for digest in digests]
         self._sent = dict(list(self._sent.items())[-MOST_FILES:])
+        self._save()
+
+    def note_saved(self, path: str, identity: str, digest: bytes, *, is_unfinished: bool) -> None:
+        if is_unfinished:
+            self.note(path, identity, digest)
+        elif self._sent.pop(_key(path), None):
+            self._save()
+
+    def _save(self) -> None:
         if self._file:
             with suppress(OSError):  # A device's folder may be read-only.
                 (new := self._file.with_suffix(".new")).write_bytes(msgspec.json.encode(self._sent))
                 system.replace(new, self._file)
 
 
-def _key(path: str, digest: bytes = b"") -> str:
-    return hashlib.sha256(path.encode() + b"\0" + digest).hexdigest()[:24]
+def _key(path: str, identity: str = "", digest: bytes = b"") -> str:
+    return hashlib.sha256(f"{path}\0{identity}\0".encode() + digest).hexdigest()[:24]
