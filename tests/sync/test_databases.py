@@ -15,6 +15,7 @@ from tenfold.frontends.sync.planner import Do
 from tests.live_grid import wait_for
 from tests.mount.conftest import start_mount  # noqa: F401
 from tests.mount.mounting import needs_fuse
+from tests.operations.test_cooperative import Member, coop, publish
 from tests.sync.test_races import planned
 
 ROWS = [(bytes([1]) * 3000,)] * 100
@@ -141,6 +142,23 @@ async def test_a_lease_that_a_killed_mount_has_left_does_not_undo_a_deletion(a, 
     (a / "db").unlink()
     await a.once_in_process()
     assert a.files() == on_grid() == {"other": b""}
+
+
+def test_a_member_whose_quota_was_lowered_far_can_delete_shrink_and_rename_them(live, tmp_path):
+    member, top = Member(live, "keeper of databases"), tmp_path / "folder"
+    member("alias", "create", "work"), top.mkdir()
+    for name in "deleted", "shrunk", "renamed":
+        with connect(top / name, "DELETE") as database:
+            database.execute("CREATE TABLE t AS SELECT randomblob(3000000) AS x")
+    member("sync", "work:", top, "--once")
+    coop(live, "quota", "keeper of databases", "1 MB"), publish(live)
+    wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
+    with connect(top / "shrunk", "DELETE") as database:
+        database.executescript("DELETE FROM t; VACUUM")
+    (top / "deleted").unlink(), (top / "renamed").rename(top / "new")
+    member("sync", "work:", top, "--once")
+    assert member("ls", "work:").text.split() == ["new", "shrunk"]
+    assert member("get", "work:shrunk").stdout == (top / "shrunk").read_bytes()
 
 
 @needs_fuse

@@ -42,7 +42,7 @@ async def _tokens(draft: Draft) -> list[bytes]:
     return [text[at : at + _TOKEN_BYTES] for at in range(0, len(text), _TOKEN_BYTES)]
 
 
-def _is_over_quota(error: TenfoldError) -> bool:
+def is_over_quota(error: TenfoldError) -> bool:
     refusal = error.__cause__ if isinstance(error, OutcomeUnknownError) else error
     return isinstance(refusal, RefusedError) and refusal.reason == Reason.OVER_QUOTA
 
@@ -103,7 +103,7 @@ class Lease:
                 await self._file.create(b"", None, new_key=False, sections=_OVERDRAFT)
                 took_over = await self._file.edit(take)
             except TenfoldError as error:
-                if not (pays := _is_over_quota(error)):  # Its owner is past even the overdraft.
+                if not (pays := is_over_quota(error)):  # Its owner is past even the overdraft.
                     raise
                 took_over = await self._file.edit(take)
         except _Taken as taken:

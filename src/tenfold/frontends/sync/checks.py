@@ -84,16 +84,21 @@ class Checks:
             raise ChangedError(databases.IN_USE_ELSEWHERE)
 
     @asynccontextmanager
-    async def kept_idle(self, path: str, entry: Entry) -> AsyncIterator[None]:
-        """Around a change to a database on the grid. No program on a mount begins a log meanwhile."""
+    async def kept_idle(self, path: str, entry: Entry) -> AsyncIterator[bool]:
+        """Around a change to a database on the grid. Gives whether programs on mounts are kept from it meanwhile.
+
+        A member who is far over quota cannot hold the lease, and must still be able to make room.
+        """
         await self._remote.check_shared(path, entry)
         async with databases.leased(self._grid, self._grid.file(entry.write_cap)) as lease:
             if lease.fenced:
                 self._note_fence(path, identity_of(entry.write_cap), *lease.fenced)
                 raise OutdatedError
-            if await databases.live_log_on_grid(self._grid, self._remote.holder(path), entry.name):
+            if not lease.held:
+                await self.idle_on_grid(path, entry)
+            elif await databases.live_log_on_grid(self._grid, self._remote.holder(path), entry.name):
                 raise ChangedError(databases.IN_USE_ELSEWHERE)
-            yield
+            yield lease.held
 
     def _note_fence(self, path: str, identity: str, before: Stat, after: Stat) -> None:
         """Taking over a lease saves the file as it is, which must not pass for a colleague's edit."""

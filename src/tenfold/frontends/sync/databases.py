@@ -17,11 +17,11 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.removing import lease_cap
-from tenfold.errors import NotFoundError, OutcomeUnknownError
+from tenfold.errors import NotFoundError, OutcomeUnknownError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.frontends.lease import TERM_S, Lease
+from tenfold.frontends.lease import TERM_S, Lease, is_over_quota
 from tenfold.frontends.masked_caps import LEASE, revealed
 from tenfold.frontends.sync.content import ChangedError, open_file
 from tenfold.frontends.sync.system import is_locked
@@ -169,13 +169,17 @@ async def is_any_leased(grid: Grid, top: Entry) -> bool:
 
 @asynccontextmanager
 async def leased(grid: Grid, file: File) -> AsyncIterator[Lease]:
-    """Raises `ChangedError` if another device has the lease."""
+    """Raises `ChangedError` if another device has the lease. It is not held if the quota has no room even for that."""
     await file.stat()  # A link may lead through a pointer.
     lease, deadline = Lease(grid, file, list, system.now), system.now() + 2 * TERM_S
-    while not await lease.take():
-        if not lease.seems_abandoned or system.now() > deadline:
-            raise ChangedError(IN_USE_ELSEWHERE)
-        await asyncio.sleep(1)
+    try:
+        while not await lease.take():
+            if not lease.seems_abandoned or system.now() > deadline:
+                raise ChangedError(IN_USE_ELSEWHERE)
+            await asyncio.sleep(1)
+    except TenfoldError as error:
+        if not is_over_quota(error):
+            raise
     try:
         yield lease
     except (OutcomeUnknownError, asyncio.CancelledError):

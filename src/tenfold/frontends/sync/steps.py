@@ -106,6 +106,8 @@ class Steps:
         async def after_upload() -> None:
             await check_names()
             self._check.still_allowed(step.path)
+            if is_unguarded:
+                await self._check.idle_on_grid(step.path, entry)
 
         assert step.local and step.remote and step.synced
         entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
@@ -115,8 +117,8 @@ class Steps:
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
             if databases.may_be_database(databases.start_of(place)):
                 await self._check.idle_on_grid(step.path, entry)
-            if databases.is_database(place):
-                await stack.enter_async_context(self._check.kept_idle(step.path, entry))
+            keeping = self._check.kept_idle(step.path, entry)
+            is_unguarded = databases.is_database(place) and not await stack.enter_async_context(keeping)
             if self._remote.is_hard_linked(entry):
                 return await self._send_apart(step, entry, data, mtime_ns)
             if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):
