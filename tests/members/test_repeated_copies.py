@@ -1,13 +1,16 @@
 """A repeat of `cp -r SOURCE NEW` finishes the copy, although NEW exists by then."""
 
+import argparse
 import asyncio
 import os
+from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 import pytest
 
 import tenfold
 from tenfold.cli import copying
+from tenfold.client.api import grid as connecting
 from tenfold.errors import UnavailableError
 
 
@@ -19,7 +22,7 @@ def test_it_goes_on_only_in_the_directory_that_it_made(shared_grid, tmp_path, mo
 
     async def begin():
         async with tenfold.connect(shared_grid.home) as grid:
-            arguments = SimpleNamespace(sources=[source], target=new, recursive=True, salvage=False)
+            arguments = SimpleNamespace(sources=[source], target=new, recursive=True, salvage=False, last_steps=[])
             await copying._cp(grid, arguments)
 
     def names():
@@ -62,7 +65,8 @@ def test_it_goes_on_if_the_first_run_died_as_it_made_the_directory(shared_grid, 
 
     async def begin():
         async with tenfold.connect(shared_grid.home) as grid:
-            await copying._cp(grid, SimpleNamespace(sources=[source], target=new, recursive=True, salvage=False))
+            arguments = SimpleNamespace(sources=[source], target=new, recursive=True, salvage=False, last_steps=[])
+            await copying._cp(grid, arguments)
 
     cli, end = shared_grid.cli, copying.GridEnd if side == "grid" else copying.LocalEnd
     top, make_directory = cli("mkdir").text, end.make_directory
@@ -76,3 +80,23 @@ def test_it_goes_on_if_the_first_run_died_as_it_made_the_directory(shared_grid, 
         cli("mkdir", new) if side == "grid" else os.mkdir(new)
     cli("cp", "-r", source, new)
     assert (cli("ls", new).text.split() if side == "grid" else os.listdir(new)) == ["f" if made else "notes"]
+
+
+def test_it_goes_on_if_the_first_run_was_stopped_as_it_closed_its_connection(shared_grid, tmp_path, monkeypatch):
+    @asynccontextmanager
+    async def stopped_at_the_end(home):
+        async with connect(home) as grid:
+            yield grid
+        raise asyncio.CancelledError
+
+    cli, connect, parser = shared_grid.cli, connecting.connect, argparse.ArgumentParser()
+    source, new = tmp_path / "notes", cli("mkdir").text + "/new"
+    source.mkdir()
+    (source / "f").write_text("text")
+    copying.add_cp(parser)
+    arguments = parser.parse_args(["-r", str(source), new, "--home", str(shared_grid.home)])
+    monkeypatch.setattr(connecting, "connect", stopped_at_the_end)
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(arguments.run(arguments))
+    cli("cp", "-r", str(source), new)
+    assert cli("ls", new).text.split() == ["f"]

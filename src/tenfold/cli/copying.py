@@ -72,7 +72,8 @@ async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
         raise NotDirectoryError(f"{target.label} is not a directory")
     unfinished = None
     if arguments.recursive and grid.folder and len(sources) == 1 and await sources[0].is_directory():
-        unfinished = UnfinishedCopy(grid.folder, _in_full(arguments.sources[0]), _in_full(arguments.target), target)
+        words = _in_full(arguments.sources[0]), _in_full(arguments.target)
+        unfinished = UnfinishedCopy(grid.folder, *words, target, arguments.last_steps)
         inside = inside and not await unfinished.is_noted()
     if inside and isinstance(target, GridEnd):
         await target.load([source.name for source in sources])

@@ -8,17 +8,20 @@ making NEW and that note, so an earlier one has just the words of the command. I
 import os
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from tenfold.cli.ends import End, GridEnd
+from tenfold.cli.places import LastSteps
 from tenfold.client.local.tickets import ticket_name
 from tenfold.errors import BadInputError, RefusedError, UnavailableError
 from tenfold.frontends.sync.system import identity_at
 
 
 class UnfinishedCopy:
-    def __init__(self, folder: Path, source: str, place: str, target: End) -> None:
+    def __init__(self, folder: Path, source: str, place: str, target: End, last_steps: LastSteps) -> None:
         self._folder, self._source, self._place, self._target = folder, source, place, target
+        self._last_steps = last_steps
 
     async def is_noted(self) -> bool:
         if not (note := await self._note()):
@@ -38,9 +41,10 @@ class UnfinishedCopy:
         await self._note_made()
 
     async def forget(self) -> None:
+        """Closing the connection takes a while, and a command that is stopped then has not got to its end."""
         with suppress(OSError):
             if note := await self._note():
-                note.unlink()
+                self._last_steps.append(partial(_remove, note))
 
     async def _note_made(self) -> None:
         with suppress(OSError):
@@ -59,3 +63,8 @@ class UnfinishedCopy:
 
     def _note_for(self, target: str) -> Path:
         return self._folder / (ticket_name(self._folder, os.fsencode(f"{target}\0{self._source}")) + ".copying")
+
+
+def _remove(note: Path) -> None:
+    with suppress(OSError):
+        note.unlink()
