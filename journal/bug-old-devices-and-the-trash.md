@@ -23,7 +23,7 @@ colleague can still restore. So it gets no name.
 **A first fix did harm.** It printed the write cap and advised `mv`. An independent tester of the fix moved out a directory that had been removed from the
 bottom up. That is a listed trash itself, so its files gave way to the next save at a full quota, under their new names.
 
-**Left:** With its label, a name of over 236 bytes is too long for a path, so `cp -r` skips it and says so. Its cap is in `GridPath.entries()`. No fix was tried.
+For names of over 236 bytes, see `bug-cp-skips-long-names-in-a-trash.md`.
 
 **Test:** `tests/members/test_trash_commands.py`, `test_tidy_leads_to_a_trash_whose_directory_has_gone_without_it`.
 `test_a_trash_keeps_its_path_when_0_3_0_deletes_its_directory`, in `test_known_limits.py`, and the one after it are expected to fail.

@@ -9,6 +9,8 @@ import fsspec
 import pytest
 
 import tenfold
+from tenfold.client.directory.trashed import trash_cap
+from tenfold.format.caps import parse_cap
 from tenfold.net.host import Host
 from tests.live_grid import wait_for
 from tests.operations.test_cooperative import Member, coop, publish
@@ -205,3 +207,17 @@ def test_tidy_leads_to_a_trash_whose_directory_has_gone_without_it(shared_grid, 
     else:
         member("rm", "home:d")
         assert not member("tidy").text
+
+
+def test_a_long_name_is_copied_out_of_a_trash(shared_grid, tmp_path):
+    cli = shared_grid.cli
+    top = cli("mkdir").text
+    for letter in "ab":
+        name = f"{top}/{'ü' * 125}{letter}.txt"
+        cli("put", "-", name, stdin=letter.encode())
+        cli("rm", name)
+    trash = str(trash_cap(parse_cap(top)).read_cap())
+    cli("cp", "-r", trash, f"{top}/out")
+    for source, copy in (trash, tmp_path / "direct"), (f"{top}/out", tmp_path / "by way of the grid"):
+        cli("cp", "-r", source, str(copy))
+        assert sorted(path.read_text() for path in copy.glob("*ü.txt")) == ["a", "b"]

@@ -15,7 +15,7 @@ from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import DIGEST_BYTES, FILE_TYPES, MODE_BITS, Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, PathError, finishing
-from tenfold.client.directory.names import clean_name, fold
+from tenfold.client.directory.names import clean_name, fold, shortened
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.local.source import WINDOW_BYTES, Progress
@@ -154,7 +154,7 @@ class GridEnd:
 
     def __init__(self, path: GridPath, label: str, entry: Entry | None, holder: Directory | None = None) -> None:
         self.label = label
-        self.name = entry.name if entry and entry.name else path.name
+        self.name = shortened(entry.name) if entry and entry.name else path.name
         self._path = path
         self._whole_path = path
         """From the place that the user named."""

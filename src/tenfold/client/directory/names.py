@@ -38,10 +38,19 @@ def clean_name(name: str) -> str:
 
 
 def conflict_name(name: str, digest: bytes) -> str:
-    """It keeps the ending, so that the same program opens it."""
+    return _with_mark(name, f" (conflict {digest[:4].hex()})")
+
+
+def shortened(name: str) -> str:
+    """Only in a trash can a name be too long, because of its label. That comes first, and tells it from others."""
+    return name if len(fold(name).encode(errors="replace")) <= MAX_NAME_BYTES else _with_mark(name, "")
+
+
+def _with_mark(name: str, mark: str) -> str:
+    """Cut to fit. It keeps the ending, so that the same program opens it."""
     stem, ending = os.path.splitext(fold(name))
     stem, ending = (stem, ending) if len(ending) <= 16 else (stem + ending, "")
-    tail = f" (conflict {digest[:4].hex()}){ending}"
+    tail = mark + ending
     return stem.encode()[: MAX_NAME_BYTES - len(tail.encode())].decode(errors="ignore") + tail
 
 
