@@ -1,6 +1,5 @@
 """A repeat of `cp -r SOURCE NEW` finishes the copy, although NEW exists by then."""
 
-import argparse
 import asyncio
 import os
 from contextlib import asynccontextmanager
@@ -10,6 +9,7 @@ import pytest
 
 import tenfold
 from tenfold.cli import copying
+from tenfold.cli.main import main
 from tenfold.client.api import grid as connecting
 from tenfold.errors import UnavailableError
 
@@ -87,16 +87,13 @@ def test_it_goes_on_if_the_first_run_was_stopped_as_it_closed_its_connection(sha
     async def stopped_at_the_end(home):
         async with connect(home) as grid:
             yield grid
-        raise asyncio.CancelledError
+        raise KeyboardInterrupt
 
-    cli, connect, parser = shared_grid.cli, connecting.connect, argparse.ArgumentParser()
+    cli, connect = shared_grid.cli, connecting.connect
     source, new = tmp_path / "notes", cli("mkdir").text + "/new"
     source.mkdir()
     (source / "f").write_text("text")
-    copying.add_cp(parser)
-    arguments = parser.parse_args(["-r", str(source), new, "--home", str(shared_grid.home)])
     monkeypatch.setattr(connecting, "connect", stopped_at_the_end)
-    with pytest.raises(asyncio.CancelledError):
-        asyncio.run(arguments.run(arguments))
+    assert main(["cp", "-r", str(source), new, "--home", str(shared_grid.home)]) == 130
     cli("cp", "-r", str(source), new)
     assert cli("ls", new).text.split() == ["f"]

@@ -4,6 +4,7 @@ Only the module of the command that was asked for is imported, because start-up 
 A command `name` in module `group` is the function `tenfold.cli.group.add_name(parser)`. It declares the arguments and
 calls `parser.set_defaults(run=handler)`. The handler takes the parsed arguments, may be a coroutine function, and
 returns an exit code, or None for 0. With `leaves_nothing=True` the process ends there, without exit handlers.
+What a handler adds to `arguments.last_steps` is done at the very end, unless the command is interrupted before.
 """
 
 import argparse
@@ -13,8 +14,8 @@ import io
 import os
 import signal
 import sys
-from collections.abc import Coroutine, Sequence
-from contextlib import suppress
+from collections.abc import Coroutine, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, NoReturn
 
@@ -94,7 +95,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         sys.stdout.reconfigure(errors="backslashreplace")  # A name may have letters that the locale lacks.
     try:
         arguments = _start() if argv is None else _parse(argv)
-        code = _run(arguments)
+        with _ending_with(arguments, is_process=argv is None):
+            code = _run(arguments)
         sys.stdout.flush()
         if argv is None and getattr(arguments, "leaves_nothing", False):
             os._exit(code)  # Taking the interpreter apart is a twentieth of a small command.
@@ -170,6 +172,26 @@ def _version() -> str:
     from importlib.metadata import version
 
     return f"tenfold {version('tenfold')}"
+
+
+@contextmanager
+def _ending_with(arguments: argparse.Namespace, *, is_process: bool) -> Iterator[None]:
+    """A process that has begun its last steps has finished, and no signal may say otherwise."""
+
+    def end() -> None:
+        for number in signal.Signals if arguments.last_steps and is_process else ():
+            if number.name in ("SIGINT", "SIGTERM", "SIGHUP"):
+                signal.signal(number, signal.SIG_IGN)
+        for step in arguments.last_steps:
+            step()
+
+    arguments.last_steps = []
+    try:
+        yield
+    except BadInputError:  # Such as files that were skipped. A repeat would fare no better.
+        end()
+        raise
+    end()
 
 
 def _run(arguments: argparse.Namespace) -> int:

@@ -17,14 +17,10 @@ PLACE = "a cap, CAP/sub/name, or alias:sub/name"
 SALVAGE = "take what any three servers have, even if it is old"
 
 Command = Callable[["Grid", argparse.Namespace], Awaitable[int | None]]
-LastSteps = list[Callable[[], None]]
 
 
 def on_grid(parser: argparse.ArgumentParser, command: Command) -> None:
-    """Makes `command` the parser's handler, to be run with a connection as this device.
-
-    What it adds to `arguments.last_steps` is done once the connection is closed, unless it is interrupted before.
-    """
+    """Makes `command` the parser's handler, to be run with a connection as this device."""
 
     async def run(arguments: argparse.Namespace) -> int | None:
         import logging
@@ -32,26 +28,12 @@ def on_grid(parser: argparse.ArgumentParser, command: Command) -> None:
         from tenfold.client.api.grid import connect
 
         logging.basicConfig(format="tenfold: %(message)s")
-        arguments.last_steps = []
-        with _stopping_cleanly(), _ending_with(arguments.last_steps):
+        with _stopping_cleanly():
             async with connect(arguments.home) as grid:
                 return await command(grid, arguments)
 
     add_home(parser)
     parser.set_defaults(run=run, leaves_nothing=True)
-
-
-@contextmanager
-def _ending_with(steps: LastSteps) -> Iterator[None]:
-    try:
-        yield
-    except BaseException as error:
-        if not isinstance(error, Exception):
-            steps.clear()
-        raise
-    finally:
-        for step in steps:
-            step()
 
 
 @contextmanager

@@ -6,20 +6,21 @@ making NEW and that note, so an earlier one has just the words of the command. I
 """
 
 import os
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 from tenfold.cli.ends import End, GridEnd
-from tenfold.cli.places import LastSteps
 from tenfold.client.local.tickets import ticket_name
 from tenfold.errors import BadInputError, RefusedError, UnavailableError
 from tenfold.frontends.sync.system import identity_at
 
 
 class UnfinishedCopy:
-    def __init__(self, folder: Path, source: str, place: str, target: End, last_steps: LastSteps) -> None:
+    def __init__(
+        self, folder: Path, source: str, place: str, target: End, last_steps: list[Callable[[], None]]
+    ) -> None:
         self._folder, self._source, self._place, self._target = folder, source, place, target
         self._last_steps = last_steps
 
