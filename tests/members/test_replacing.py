@@ -94,6 +94,42 @@ async def test_without_room_for_the_copy_nothing_is_replaced_until_the_target_is
     assert await home.trash() == ["thesis", "old"]
 
 
+@pytest.mark.parametrize("kept_by", ["a colleague", "a hard link"])
+async def test_a_copy_gets_no_overdraft_if_the_move_does_not_pay_it_back(kept_by):
+    home = await Household.make("put new other")
+    await home.do("fill old 900000", member="bob" if kept_by == "a colleague" else "ann")
+    await home.do(*["ln old twin"] * (kept_by == "a hard link"))
+    home.world.quotas["ann"] = home.world.used_bytes("ann") + 100_000
+    assert isinstance(await home.run("force new old"), RefusedError)
+    assert home.world.used_bytes("ann") <= home.world.quotas["ann"]
+    assert len((await home.files())["old"]) == 900_000
+
+
+async def test_nor_if_half_of_it_is_used_already():
+    home = await Household.make("put new other", "put old text", "fill thesis 3000000")
+    home.world.quotas["ann"] = home.world.used_bytes("ann") - 600_000
+    assert isinstance(await home.run("force new old"), RefusedError)
+    await home.do("rm old", "mv new old")
+
+
+async def test_a_later_version_that_is_removed_meanwhile_is_restored_before_the_copy():
+    home = await Household.make("put old text", "put new other")
+    grid = home.session()
+    file = grid.file(await home.cap("old"))
+    look = file.look
+
+    async def slowly(function):
+        result, file.look = await look(function), look
+        await home.do("put old later", "rm old")
+        home.world.now_s += 1
+        return result
+
+    file.look = slowly
+    assert await home.run("force new old", grid) is None
+    await home.do("mv old new", "restore old")
+    assert await home.files() == {"old": "later", "new": "other"}
+
+
 @pytest.mark.parametrize("failure", [UnavailableError, BygoneError, UnvouchedError])
 async def test_nor_is_a_file_that_cannot_be_read_just_now(failure):
     async def fail(_):

@@ -16,23 +16,24 @@ from tenfold.format.sections import Tag
 T = TypeVar("T")
 
 Sections = dict[int, bytes]
+May = Callable[[RefusedError], bool]
 
 
-async def overdrawing(save: Callable[[Sections], Awaitable[T]]) -> T:
+async def overdrawing(save: Callable[[Sections], Awaitable[T]], may: May | None = None) -> T:
     """`save` must put the sections that it is given into its version."""
     try:
         return await save({Tag.OVERDRAFT: b""})
     except RefusedError as error:
-        if error.reason != Reason.OVER_QUOTA:
+        if error.reason != Reason.OVER_QUOTA or (may and not may(error)):
             raise
     return await save({Tag.OVERDRAFT: b"\1"})
 
 
-async def making(create: Callable[[Sections], Awaitable[T]]) -> T:
+async def making(create: Callable[[Sections], Awaitable[T]], may: May | None = None) -> T:
     """The same for a first version. One that is refused may yet take effect, but is safe to repeat."""
 
     async def attempt(sections: Sections) -> T:
         with preparing():
             return await create(sections)
 
-    return await overdrawing(attempt)
+    return await overdrawing(attempt, may)

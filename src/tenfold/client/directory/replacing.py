@@ -14,7 +14,7 @@ from tenfold.client.directory.errors import NotKeptError, preparing
 from tenfold.client.directory.moving import ATTEMPTS, Kept
 from tenfold.client.directory.overdraft import Sections, making
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.rows import Rows, removal_time_us
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.read.snapshot import Snapshot, Stat
@@ -22,7 +22,11 @@ from tenfold.client.write.draft import Draft
 from tenfold.errors import NotFoundError, RefusedError, UnavailableError, UnvouchedError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import KEY_BYTES
+from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
+
+_MOST_OWED_BYTES = 1 << 19
+"""Each replaced file may leave a pointer. The rest of the overdraft is for moves and restores."""
 
 
 async def force(source: GridPath, target: GridPath, copying: AbstractAsyncContextManager[object]) -> Entry | None:
@@ -60,35 +64,43 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
 async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> int:
     """Returns the number of the version, or 0 if the file is gone."""
 
-    async def download(version: Snapshot) -> Stat:
+    def may_overdraw(refusal: RefusedError) -> bool:
+        """Only if the move gives this member the space back."""
+        is_freed = old.sole_name and owner == holder.session.peers.identity.admission.key
+        return is_freed and refusal.short_bytes - stat.size <= _MOST_OWED_BYTES
+
+    async def download(version: Snapshot) -> tuple[Stat, bytes]:
         content.seek(0)
         content.truncate()
         async with aclosing(version.stream()) as parts:
             async for part in parts:
                 content.write(part)
-        return version.stat
+        return version.stat, owner_of(version.header.deed).key
 
+    at_us = await removal_time_us(holder.session, holder.cap)  # What is removed from here on is newer than the copy.
     with scratch_file(target.grid.folder) as content:
         try:
-            stat = await holder.session.file(old.write_cap).look(download)
+            stat, owner = await holder.session.file(old.write_cap).look(download)
         except UnvouchedError:
             raise
         except NotFoundError:
             return 0
         if stat.size:
-            await making(partial(_trash_content, holder, old, stat, content))
+            await making(partial(_trash_content, holder, old, stat, content, at_us), may_overdraw)
         return stat.sequence
 
 
-async def _trash_content(holder: Upkeep, old: Entry, stat: Stat, content: IO[bytes], sections: Sections) -> None:
-    """No trash gives way for the copy, since the move frees as much again."""
+async def _trash_content(
+    holder: Upkeep, old: Entry, stat: Stat, content: IO[bytes], at_us: int, sections: Sections
+) -> None:
+    """No trash gives way for the copy. Removing the target first keeps both."""
 
     async def end_overdraft(draft: Draft) -> None:
         draft.sections[Tag.OVERDRAFT] = b""
 
     async def trash(rows: Rows) -> None:
         await rows.receive(arrival)
-        await rows.trash(copy.timed(old.modified_ns(stat), arrival.file.last_seen))
+        await rows.trash(copy.timed(old.modified_ns(stat), arrival.file.last_seen), at_us=at_us)
 
     cap = WriteCap(holder.session.peers.host.random.randbytes(KEY_BYTES))
     copy = Entry.for_cap(old.name, cap, old.mode, owned=True)

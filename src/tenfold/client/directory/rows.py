@@ -152,9 +152,9 @@ class Rows:
         await self.set(entry.name, None)
         return await self.discard(entry, hold=hold)
 
-    async def trash(self, entry: Entry, *, as_precaution: bool = False) -> None:
+    async def trash(self, entry: Entry, *, as_precaution: bool = False, at_us: int = 0) -> None:
         """Has an entry that lost its name go to the trash. See `filing.py`."""
-        now_us = await removal_time_us(self.session, self._cap)
+        now_us = at_us or await removal_time_us(self.session, self._cap)
         nonce = PRECAUTION if as_precaution else min(self.session.peers.host.random.getrandbits(16), PRECAUTION - 1)
         row = row_for(entry, Label(now_us, nonce), self._cap)
         await self.set(row.name, row)
