@@ -12,3 +12,4 @@ Found by a run of all the audit's scripts, and by the notes on release 0.4.0.
   Left to run, unchanged, it held in about 20 minutes.
 - **The scripts on twins, mixed with 0.4.0,** demanded that a new device's first read succeed. An unconfirmed twin may be shown only behind eight fences, and the five older servers put up none, as the manual on upgrading says.
   Showing it anyway would bring back `bug-shown-twin-dropped`. On a mixed grid that read may now say that a save is unfinished, and nothing else. The next save, and every check after it, must still pass.
+  An independent check found that this also excused confirmed twins, which it no longer does.

@@ -8,4 +8,4 @@
 
 **Fix.** The deferring handler stays until the loop has stopped, and does nothing if the work is done by then. The command's own result stands.
 
-**Test.** `tests/members/test_interrupts.py`: `test_an_interrupt_that_comes_too_late_leaves_the_result`.
+**Test.** `tests/members/test_interrupts.py`: `test_an_interrupt_that_comes_too_late_leaves_the_result`. Its first version failed without the fix, but only as "interrupted". The traceback also needs a generator that is left to close.

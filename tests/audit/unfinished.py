@@ -135,7 +135,7 @@ def _twins(grid, watch, random, cases, liars=()):
     def read(cap):
         """Servers of release 0.4.0 fence nothing, so a newer device may have to wait for the next save."""
         result = grid.run("get", cap)
-        if IS_MIXED and result.returncode == 3 and b"a save is unfinished" in result.stderr:
+        if IS_MIXED and cap not in confirmed and result.returncode == 3 and b"a save is unfinished" in result.stderr:
             watch.lines.append("undecided until the next save")
             return None
         return output(result)

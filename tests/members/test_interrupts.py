@@ -36,7 +36,17 @@ async def in_the_last_step():
     signal.raise_signal(signal.SIGINT)
     print("done")
 
+async def left_open():
+    try:
+        yield
+    finally:
+        for _ in range(3):
+            await asyncio.sleep(0)
+
+generator = left_open()
+
 async def after_the_last_step():
+    await anext(generator)
     asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGINT)
     print("done")
 
