@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.admin.groups import STRANDED_ADVICE, Losses, what_is_full
-from tenfold.errors import RefusedError
+from tenfold.errors import RefusedError, TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tests.repair.scripts import head, restored
 from tests.simulation.disk import CAPACITY_BYTES
@@ -86,6 +86,43 @@ async def test_any_amount_that_was_confirmed_meanwhile_outlasts_the_return_of_th
         assert await unrecorded(world, file, "read") == wanted
 
 
+async def give_up(disks):
+    for server in disks:
+        server.kill()
+        kept = server.key_drive.snapshot()
+        server.key_drive.restore({name: kept[name] for name in kept if not name.startswith("substitute")})
+        server.start()
+    await asyncio.sleep(20)
+
+
+@simulated(converges=False)
+async def test_disks_that_are_replaced_one_at_a_time_in_a_later_era_are_only_refilled(world):
+    _, new, content, disks = await saved_meanwhile(world, 7)
+    await give_up(disks)
+    for server in (replaced := world.holders(new)[5:9]):
+        server.key_drive.fill(1_000_000)
+        await empty(world, [server])
+        await restored(world, new, limit_s=60)
+        server.kill()
+        server.start()
+        await asyncio.sleep(10)
+    device = world.device()
+    await device.run(device.grid.create(content))
+    assert not any(map(carried, replaced))
+
+
+@simulated(converges=False)
+async def test_a_refused_revival_leaves_the_room_to_new_files(world):
+    old, _ = await stored_everywhere(world, world.random.randbytes(3_000_000))
+    *_, disks = await saved_meanwhile(world, 7)
+    for server in disks:
+        server.key_drive.fill(3_500_000)
+    assert isinstance(await unrecorded(world, old, "revive"), TenfoldError)
+    await asyncio.sleep(90)
+    assert all(len(carried(server)) == 1 for server in disks)
+    await world.device().create(b"small")
+
+
 @simulated(converges=False)
 async def test_new_files_fit_again_once_the_disks_have_been_given_up(world):
     old, _, _, disks = await saved_meanwhile(world, 7)
@@ -96,12 +133,7 @@ async def test_new_files_fit_again_once_the_disks_have_been_given_up(world):
         await device.run(device.grid.create(b"new"))
     statuses = [await server.run(server.server.reporter.status()) for server in disks]
     assert Losses.of(statuses).stranded and set(map(what_is_full, statuses)) == {"key folder"}
-    for server in disks:
-        server.kill()
-        kept = server.key_drive.snapshot()
-        server.key_drive.restore({name: kept[name] for name in kept if not name.startswith("substitute")})
-        server.start()
-    await asyncio.sleep(20)
+    await give_up(disks)
     await device.run(device.grid.create(world.random.randbytes(3_000_000)))
     assert not any(map(carried, disks))
     assert await unrecorded(world, old, "revive") is True and await unrecorded(world, old, "read") == b"old"

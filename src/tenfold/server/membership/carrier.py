@@ -187,10 +187,12 @@ class Carrier:
 
     async def _try_to_carry(self, index: bytes) -> bool:
         """False if a copy was replaced or found rotten meanwhile."""
-        state = self._store.head(index)
-        if not (state.copies and self._guard.logs(index, state)) or state.final_deletion():
+        state, least = self._store.head(index), self._guard.logged_from(index)
+        # A mere claim gets an old file logged. Its old versions were never admitted, or acknowledged here.
+        new = [copy for copy in state.copies if copy.header.sequence >= least]
+        if not (new and self._guard.logs(index, state)) or state.final_deletion():
             await self._remove(index, keeping=0)
-        elif copies := [copy for copy in state.copies if not copy.missing]:
+        elif copies := [copy for copy in new if not copy.missing]:
             try:
                 await self._add_all(index, copies)
             except Refusal as refusal:
