@@ -7,7 +7,7 @@
 **Cause.** [The check for silent servers](bug-revive-rolls-back-unreachable-file.md) asked only the holders and the present council, which a retired server leaves.
 
 **Fix.** It also asks each retired server that is not revoked and has sat on the group's council, and the former holders that the holders name, since growth can push those off the council too.
-The check for a rotten chunk asks the same servers. `doctor` now says to start retired servers as well.
+The check for a rotten chunk asks the same servers, but [counts on fewer](bug-retired-servers-block-mending-rot.md). `doctor` now says to start retired servers as well.
 
 **Not taken.** Asking everyone who has ever sat on the council. On a grid that has grown large, three of those are nearly always down.
 

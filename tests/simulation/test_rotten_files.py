@@ -10,6 +10,7 @@ from tenfold.format.refusal import Reason
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Fetch, Pin, Pinned, Propose, Records, Refused
 from tenfold.protocol.wire.repair_messages import Supply
+from tests.repair.test_leaving import leave, publish, until_left
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import SimDevice, outcome
 from tests.simulation.taps import kind_of
@@ -61,8 +62,9 @@ class Alarmist:
         return body
 
 
-async def assert_left_alone(world, file, content):
-    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)
+async def assert_left_alone(world, file, content, naming=""):
+    refusal = await unrecorded(world, file, "revive", b"mine")
+    assert isinstance(refusal, UnavailableError) and naming in str(refusal)
     world.calm()
     await asyncio.sleep(60)
     assert await unrecorded(world, file, "read") == content
@@ -89,6 +91,22 @@ async def test_its_owner_saves_it_anew(world, method, chunk, emptied, rotten):
         copy = (await server.state(file.cap.index)).copies[-1]
         assert copy.header.parent == min(world.headers.values(), key=lambda header: header.version).id
         assert await server.is_intact(copy)
+
+
+@simulated(servers=13, converges=False, group_bits=0)
+async def test_servers_that_have_left_and_are_switched_off_do_not_stand_in_the_way(world):
+    world.retire(*(gone := world.servers[10:]))
+    await publish(world)
+    await leave(*gone)
+    for server in gone:
+        await until_left(server)
+    await asyncio.sleep(60)
+    for server in gone:
+        server.kill()
+    file, holders, content = await stored(world)
+    await rot(world, file, holders, LATE_CHUNK)
+    assert await unrecorded(world, file, "revive", content) is True
+    assert await unrecorded(world, file, "read") == content
 
 
 @simulated(converges=False)
@@ -119,7 +137,7 @@ async def test_it_is_left_alone_while_a_server_that_is_away_may_have_the_third_s
     await asyncio.sleep(10)
     holders[9].kill()
     no_repair.release()
-    await assert_left_alone(world, file, content)
+    await assert_left_alone(world, file, content, naming=f"do not answer: {holders[9].name}")
 
 
 @simulated(converges=False)

@@ -85,7 +85,10 @@ def _may_return(peers: Peers, servers: set[bytes]) -> UnavailableError:
 
 
 async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: bool) -> bool:
-    """Looks from chunk `start` on. Unless the version is `saved`, servers that lack it may have a sound older one."""
+    """Looks from chunk `start` on. Unless the version is `saved`, servers that lack it may have a sound older one.
+
+    Raises if the answer may depend on silent servers.
+    """
     groups, index = peers.groups, header.index
     holders = groups.holders(index).servers
     keys = _may_have_shares(peers, index)
@@ -96,8 +99,11 @@ async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: boo
     inquiry = Inquiry(peers, index)
     await inquiry.take(answers)
     others = {held.id: held for answer in inquiry.heard for held, _ in answer.copies if held.id != header.id}
-    silent = len(keys) - len(answers)
-    hoped_for = silent if saved else max(silent, unlisted)
+    silent = {key for key in keys if key not in answers}
+    # A retired server that no holder names has handed over each share that its successor lists.
+    retired = silent.difference(holders, groups.other_sources(index))
+    out_of_reach = len(silent - retired) + min(len(retired), unlisted)
+    hoped_for, is_short = out_of_reach if saved else max(out_of_reach, unlisted), False
 
     async def not_damaged(version: Header, sources: list[Source], first: int, count: int) -> list[int]:
         requests = ((key, Fetch(index, version.id, share, first, count, salts=True)) for key, share in sources)
@@ -105,10 +111,15 @@ async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: boo
         damaged = (isinstance(reply, Refused) and reply.reason == Reason.DAMAGED for reply in replies)
         return [share for (_, share), is_damaged in zip(sources, damaged, strict=True) if not is_damaged]
 
+    def may_be_enough(left: list[int]) -> bool:
+        nonlocal is_short
+        is_short |= len(set(left)) < NEEDED_SHARES <= len(set(left)) + out_of_reach
+        return len(set(left)) + hoped_for >= NEEDED_SHARES
+
     async def is_lost(first: int, count: int) -> bool:
         """One rotten chunk spoils a whole reply, so shares that are rotten in different places must be told apart."""
         left = await not_damaged(header, sources, first, count)
-        if len(left) == len(sources) or len(set(left)) + hoped_for >= NEEDED_SHARES:
+        if len(left) == len(sources) or may_be_enough(left):
             return False
         if half := count // 2:
             return await is_lost(first, half) or await is_lost(first + half, count - half)
@@ -116,9 +127,11 @@ async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: boo
         for other in map(inquiry.fetcher, others.values()):
             if not await difference(own, Side.of(other), [(first, 1)]):
                 left += await not_damaged(other.header, other.sources, first, 1)
-        return len(set(left)) + hoped_for < NEEDED_SHARES
+        return not may_be_enough(left)
 
     for first in range(start, header.chunks, MAX_RUN_CHUNKS):
         if await is_lost(first, min(MAX_RUN_CHUNKS, header.chunks - first)):
             return True
+    if is_short:
+        raise _may_return(peers, silent)
     return False
