@@ -250,3 +250,17 @@ def test_a_limit_below_what_is_in_use_stops_growth_and_not_small_edits():
         assert machine.disk_bytes < used_bytes * 17 // 16
 
     simulate(scenario)
+
+
+def test_a_limit_of_just_what_is_in_use_does_not_stop_small_edits():
+    async def scenario(machine):
+        files = await machine.run(fill(await machine.start(16 << 20), staged=False))
+        await asyncio.sleep(20)
+        machine.cut_power()
+        used_bytes = (await machine.start(16 << 20)).used_bytes
+        machine.cut_power()
+        store = await machine.start(used_bytes)
+        for file in files[:5]:
+            await machine.run(file.edit(store, 64, runs=[(1, 2)]))
+
+    simulate(scenario)

@@ -151,9 +151,10 @@ class Parts:
 
     def allow_for_a_lowered_limit(self) -> None:
         """At the start. Small edits get the room that they would have if another program had filled the disk."""
-        if self.capacity_bytes is not None and self.used_bytes > self.capacity_bytes:
+        if self.capacity_bytes is not None:
             ballast_bytes = ballast_for(self.packs.size)
-            self._small_edits_limit_bytes = self.used_bytes + self._due_bytes(ballast_bytes) + ballast_bytes
+            needed_bytes = self.used_bytes + self._due_bytes(ballast_bytes) + ballast_bytes
+            self._small_edits_limit_bytes = max(self.capacity_bytes, needed_bytes)
 
     # ---- Changes ----
 
