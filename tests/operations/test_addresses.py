@@ -6,8 +6,11 @@ import pytest
 
 from tenfold import connect_blocking
 from tenfold.config.device import load_device
+from tenfold.config.invitations import Invitation
+from tenfold.format.deed import Role
 from tenfold.grid import ports
 from tests.live_grid import tenfold, wait_for
+from tests.operations.test_cooperative import coop
 
 
 def test_a_running_server_takes_the_address_that_a_new_roster_gives_it(make_grid):
@@ -71,3 +74,18 @@ def test_an_idle_program_finds_the_servers_that_its_devices_folder_has_learnt_of
                 move(grid, number, new)
         diary.append(b"!")
         assert diary.read() == b"diary!"
+
+
+def test_codes_with_the_rosters_addresses_work_after_servers_have_moved(make_grid, tmp_path):
+    grid = make_grid()
+    laptop, moves = ("--home", tmp_path / "laptop"), list(enumerate(ports.reserve_new(grid.folder, 10)))
+    invitation = coop(grid, "invite", "newcomer").text
+    staying = Invitation.parse(invitation, Role.MEMBER).contacts[0][0]
+    moves.sort(key=lambda move: bytes.fromhex(grid.servers[move[0]].id) == staying)
+    for number, port in moves[:9]:
+        move(grid, number, f"127.0.0.1:{port}")
+    tenfold("join", invitation, *laptop)
+    move(grid, moves[9][0], f"127.0.0.1:{moves[9][1]}")
+    recovery_code, new_key = tenfold("recovery-code", *laptop).text, coop(grid, "rekey", "newcomer").text
+    tenfold("rekey", new_key, *laptop)
+    tenfold("join", recovery_code, "--rekey", new_key, "--home", tmp_path / "desktop")

@@ -19,7 +19,7 @@ async def test_not_even_if_only_lagging_servers_answer(shared_grid, monkeypatch)
         wait_for(lambda: not member("rekey", codes[-1], code=None).returncode)
         rosters.append(load_device(member.home).book())
 
-    async def lagging(invitation):
+    async def lagging(invitation, known):
         return rosters[0]
 
     monkeypatch.setattr(join, "_fetch_roster", lagging)

@@ -119,7 +119,7 @@ class Census:
         if not rosters:
             raise UnavailableError(
                 f"none of the servers in this code answered ({', '.join(server.address for server in contacts)}); "
-                "try again later, or get the cooperative's roster file and add --roster FILE"
+                "try again later"
             )
         book = AddressBook(*max(rosters, key=lambda one: sum(one[0].continues(other) for other, _ in rosters)))
         for item in news:

@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from collections.abc import Sequence
 from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 
@@ -39,6 +40,7 @@ def add_join(parser: argparse.ArgumentParser) -> None:
 
 async def _join(arguments: argparse.Namespace) -> None:
     invitation = read_invitation(arguments.code, Role.MEMBER)
+    known = invitation.contacts if arguments.rekey else ()
     if arguments.rekey:
         new = read_invitation([arguments.rekey], Role.MEMBER)
         invitation = Invitation(invitation.keys.rekeyed(new.keys), new.contacts)
@@ -47,7 +49,10 @@ async def _join(arguments: argparse.Namespace) -> None:
     if arguments.roster:
         book = AddressBook(*read_roster(arguments.roster, keys.cooperative))
     else:
-        book = await _fetch_roster(invitation)
+        try:
+            book = await _fetch_roster(invitation, known)
+        except UnavailableError as error:
+            raise UnavailableError(f"{error}, or get the cooperative's roster file and add --roster FILE") from None
     if not (keys.secret or arguments.anew):
         with suppress(UnavailableError) if arguments.roster else nullcontext():  # That option works offline too.
             await _check_first_use(keys, book)
@@ -69,6 +74,7 @@ async def _check_first_use(keys: Keys, book: AddressBook) -> None:
     """Joining saves an empty list of aliases, so a member who has joined is never without usage."""
     identity = keys.identity()
     with closing(Peers(Host(), identity, book.roster, book.roster_raw)) as peers:
+        peers.groups.book.take_moves(book.moves.values())
         (used_bytes,) = (await usage_of(peers, [identity.admission.key])).values()
     if used_bytes:
         raise RefusedError(
@@ -77,10 +83,20 @@ async def _check_first_use(keys: Keys, book: AddressBook) -> None:
         )
 
 
-async def _fetch_roster(invitation: Invitation) -> AddressBook:
-    contacts = [ServerEntry(key, address, 0, "") for key, address in invitation.contacts]
-    with closing(Census(invitation.keys.identity())) as census:
-        return await census.fetch_roster(contacts, invitation.keys.cooperative)
+async def _fetch_roster(invitation: Invitation, known: Sequence[tuple[bytes, str]]) -> AddressBook:
+    """The cooperative's codes have the roster's addresses. The member may have `known` those that servers moved to."""
+
+    async def fetch(addresses: Sequence[tuple[bytes, str]]) -> AddressBook:
+        contacts = [ServerEntry(key, address, 0, "") for key, address in addresses]
+        with closing(Census(invitation.keys.identity())) as census:
+            return await census.fetch_roster(contacts, invitation.keys.cooperative)
+
+    try:
+        return await fetch(invitation.contacts)
+    except UnavailableError:
+        if {*known} <= {*invitation.contacts}:
+            raise
+    return await fetch(known)
 
 
 def add_rekey(parser: argparse.ArgumentParser) -> None:
@@ -93,7 +109,8 @@ async def _rekey(arguments: argparse.Namespace) -> None:
     """The servers are asked first, so that an outdated code cannot take the place of a key that works."""
     invitation = read_invitation(arguments.code, Role.MEMBER)
     device = load_device(arguments.home)
-    keys, book = device.keys.rekeyed(invitation.keys), await _fetch_roster(invitation)
+    keys = device.keys.rekeyed(invitation.keys)
+    book = await _fetch_roster(invitation, Invitation.for_member(device.keys, device.book()).contacts)
     roster, identity = book.roster, keys.identity()
     listed = device.roster.device_keys.get(identity.admission.key)
     if device.roster.serial > roster.serial and identity.device and listed not in (None, identity.device.key):
