@@ -14,6 +14,6 @@ would keep returning holders from their slots. The first test passed without the
 
 **Cost.** Up to seven slots of such a group move twice more. Three liars on its council can get slots while four to six honest holders reach back.
 
-**What is left.** Endorsers of 0.4.0 refuse. A former holder that has left, or that growth has pushed off the council of 21, is not asked back. With four of those, the files need `revive`.
+**What is left.** Endorsers of 0.4.0 refuse. A former holder that has left, or that growth has pushed off the council of 21, is not asked back. With four of those, the files need `revive`, which `tests/simulation/test_server_limits.py` shows as an expected failure.
 
 **Test.** `tests/simulation/test_long_substitutions.py`: `test_old_files_return_with_the_disks_although_newcomers_have_taken_their_slots`.

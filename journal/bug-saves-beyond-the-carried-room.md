@@ -13,8 +13,8 @@
 
 **Not taken.** Withholding only the acknowledgement would leave a stored version whose header reaches the real disks without its shares.
 
-**Cost.** A group that has lost seven disks for good has a quarter of its key folders' room until its volunteers act. No other group pays anything.
+**Cost.** A group that has lost seven disks for good has a quarter of its key folders' room until its volunteers act. The refusal at first also hit [later replacements](bug-replaced-disks-pass-for-substitutes.md) and followed [a failed revival](bug-old-shares-take-the-carried-room.md).
 
-**What is left.** If the key folder fails, or another program fills it between a save's admission and its copy, the share stays behind, and `status` says so.
+**What is left.** If the key folder fails, or another program fills it between a save's admission and its copy, the share stays behind, and `status` says so. `tests/simulation/test_server_limits.py` shows that as an expected failure.
 
 **Test.** `tests/simulation/test_carried_shares.py`: `test_any_amount_that_was_confirmed_meanwhile_outlasts_the_return_of_the_disks`. It replaces an expected failure that demanded that the save succeed.

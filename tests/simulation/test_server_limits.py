@@ -5,10 +5,14 @@ import asyncio
 import pytest
 
 from tenfold.errors import UnavailableError
-from tests.repair.test_leaving import replaced_while_away, stored
+from tests.repair.scripts import restored
+from tests.repair.test_leaving import leave, publish, replaced_while_away, stored, until_left
 from tests.simulation.machines import outcome
+from tests.simulation.test_carried_shares import carried, give_up, leave_room, saved_meanwhile
 from tests.simulation.test_eras import unrecorded
+from tests.simulation.test_long_substitutions import assert_all_read, on_substitutes
 from tests.simulation.test_membership_schedules import stored_everywhere
+from tests.simulation.test_returning_disks import put_back
 from tests.simulation.world import simulated
 
 
@@ -20,6 +24,45 @@ async def read_unrecorded(world, file, near):
     device = world.device()
     world.network.partition([device], [server for server in world.servers if server not in near])
     return await outcome(device.run(device.grid.file(file.cap).read()))
+
+
+@known("a share whose copy fails after it was admitted is acknowledged, and stays in the substitute folder")
+@simulated(converges=False)
+async def test_a_save_outlasts_the_return_of_eight_disks_if_the_key_folders_filled_up_under_it(world):
+    leave_room(world, 100_000)
+    _, new, content, disks = await saved_meanwhile(world, 8)
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") == content
+
+
+@known("former holders that have left are not asked back, so no seven reach back")
+@simulated(group_bits=0, converges=False)
+async def test_old_files_return_with_the_disks_although_their_servers_have_left(world):
+    files, disks = await on_substitutes(world, 7)
+    await world.add_servers(7)
+    world.retire(*disks)
+    await publish(world)
+    await leave(*disks)
+    for server in disks:
+        await until_left(server, limit_s=300)
+    await put_back(world, disks)
+    await assert_all_read(world, files)
+
+
+@known("only the first run on a new disk knows that the old one served in the present era")
+@simulated(converges=False)
+async def test_a_replaced_disk_is_only_refilled_even_if_its_server_restarts_before_it_joins(world):
+    _, new, _, disks = await saved_meanwhile(world, 7)
+    await give_up(disks)
+    (server := world.holders(new)[0]).wipe()
+    world.network.partition([server], [other for other in world.servers if other is not server])
+    server.start()
+    await asyncio.sleep(10)
+    server.kill()
+    world.calm()
+    await restored(world, new, limit_s=60)
+    await asyncio.sleep(10)
+    assert not carried(server)
 
 
 @known("eight founders on their first disks cannot tell a new grid from one that they have forgotten")
