@@ -49,6 +49,19 @@ class Killed(Exception):
     pass
 
 
+async def die_with_both_names(device, monkeypatch):
+    edit = Upkeep.edit
+
+    async def dying(self, function, **options):
+        if getattr(function, "__name__", "") == "leave":
+            raise Killed
+        return await edit(self, function, **options)
+
+    async with planned(device, Do.MOVE_REMOTE):
+        monkeypatch.setattr(Upkeep, "edit", dying)
+    monkeypatch.undo()
+
+
 @pytest.fixture
 def contents(a, on_grid):
     """What the device and the grid end with, apart from the file that nobody touches."""
@@ -285,19 +298,10 @@ def test_an_edit_that_keeps_the_size_and_the_time_is_seen(a, contents):
 @pytest.mark.parametrize("called_off", [False, True])
 @pytest.mark.parametrize("moved", ["d", "d/f", "d/s"])
 async def test_a_move_that_was_killed_with_both_names_is_finished(a, root, on_grid, monkeypatch, moved, called_off):
-    edit = Upkeep.edit
-
-    async def dying(self, function, **options):
-        if getattr(function, "__name__", "") == "leave":
-            raise Killed
-        return await edit(self, function, **options)
-
     change(a, "mkdir d e && echo 1 > d/f && echo 2 > d/g && ln -s g d/s")
     a.once()
     change(a, f"mv {moved} e/new")
-    async with planned(a, Do.MOVE_REMOTE):
-        monkeypatch.setattr(Upkeep, "edit", dying)
-    monkeypatch.undo()
+    await die_with_both_names(a, monkeypatch)
     if called_off:  # Any rename takes the stamp off.
         (root / "e/new").rename(root / "e/other"), (root / "e/other").rename(root / "e/new")
     assert (root / moved).entry().names_same((root / "e/new").entry())
@@ -306,3 +310,20 @@ async def test_a_move_that_was_killed_with_both_names_is_finished(a, root, on_gr
     change(a, "rm -r e/new")
     a.once()
     assert on_grid() == a.files()
+
+
+IN_TRASH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old name still counts in the trash")
+
+
+@pytest.mark.parametrize("theirs", ["e/renamed", "g/renamed", pytest.param("renamed", marks=IN_TRASH)])
+async def test_a_killed_move_leaves_one_name_although_the_new_one_is_renamed(a, root, on_grid, monkeypatch, theirs):
+    change(a, "mkdir d e g && echo 1 > d/f && echo 2 > d/kept")
+    a.once()
+    change(a, "mv d e/new")
+    await die_with_both_names(a, monkeypatch)
+    (root / "e/new").rename(root / theirs), (root / theirs / "kept").put(b"theirs"), a.write({"e/new/mine": b"mine"})
+    a.once()
+    assert not (root / "d").find() and on_grid() == a.files() and b"mine" in on_grid().values()
+    change(a, f"rm {theirs}/f")
+    a.once()
+    assert on_grid() == a.files() and on_grid()[f"{theirs}/kept"] == b"theirs" and f"{theirs}/f" not in on_grid()

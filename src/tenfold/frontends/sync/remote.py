@@ -214,13 +214,19 @@ class RemoteTree:
 
     def is_hard_linked(self, entry: Entry) -> bool:
         """Whether the tree has this file under another name too. A mere link is meant to follow its edits."""
-        if not (entry.register and entry.cap):
-            return False
-        identity = identity_of(entry.cap)
-        paths = (at for at, node in self.nodes.items() if node.identity == identity)
+        return bool(entry.register) and len(self._names_of(entry)) > 1
+
+    def other_names(self, path: str) -> list[str]:
+        """The paths of its further names, if those can be changed."""
+        own = self.nodes[parent_of(path)].identity, name_of(path)
+        return [at for name, at in self._names_of(self.entries[path]).items() if name != own and at in self.entries]
+
+    def _names_of(self, entry: Entry) -> dict[tuple[str, str], str]:
+        """A path for each, by its directory's identity. A directory that has two names shows each of its own twice."""
+        identity = identity_of(entry.cap) if entry.cap else None
+        paths = (at for at, node in self.nodes.items() if at and node.identity == identity)
         counted = (at for at in paths if self.entries.get(at, entry).counted)
-        names = {(self.nodes[parent_of(at)].identity, name_of(at)) for at in counted}
-        return len(names) > 1  # A directory that has two names shows each of its own twice.
+        return {(self.nodes[parent_of(at)].identity, name_of(at)): at for at in counted}
 
     def time_of(self, path: str) -> int | None:
         """None until it has been read."""

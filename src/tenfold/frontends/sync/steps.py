@@ -47,7 +47,7 @@ from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.time_steps import TimeSteps
-from tenfold.frontends.sync.trees import DELETED, TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, parent_of
+from tenfold.frontends.sync.trees import DELETED, TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, above, parent_of
 from tenfold.frontends.sync.undoing import Suspicion, Suspicions
 from tenfold.frontends.sync.uploading import upload
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
@@ -262,29 +262,42 @@ class Steps:
 
     async def _move_remote(self, step: Step, entry: Entry) -> None:
         assert step.remote
-        name = os.path.basename(self._local.on_disk(step.to))
-        source, target = self._remote.holder(step.path), self._remote.holder(step.to)
-        trail = (self._grid.path(self._remote.top) / parent_of(step.to)).trail
-        ends = {step.path: entry, parent_of(step.to): self._remote.entries[parent_of(step.to)]}
+        to = (left := self._name_left_by_move(step, entry)) or step.to
+        name = self._remote.spelling(to) if left else os.path.basename(self._local.on_disk(to))
+        source, target = self._remote.holder(step.path), self._remote.holder(to)
+        trail = (self._grid.path(self._remote.top) / parent_of(to)).trail
+        ends = {step.path: entry, parent_of(to): self._remote.entries[parent_of(to)]}
         await self._check.none_locked_on_grid(entry)
         await self._check.no_log_to_meet(step.to)
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
             old, new = await asyncio.gather(source.get(entry.name), target.get(name))
-            if not (old and old.names_same(entry)):
+            has_both = new and new.names_same(entry)  # As after a move that was cut off before its last step.
+            if not (old and old.names_same(entry)) or (left and not (new and has_both and new.counted)):
                 raise ChangedError
             self._record.begin(step.path, Attempt(to=step.to))
             await self._flush()
-            has_both = new and new.names_same(entry)  # As after a move that was cut off before its last step.
             if has_both and source.cap == target.cap:
                 await source.remove(entry.name, seen=old, recursive=True)
             else:
                 if new and has_both:
                     await mark_unfinished(target, new)
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
+        if left:
+            return  # The next plan finds that both sides have moved it.
         self._note_work(step)
         self._remote.note_move(step.path, step.to, step.remote.identity)
         self._record.move(step.path, step.to)
+
+    def _name_left_by_move(self, step: Step, entry: Entry) -> str:
+        """A directory's second name, if this device's move was cut off and someone has since renamed the new one.
+
+        The move is finished to there. Repeating it would leave the directory with two names for good.
+        """
+        was_begun = any(attempt.to for attempt in self._record.attempts.get(step.path, ()))
+        if not (was_begun and entry.kind is Kind.DIRECTORY) or step.to in self._remote.entries:
+            return ""
+        return next((at for at in self._remote.other_names(step.path) if step.path not in above(at)), "")
 
     async def _mode_remote(self, step: Step) -> None:
         assert step.local and step.remote
