@@ -14,6 +14,9 @@ has, the rename is undone before it goes on. SQLite's own lock would not do: the
 For another user's file, and on macOS, there is only the second check, microseconds before the rename. On Linux, an `open` that has looked up
 the name but not yet reached the lease is still missed.
 
+That stays open. No call holds up an `open` there, and a check after the rename would miss a program that has opened the file but not yet locked it.
+`test_another_users_database_that_is_opened_just_as_it_is_renamed_keeps_its_commit` is expected to fail.
+
 **Cost:** A colleague's rename of a database now waits while a program has it open for writing, even with no lock.
 
 **Test:** `tests/sync/test_files_in_use.py`, `test_a_database_that_is_opened_just_as_it_loses_its_name_keeps_it`.

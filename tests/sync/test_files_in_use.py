@@ -7,7 +7,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -131,3 +131,24 @@ def test_a_database_that_is_opened_just_as_it_loses_its_name_keeps_it(a, monkeyp
 def is_awaited(place):
     leases = Path("/proc/locks").read_text().splitlines()
     return any("BREAKING" in line and f":{os.stat(place).st_ino} " in line for line in leases)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a file's owner, on Linux, can hold up its opening")
+def test_another_users_database_that_is_opened_just_as_it_is_renamed_keeps_its_commit(a, monkeypatch):
+    def refusing(place):
+        raise PermissionError(errno.EACCES, "Permission denied")
+
+    def late(source, target):
+        if not programs:
+            programs.append(sqlite3.connect(place))
+            programs[0].executescript("INSERT INTO t VALUES ('mine')")
+        return rename(source, target)
+
+    make(a, "WAL")
+    place, programs, rename = str(a / "db"), [], folder.rename_new
+    with closing(folder.Folder(a.top, a.home)) as opened, suppress(ChangedError):
+        monkeypatch.setattr(folder, "holding_off_writers", refusing)
+        monkeypatch.setattr(folder, "rename_new", late)
+        opened.add(place, str(a / "new"))
+    programs[0].close()
+    assert rows(place if os.path.exists(place) else a / "new") == ["first", "mine"]

@@ -444,3 +444,26 @@ def test_a_colleague_can_rotate_a_log_that_was_added_while_it_was_open_and_empty
     (root / "log").rename(root / "old"), (root / "log").create(b"")
     a.once()
     assert a.files() == on_grid() == {"old": b"one", "log": b""}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a half that was closed looks like the member's new file")
+def test_a_restore_that_was_killed_and_run_again_leaves_no_deleted_file_cut_short(a, on_grid, tmp_path):
+    a.write({"other": b"other", "plan": b"Monday's"})
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    (a / "plan").unlink(), a.once()
+    a.write({"plan": b"Mon"}), a.once()
+    restore(tmp_path / "backup", a.top, "by renaming")
+    a.once()
+    assert on_grid()["plan"] == b"Monday's"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restore may bring an empty file, so a copy comes first"
+)
+def test_a_log_that_was_once_empty_can_be_emptied_to_make_room(member_with_quota, tmp_path):
+    (top := tmp_path / "folder").mkdir()
+    for content in b"", os.urandom(6_000_000), b"":
+        (top / "log").write_bytes(content)
+        code = member_with_quota("sync", "work:", top, "--once", code=None).returncode
+    assert code == 0

@@ -139,3 +139,14 @@ def test_a_synced_file_of_the_line_that_is_renamed_and_saved_at_once_is_sent_whe
     run("sync", "--release", a / "final.key")
     a.once()
     assert on_grid()["final.key"] == b"mine"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an edit of a synced file is sent, whatever once named it"
+)
+def test_a_colleague_who_removes_a_line_and_makes_its_file_gets_nothing_that_is_written_there(a, root, on_grid):
+    (root / LIST).put(b""), (root / "bank.key").create(b"")
+    a.once()
+    a.write({"bank.key": SECRET})
+    a.once(code=None)
+    assert SECRET not in on_grid().values()
