@@ -209,6 +209,23 @@ class TestWithAMount:
         mount.stop(), a.once()
         assert rows(a / path) == ["first", "bob"]
 
+    @pytest.mark.parametrize("to", ["new", "d/new"])
+    async def test_a_rename_is_undone_if_the_lease_was_lost_during_it(self, a, root, on_grid, mount, monkeypatch, to):
+        async def suspended(*arguments, **options):
+            if not opened:  # This blocks the folder until the mount has taken over.
+                opened.append(bob := stack.enter_context(connect(mount / "db", "WAL")))
+                bob.execute("INSERT INTO t VALUES ('bob')")
+            return await rename(*arguments, **options)
+
+        a.write({"d/other": b""}), make(a, "WAL"), a.shell(f"mv db {to}")
+        opened, rename = [], Directory.rename
+        monkeypatch.setattr(Directory, "rename", suspended)
+        with ExitStack() as stack:
+            await a.once_in_process()
+            assert {"db", "db-wal"} <= on_grid().keys()
+        mount.stop(), a.once()
+        assert rows(a / to) == ["first", "bob"]
+
     @pytest.mark.xfail(strict=True, raises=AssertionError, reason="renaming a directory holds no database's lease")
     async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(self, a, on_grid, mount, monkeypatch):
         async def open_and_rename(*arguments, **options):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.read.snapshot import Stat
+from tenfold.frontends.lease import Lease
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.folder import Folder
@@ -84,8 +85,8 @@ class Checks:
             raise ChangedError(databases.IN_USE_ELSEWHERE)
 
     @asynccontextmanager
-    async def kept_idle(self, path: str, entry: Entry) -> AsyncIterator[bool]:
-        """Around a change to a database on the grid. Gives whether programs on mounts are kept from it meanwhile.
+    async def kept_idle(self, path: str, entry: Entry) -> AsyncIterator[Lease | None]:
+        """Around a change to a database on the grid. Gives the lease that keeps programs on mounts from it.
 
         A member who is far over quota cannot hold the lease, and must still be able to make room.
         """
@@ -98,7 +99,7 @@ class Checks:
                 await self.idle_on_grid(path, entry)
             elif await databases.live_log_on_grid(self._grid, self._remote.holder(path), entry.name):
                 raise ChangedError(databases.IN_USE_ELSEWHERE)
-            yield lease.held
+            yield lease if lease.held else None
 
     def _note_fence(self, path: str, identity: str, before: Stat, after: Stat) -> None:
         """Taking over a lease saves the file as it is, which must not pass for a colleague's edit."""
@@ -124,16 +125,17 @@ class Checks:
         return found
 
     @asynccontextmanager
-    async def no_log_on_grid(self, step: Step, entry: Entry) -> AsyncIterator[None]:
+    async def no_log_on_grid(self, step: Step, entry: Entry) -> AsyncIterator[Lease | None]:
         """Around a removal or a rename, which would part a database from the commits in its log."""
+        lease = None
         async with AsyncExitStack() as stack:
             if entry.kind is Kind.FILE:
                 if await self._remote.has_any(step.path, databases.side_files_of(entry.name)):
                     await self.idle_on_grid(step.path, entry)
                 size = step.synced.local.size if step.synced else 0
                 if await databases.is_leasable(self._grid, entry, size):
-                    await stack.enter_async_context(self.kept_idle(step.path, entry))
-            yield
+                    lease = await stack.enter_async_context(self.kept_idle(step.path, entry))
+            yield lease
 
     async def no_log_to_meet(self, path: str) -> None:
         """Before the folder's file at this path is put there on the grid, where a log may be left under its name."""

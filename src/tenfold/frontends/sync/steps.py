@@ -32,9 +32,10 @@ from tenfold.client.local.source import Data
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot, Stat
-from tenfold.errors import RefusedError, UnavailableError
+from tenfold.errors import ConflictError, RefusedError, UnavailableError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.frontends.lease import Lease
 from tenfold.frontends.sync import databases, undoing
 from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
@@ -236,12 +237,13 @@ class Steps:
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
         self._record.put_times({step.path: Times(mtime_ns if step.local.kind is Kind.FILE else None, mtime_ns)})
 
-    async def _with_its_log(self, change: Callable[[Step, Entry], Awaitable[None]], step: Step) -> None:
+    async def _with_its_log(self, change: Callable[[Step, Entry, Lease | None], Awaitable[None]], step: Step) -> None:
         assert step.remote
-        async with self._check.no_log_on_grid(step, entry := self._remote.entry(step.path, step.remote)):
-            await change(step, entry)
+        async with self._check.no_log_on_grid(step, entry := self._remote.entry(step.path, step.remote)) as lease:
+            await change(step, entry, lease)
 
-    async def _remove_remote(self, step: Step, entry: Entry) -> None:
+    async def _remove_remote(self, step: Step, entry: Entry, _: Lease | None) -> None:
+        """Whoever takes the lease over saves the file, which calls this off."""
         assert step.remote
         holder = self._remote.holder(step.path)
         await self._check.only_name(parent_of(step.path))
@@ -260,7 +262,7 @@ class Steps:
                     await holder.remove(entry.name, seen=entry)
         self._record.put({step.path: None})
 
-    async def _move_remote(self, step: Step, entry: Entry) -> None:
+    async def _move_remote(self, step: Step, entry: Entry, lease: Lease | None) -> None:
         assert step.remote
         to = (left := self._name_left_by_move(step, entry)) or step.to
         name = self._remote.spelling(to) if left else os.path.basename(self._local.on_disk(to))
@@ -277,12 +279,20 @@ class Steps:
                 raise ChangedError
             self._record.begin(step.path, Attempt(to=step.to))
             await self._flush()
+            if lease:
+                await lease.confirm()
             if has_both and source.cap == target.cap:
                 await source.remove(entry.name, seen=old, recursive=True)
             else:
                 if new and has_both:
                     await mark_unfinished(target, new)
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
+                try:
+                    if lease:
+                        await lease.confirm()
+                except ConflictError:  # This device was suspended, and a program may have a log under the old name.
+                    await target.rename(name, source, entry.name, replace=False)
+                    raise
         if left:
             return  # The next plan finds that both sides have moved it.
         self._note_work(step)
