@@ -1,7 +1,9 @@
 """What fsspec builds on a file system saves its changes, or says why it has not."""
 
+import asyncio
 import contextlib
 import gc
+import gzip
 import subprocess
 import sys
 from functools import partial
@@ -58,29 +60,10 @@ def test_an_archive_that_only_fsspec_holds_is_saved_at_exit_unless_the_program_c
     assert fs.cat(path) == b"old" if crashes else fs.cat(path).startswith(b"PK")
 
 
-@pytest.mark.parametrize("given", ["address", "cached address", "open file"])
-def test_an_archive_that_is_only_collected_is_not_saved(archive, fs, path, given):  # noqa: F811
-    with pytest.warns(RuntimeWarning, match="never closed"):
-        cache = "simplecache::" * (given == "cached address")
-        written = ZipFileSystem(fs.open(path, "wb"), "w") if given == "open file" else archive(path, "w", cache)
-        written.pipe("first", b"of many")
-        del written
-        gc.collect()
-    assert fs.cat(path) == b"old"
-
-
 def test_an_archive_in_a_file_that_the_program_closes_is_saved(archive, fs, path):  # noqa: F811
     with fs.open(path, "wb") as file:
         ZipFileSystem(file, "w").pipe("note", b"new")
     assert archive(path, "r").cat("note") == b"new"
-
-
-def test_an_archive_that_a_program_leaves_open_at_exit_is_not_saved(fs, path, shared_grid):  # noqa: F811
-    program = "import fsspec, sys; url, home = 'tenfold://' + sys.argv[2], {'home': sys.argv[1]}\n"
-    program += "archive = fsspec.filesystem('zip', fo=url, mode='w', target_options=home)\n"
-    program += "archive.pipe('first', b'of many'); sys.exit(1)"
-    done = subprocess.run([sys.executable, "-c", program, shared_grid.home, path], capture_output=True)
-    assert fs.cat(path) == b"old" and b"never closed" in done.stderr and b"Traceback" not in done.stderr
 
 
 @pytest.fixture
@@ -88,42 +71,74 @@ def zipped(shared_grid):
     return lambda mode: {"zip": {"mode": mode}, "tenfold": {"home": str(shared_grid.home)}}
 
 
-@pytest.mark.parametrize("cache", ["", "simplecache::"])
-def test_closing_the_last_member_that_an_address_names_saves_the_archive(archive, fs, path, zipped, cache):  # noqa: F811
-    openers = fsspec.open_files(f"zip://part*::{cache}tenfold://{path}", "wb", num=2, **zipped("w"))
-    for opener in openers:
-        assert fs.cat(path) == b"old"
-        with opener as file:
+def test_closing_an_archive_saves_the_members_that_were_only_dropped(archive, path, zipped):  # noqa: F811
+    system, _ = fsspec.url_to_fs(f"zip://::tenfold://{path}", **zipped("w"))
+    for name in "ab":
+        system.open(name, "wb").write(b"new")
+    system.close()
+    assert archive(path, "r").cat(["a", "b"]) == {"a": b"new", "b": b"new"}
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_an_archive_behind_a_cache_is_saved(archive, path, zipped, cache):  # noqa: F811
+    opener = fsspec.open(f"{cache}::zip://note::tenfold://{path}", "wb", skip_instance_cache=True, **zipped("w"))
+    with opener as file:
+        file.write(b"new")
+    del opener, file
+    gc.collect()
+    assert archive(path, "r").cat("note") == b"new"
+
+
+@pytest.mark.parametrize("named", [1, 2, 3])
+def test_an_archive_gets_the_members_that_were_written_whichever_were_named(archive, path, zipped, named):  # noqa: F811
+    system = fsspec.open_files(f"zip://part*::tenfold://{path}", "wb", num=named, **zipped("w")).fs
+    for name in ("part0", "part1"):
+        with system.open(name, "wb") as file:
             file.write(b"new")
+    del system
     assert archive(path, "r").cat(["part0", "part1"]) == {"part0": b"new", "part1": b"new"}
 
 
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize("mode", ["wt", "wb"])
+def test_a_member_that_outlives_its_opener_is_saved(archive, path, zipped, mode, compression):  # noqa: F811
+    file = fsspec.open(f"zip://note::tenfold://{path}", mode, compression, **zipped("w")).open()
+    file.write(text_for(mode))
+    file.close()
+    content = archive(path, "r").cat("note")
+    assert (gzip.decompress(content) if compression else content) == b"new"
+
+
+def test_an_archive_that_was_being_added_to_is_readable_after_a_crash(archive, top, shared_grid):  # noqa: F811
+    (written := archive(f"{top}/all.zip", "w")).pipe("first", b"old")
+    written.close()
+    program = "import fsspec, sys; options = {'zip': {'mode': 'a'}, 'tenfold': {'home': sys.argv[1]}}\n"
+    program += "opener = fsspec.open('zip://note::tenfold://' + sys.argv[2], 'wb', **options)\n"
+    program += "opener.open().write(bytes(1000)); raise KeyError"
+    subprocess.run([sys.executable, "-c", program, shared_grid.home, f"{top}/all.zip"], capture_output=True)
+    assert archive(f"{top}/all.zip", "r").cat("first") == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="more members may follow, so it is saved later")
 def test_closing_a_member_whose_archive_cannot_be_saved_says_so(path, zipped, monkeypatch):  # noqa: F811
     monkeypatch.setattr(GridPath, "put", refuse)
     opener = fsspec.open(f"zip://note::tenfold://{path}", "wb", **zipped("w"))
-    with pytest.raises(tenfold.UnavailableError), opener as file:
-        file.write(b"new")
-
-
-@pytest.mark.filterwarnings("ignore:.*never closed")
-@pytest.mark.parametrize("mode", ["w", "a"])
-def test_an_archive_behind_an_address_gets_only_whole_members(archive, top, zipped, mode):  # noqa: F811
-    for name in ("whole", "half"):
-        system, _ = fsspec.url_to_fs(f"zip://::tenfold://{top}/all.zip", **zipped(mode))
-        with contextlib.suppress(KeyError), system.open(name, "wb") as file:
-            file.write(b"x")
-            if name == "half":
-                raise KeyError
-        del system, file
-        gc.collect()
-    assert archive(f"{top}/all.zip", "r").ls("", detail=False) == ["whole"]
+    try:
+        with pytest.raises(tenfold.UnavailableError), opener as file:
+            file.write(b"new")
+    finally:
+        with contextlib.suppress(tenfold.UnavailableError):
+            opener.fs.close()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program that has finished drops it in the same way")
-def test_a_mapping_onto_an_archive_is_not_saved_after_a_failure_that_is_caught(fs, path, zipped):  # noqa: F811
+@pytest.mark.parametrize("is_own", [False, True])
+def test_an_archive_is_not_saved_after_a_failure_that_is_caught(archive, fs, path, zipped, is_own):  # noqa: F811
+    system = archive(path, "w") if is_own else fsspec.url_to_fs(f"zip://::tenfold://{path}", **zipped("w"))[0]
     with contextlib.suppress(KeyError):
-        fsspec.get_mapper(f"zip://::tenfold://{path}", **zipped("w"))["first"] = b"of many"
+        system.pipe("first", b"of many")
         raise KeyError
+    del system
     assert fs.cat(path) == b"old"
 
 
@@ -174,9 +189,9 @@ def test_a_file_is_not_saved_if_a_writer_on_top_fails_to_finish(fs, path, shared
     assert fs.cat(path) == b"old"
 
 
-def test_an_archive_whose_member_fails_halfway_is_not_saved(fs, path, shared_grid):  # noqa: F811
-    options = {"zip": {"mode": "w"}, "tenfold": {"home": str(shared_grid.home)}}
-    with pytest.raises(KeyError), fsspec.open(f"zip://rows::tenfold://{path}", "wb", **options) as file:
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_an_archive_whose_member_fails_halfway_is_not_saved(fs, path, zipped, cache):  # noqa: F811
+    with pytest.raises(KeyError), fsspec.open(f"zip://rows::{cache}tenfold://{path}", "wb", **zipped("w")) as file:
         file.write(b"half")
         raise KeyError
     del file
@@ -196,6 +211,34 @@ def test_a_cached_file_whose_block_fails_is_not_saved(fs, path, shared_grid, cac
     with opener as file:
         file.write(text_for(mode))
     assert fs.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_cached_files_whose_common_block_fails_are_not_saved(fs, top, shared_grid, cache):  # noqa: F811
+    fs.pipe(dict.fromkeys(paths := [f"{top}/part0", f"{top}/part1"], b"old"))
+    openers = fsspec.open_files(f"{cache}::tenfold://{top}/part*", "wb", num=2, tenfold={"home": str(shared_grid.home)})
+    with pytest.raises(KeyError), openers as files:
+        files[0].write(b"half")
+        raise KeyError
+    assert [system.cat(place) for system in (fs, openers.fs) for place in paths] == [b"old"] * 4
+    with openers as files:
+        for file in files:
+            file.write(b"new")
+    assert [fs.cat(place) for place in paths] == [b"new"] * 2
+
+
+def test_cached_files_with_a_common_block_are_never_sent_in_part(fs, path, shared_grid, monkeypatch):  # noqa: F811
+    seen, plain_put = set(), GridPath.put
+
+    async def put(place, *arguments, **options):
+        saved = await plain_put(place, *arguments, **options)
+        seen.add(await asyncio.to_thread(fs.cat, path))
+        return saved
+
+    monkeypatch.setattr(GridPath, "put", put)
+    with fsspec.open_files([f"simplecache::tenfold://{path}"], "wb", tenfold={"home": str(shared_grid.home)}) as files:
+        files[0].write(b"new")
+    assert seen == {b"new"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the end of a `with` block tells it of a failure")

@@ -18,8 +18,6 @@ from tenfold.errors import BadInputError, NotFoundError
 
 R = TypeVar("R", bound="Reader")
 
-NEVER_CLOSED = "a tenfold:// file was never closed, so it was not saved"
-
 
 class Reader(Positioned):
     """Reads the version that was current when it was opened, whatever is saved later."""
@@ -195,7 +193,7 @@ class Replacement(io.BufferedIOBase):
         if not self.closed and hasattr(self, "_content"):
             self.discard()
             if not self._failure:
-                self._failure = BadInputError(NEVER_CLOSED)
+                self._failure = BadInputError("a tenfold:// file was never closed, so it was not saved")
                 warnings.warn(str(self._failure), RuntimeWarning, stacklevel=1)
 
     __del__ = _dealloc_warn = abandon

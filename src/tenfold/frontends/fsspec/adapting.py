@@ -9,11 +9,11 @@ from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
 from fsspec.compression import compr, register_compression
-from fsspec.core import OpenFile
+from fsspec.core import OpenFile, OpenFiles
 from fsspec.implementations.cached import LocalTempFile
 from fsspec.mapping import FSMap
 
-from tenfold.frontends.fsspec.archives import adapt_archives, ours_behind
+from tenfold.frontends.fsspec.archives import adapt_archives, is_on_grid, leads_to_grid
 from tenfold.frontends.fsspec.closing import closed_at_exit, is_ours
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import close_after, is_orderly
@@ -37,25 +37,30 @@ def close_through_compressors() -> None:
             register_compression(name, _Compression(plain), [], force=True)
 
 
+def _is_spoiled(file: Any, failure: BaseException | None) -> bool:
+    """Whether this is a cache's file with part of a new content, which its `close` would send to the grid."""
+    is_sent = isinstance(file, LocalTempFile) and file.autocommit and not file.closed and leads_to_grid(file.fs)
+    return bool(is_sent and file.mode[0] in "wx" and failure and not is_orderly(failure))
+
+
 @contextmanager
-def _unless_failed(file: object, failure: BaseException | None) -> Iterator[None]:
+def _unless_failed(file: Any, failure: BaseException | None) -> Iterator[None]:
     """Around the end of a `with` block. A cache would send what its file has so far, and keep that for readers."""
-    is_sent = isinstance(file, LocalTempFile) and file.autocommit and not file.closed and ours_behind(file.fs)
-    cached: Any = file
-    if not (is_sent and cached.mode[0] in "wx" and failure and not is_orderly(failure)):
+    if not _is_spoiled(file, failure):
         yield
         return
-    cached.autocommit = False
+    file.autocommit = False
     try:
         yield
     finally:
         with suppress(FileNotFoundError):
-            cached.discard()
+            file.discard()
 
 
 @functools.cache
 def adapt_classes() -> None:
     plain_clear, plain_exit, plain_cached_exit = FSMap.clear, OpenFile.__exit__, LocalTempFile.__exit__
+    plain_exit_all = OpenFiles.__exit__
 
     @functools.wraps(plain_clear)
     def clear(mapping: FSMap) -> None:
@@ -70,17 +75,33 @@ def adapt_classes() -> None:
             system.mkdir(top)
 
     def leave(opener: OpenFile, *raised: Any) -> None:
-        """A failure must reach the file below."""
-        failure = raised[1] if raised else None
+        """A failure must reach the file below, also through an archive, which would otherwise be saved later."""
+        failure, archive = raised[1] if raised else None, opener.fs
         if any(map(is_ours, opener.fobjects)):
             close_after(failure, opener.close)
             return
         with _unless_failed(next(iter(opener.fobjects), None), failure):
             plain_exit(opener, *raised)
+        if failure and not is_orderly(failure) and is_on_grid(archive) and archive.mode == "w":
+            with _unless_failed(archive.fo, failure):
+                close_after(failure, archive.close)
+
+    def leave_all(openers: OpenFiles, *raised: Any) -> None:
+        """A cache sends all the files, whatever has happened, and before it has flushed them."""
+        if any(_is_spoiled(file, raised[1] if raised else None) for file in openers.files):
+            for file in openers.files:
+                with _unless_failed(file, raised[1]):
+                    file.close()
+            return
+        for file in openers.files:
+            if isinstance(file, LocalTempFile) and not file.fh.closed and leads_to_grid(file.fs):
+                file.flush()
+        plain_exit_all(openers, *raised)
 
     def leave_cached(file: LocalTempFile, *raised: Any) -> None:
         with _unless_failed(file, raised[1]):
             plain_cached_exit(file, *raised)
 
     FSMap.clear, OpenFile.__exit__, LocalTempFile.__exit__ = clear, leave, leave_cached
-    adapt_archives(closed_at_exit)
+    OpenFiles.__exit__ = leave_all
+    adapt_archives()

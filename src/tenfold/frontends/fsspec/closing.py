@@ -6,9 +6,10 @@ import io
 import os
 import sys
 from contextlib import ExitStack
+from typing import Any
 from weakref import WeakSet
 
-from tenfold.frontends.fsspec.archives import is_due
+from tenfold.frontends.fsspec.archives import Member, is_on_grid
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import Replacement
 
@@ -41,14 +42,25 @@ def _close_all() -> None:
         for wrapper in gc.get_referrers(*filter(_saves_in_place, writing)):
             if isinstance(wrapper, io.TextIOWrapper):
                 closing.callback(wrapper.close)
-        for archive in filter(is_due, gc.get_objects() if writing else ()):
-            if archive.mode == "a" or not _has_crashed():
-                closing.callback(archive.close)
-
-
-def _has_crashed() -> bool:
-    return hasattr(sys, "last_value") and not hasattr(sys, "ps1")  # At a prompt, an error ends nothing.
+        objects = gc.get_objects() if writing else []
+        for archive in filter(_is_due, objects):
+            closing.callback(archive.close)
+        for member in objects:  # An open one would keep its archive from being finished.
+            if type(member) is Member and not member.closed and member.archive.mode == "a":
+                closing.callback(member.close)
 
 
 def _saves_in_place(stream: io.BufferedIOBase) -> bool:
     return not isinstance(stream.stream if isinstance(stream, Compressing) else stream, Replacement)
+
+
+def _is_due(archive: Any) -> bool:
+    """Whether this is an archive that fsspec would finish later, when nothing can be saved any more.
+
+    A program that writes to `zip://name::tenfold://...` has no archive to close. One that has crashed keeps the old
+    file, unless it was adding to that, which is unreadable until it is finished.
+    """
+    if not is_on_grid(archive):
+        return False
+    has_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")  # At a prompt, an error ends nothing.
+    return archive.mode == "a" or not has_crashed

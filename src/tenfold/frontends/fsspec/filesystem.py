@@ -89,12 +89,6 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         """By thread. A `threading.local` would not outlast one call from a thread of DuckDB's."""
         super().__init__(**{"batch_size": FILES_AT_ONCE} | options | {"loop": self.grid.thread.loop})
 
-    @staticmethod
-    def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
-        """fsspec asks this before it makes the file systems for an address, of which an archive comes before ours."""
-        adapt_classes()
-        return {}
-
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         """One spelling for each place, with a slash after an alias, because fsspec splits paths at slashes."""
