@@ -14,7 +14,7 @@ A hand-over that shuts out a retired or revoked key cannot wait, and from then o
 
 **The first fix was incomplete.** It took enough servers to fill ten slots as enough for a save. An independent tester of that fix admitted 11 and started four. When one holder stopped, the 21 took over with 13 up,
 and saves, which then need all ten holders or 14 answers, failed for over four minutes. Spare servers are now counted against the poll alone
-(`test_a_holder_that_stops_does_not_bring_in_a_council_whose_saves_need_all_ten`). Why that holder was not replaced after two minutes was not found out.
+(`test_a_holder_that_stops_does_not_bring_in_a_council_whose_saves_need_all_ten`). That holder was never replaced because of [another bug](bug-hand-over-that-nobody-could-poll.md).
 
 ## Still open: a revocation while newcomers have never run
 

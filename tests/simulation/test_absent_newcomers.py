@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.errors import UnavailableError
+from tenfold.protocol.membership.placement import Group
 from tests.repair.test_leaving import publish
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere
 from tests.simulation.world import simulated
@@ -116,6 +117,42 @@ async def test_a_holder_that_stops_does_not_bring_in_a_council_whose_saves_need_
         await asyncio.sleep(15)
         await file.append(b"!")
     assert council_sizes(world, file) == {10}
+
+
+def least_preferred(world, file, servers):
+    """Such servers have no cause to poll the group until its view names them."""
+    order = world.roster.placement.councillors(Group.of(file.cap.index, 0))
+    return sorted((server for server in servers if server.key in order), key=lambda server: -order.index(server.key))
+
+
+@simulated(group_bits=0)
+async def test_a_revocation_does_not_bring_in_a_council_that_nobody_could_poll(world):
+    file, holders = await stored_everywhere(world, b"minutes")
+    holders[0].kill()
+    newcomers = await admit_without_starting(world, 12)
+    running = least_preferred(world, file, newcomers)[:4]
+    for server in running:
+        server.start()
+    await revoke(world, gone := next(server for server in newcomers if server not in running))
+    await world.until(lambda: holders[0] not in world.holders(file), 200)
+    await restart_in_turn(world, holders[1:3])
+    await file.append(b"!")
+    world.calm(dead=[gone])
+    await world.until(lambda: council_sizes(world, file) == {21}, 400)
+
+
+@simulated(servers=15, group_bits=0)
+async def test_nor_do_admissions_to_a_council_that_has_none_to_spare(world):
+    file, holders = await stored_everywhere(world, b"minutes")
+    await world.until(lambda: council_sizes(world, file) == {15})
+    for server in world.servers:
+        if server not in holders:
+            server.kill()
+    for server in least_preferred(world, file, await admit_without_starting(world, 6))[:3]:
+        server.start()
+    await asyncio.sleep(150)
+    await restart_in_turn(world, holders[:1])
+    await file.append(b"!")
 
 
 @simulated(group_bits=0, converges=False)

@@ -63,6 +63,9 @@ def may_hand_over(
     Those that answer must be able to finish the hand-over. They must also include one of its newcomers, and have as
     many to spare for saves as before, or three, unless it is `pressing` because it shuts out a retired or revoked key.
     `model/changes.py` checks this.
+
+    To finish it they must also be a poll of both councils. Most newcomers first poll when the view names them, and so
+    cannot help each other to become informed.
     """
 
     def spare(one: Council) -> int:
@@ -71,6 +74,8 @@ def may_hand_over(
     if not (
         is_recorded(view, answers, revoked) and sum(key in answers for key in council.members) >= majority(council)
     ):
+        return False
+    if not is_answered(view.with_council(council), answers, revoked, current=True):
         return False
     newcomers = set(council.members).difference(view.councils[0].members)
     gains = not newcomers or not newcomers.isdisjoint(answers)
