@@ -9,6 +9,9 @@ and the next `get` overwrote whatever it led to.
 **Fix.** Under the folder that it is given, `get` makes symlinks, and refuses to write through one. It makes none at a place that the caller has named,
 since fsspec's caches would then read a local file of the colleague's choice.
 
+An independent tester showed that the fix missed `get` behind `simplecache::` and `filecache::`, which plan the copy themselves and fetch file by file.
+They now pass the whole call on.
+
 **Cost.** A symlink of the user's own under that folder is refused too.
 
 **Test.** `tests/members/test_fsspec_overlaps.py`.

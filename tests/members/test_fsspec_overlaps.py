@@ -1,5 +1,6 @@
 """fsspec checks a whole call before it changes anything, and deletes nothing for good by a pattern."""
 
+import fsspec
 import pytest
 
 import tenfold
@@ -69,25 +70,30 @@ def test_a_directory_that_is_given_by_its_cap_is_emptied_into_its_trash(fs, top,
     assert fs.cat(f"{top}/file") == b"kept"
 
 
+@pytest.fixture(params=[None, "simplecache", "filecache", "blockcache"])
+def getter(request, fs):  # noqa: F811
+    return fsspec.filesystem(request.param, fs=fs, skip_instance_cache=True) if request.param else fs
+
+
 @pytest.mark.parametrize(("pattern", "recursive"), [("", True), ("*", False)])
-def test_get_copies_symlinks(fs, top, tree, tmp_path, pattern, recursive):  # noqa: F811
+def test_get_copies_symlinks(fs, getter, top, tree, tmp_path, pattern, recursive):  # noqa: F811
     tree("a", "z")
     for destination in ("nowhere", "a"):
         fs.grid.path(f"{top}/link").symlink(destination, replace=True)
-        fs.get(f"{top}/{pattern}", f"{tmp_path}/", recursive=recursive)
+        getter.get(f"{top}/{pattern}", f"{tmp_path}/", recursive=recursive)
         assert (tmp_path / "link").readlink().name == destination
     assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {"a": "a", "link": "a", "z": "z"}
 
 
 @pytest.mark.parametrize(("name", "destination"), [("link", "outside/file"), ("link/file", "outside")])
-def test_get_writes_through_no_symlink_that_it_comes_across(fs, top, tree, tmp_path, name, destination):  # noqa: F811
+def test_get_writes_through_no_symlink_that_it_comes_across(getter, top, tree, tmp_path, name, destination):  # noqa: F811
     tree(name)
     for folder in ("outside", "copy"):
         (tmp_path / folder).mkdir()
     (tmp_path / "outside/file").write_text("private")
     (tmp_path / "copy/link").symlink_to(tmp_path / destination)
     with pytest.raises(OSError, match="is a symlink"):
-        fs.get(f"{top}/", f"{tmp_path}/copy", recursive=True)
+        getter.get(f"{top}/", f"{tmp_path}/copy", recursive=True)
     assert (tmp_path / "outside/file").read_text() == "private"
 
 

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from fsspec.compression import compr, register_compression
 from fsspec.core import OpenFile, OpenFiles
-from fsspec.implementations.cached import LocalTempFile
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
 from fsspec.mapping import FSMap
 
 from tenfold.frontends.fsspec.archives import adapt_archives, is_on_grid, leads_to_grid
@@ -60,7 +60,7 @@ def _unless_failed(file: Any, failure: BaseException | None) -> Iterator[None]:
 @functools.cache
 def adapt_classes() -> None:
     plain_clear, plain_exit, plain_cached_exit = FSMap.clear, OpenFile.__exit__, LocalTempFile.__exit__
-    plain_exit_all = OpenFiles.__exit__
+    plain_exit_all, plain_get = OpenFiles.__exit__, CachingFileSystem.get
 
     @functools.wraps(plain_clear)
     def clear(mapping: FSMap) -> None:
@@ -73,6 +73,13 @@ def adapt_classes() -> None:
         elif system.exists(top):
             system.rm(top, recursive=True)
             system.mkdir(top)
+
+    @functools.wraps(plain_get)
+    def get(cache: CachingFileSystem, *arguments: Any, **options: Any) -> Any:
+        """A cache keeps nothing of a `get`, but would plan it by itself, without our checks of names and symlinks."""
+        if not leads_to_grid(cache):
+            return plain_get(cache, *arguments, **options)
+        return cache.fs.get(*arguments, **options)
 
     def leave(opener: OpenFile, *raised: Any) -> None:
         """A failure must reach the file below, also through an archive, which would otherwise be saved later."""
@@ -103,5 +110,5 @@ def adapt_classes() -> None:
             plain_cached_exit(file, *raised)
 
     FSMap.clear, OpenFile.__exit__, LocalTempFile.__exit__ = clear, leave, leave_cached
-    OpenFiles.__exit__ = leave_all
+    OpenFiles.__exit__, CachingFileSystem.get = leave_all, get
     adapt_archives()
