@@ -133,7 +133,7 @@ class Mender:
         state = self._store.head(job.index)
         if any(copy.header in rivals for copy in state.copies):
             return is_early(job, inquiry, state)
-        holders = self._others(self._membership.seat(job.index).holders)
+        holders = self._membership.seat(job.index).holders  # As a split ends, one that seems absent is about to answer.
         return job.failures < _IN_FLIGHT_TRIES and any(key not in inquiry.answers for key in holders)
 
     async def _keep_up_while(
