@@ -40,6 +40,21 @@ async def test_a_write_that_reached_two_does_not_hide_its_file_while_others_are_
     assert await read_afresh(world, file.cap) is not None
 
 
+@pytest.mark.parametrize("away", [0, pytest.param(3, marks=known("seven holders can neither decide it nor fence it"))])
+@simulated(converges=False)
+async def test_a_write_that_five_got_after_a_rivals_claim_does_not_hide_its_file(world, away):
+    file, hand, draft, starved = await unfinished(world, 2)
+    for server in hand.holders[2:7]:
+        await hand.claim(server, 1000)
+    for server in hand.holders[2:]:
+        await hand.send(draft, server)
+    for server in hand.holders[10 - away :]:
+        server.kill()
+    starved.release()
+    await asyncio.sleep(30)
+    assert await read_afresh(world, file.cap) is not None
+
+
 @known("answers that take over 3 s are dropped, and the holders are asked anew")
 @simulated(converges=False)
 async def test_a_device_whose_round_trips_take_over_three_seconds_reads(world):
