@@ -9,4 +9,8 @@ Likewise it gave a time to the version that it remembered, so the time did not s
 
 **Cost.** A `chmod` that changes nothing takes a round trip, and setting a time takes one more.
 
+**Left.** A second tester found that a mount which still has the older version open does not show the time that it has set. It shows that version's time, with its bytes.
+No fix was built: a backup tool that saw the new time with the old bytes would take its copy for current from then on.
+`test_a_time_that_is_set_shows_in_a_file_that_is_open_at_an_older_version` is expected to fail. That the time goes to the colleague's content is as on a local disk.
+
 **Test.** `tests/mount/test_open_files.py`.

@@ -249,6 +249,15 @@ def test_an_open_goes_by_a_symlink_as_it_is_now(here, root, change):
     assert (old.read(), new.read()) == (b"x", b"written")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open file shows the time of the version that it has")
+def test_a_time_that_is_set_shows_in_a_file_that_is_open_at_an_older_version(here, root):
+    stored = (root / "file").create(b"x")
+    with open(here / "file", "rb") as file:
+        stored.replace(b"y")
+        os.utime(file.fileno(), ns=(5, 5))
+        assert os.fstat(file.fileno()).st_mtime_ns == 5
+
+
 def test_a_file_can_be_written_while_a_link_that_may_only_read_it_is_open(here, grid, root):
     stored = (root / "file").create(b"old")
     (root / "link").link(grid.path(stored.cap.read_cap()))
