@@ -9,6 +9,9 @@ Found by an independent tester of the clients. An exception inside `with fsspec.
 A second tester showed that the fix missed `with fsspec.open_files(...)`, whose end sends all the files by another way. It also sent them before they were flushed,
 and again afterwards, so a clean program published an empty or short version in between. Now a failure discards them all, and otherwise they are flushed first.
 
-**Left.** A plain `close` during a failure still saves, and so does a text `fs.open` on the cache, which ends in one. No fix was tried. `test_a_cached_file_that_is_closed_during_a_failure_is_not_saved` is expected to fail.
+The same tester showed halves saved by pandas, which ends in a plain `close`, and by a transaction inside which the failure was caught.
+So the rule now lies in the `close` of the cache's file, and is that of any `w` file on the grid.
+
+**Cost.** A handler that closes a cached file which was opened before the failure gets the exception again, and the file is not saved.
 
 **Test.** `tests/members/test_fsspec_libraries.py`.

@@ -241,10 +241,34 @@ def test_cached_files_with_a_common_block_are_never_sent_in_part(fs, path, share
     assert seen == {b"new"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the end of a `with` block tells it of a failure")
-def test_a_cached_file_that_is_closed_during_a_failure_is_not_saved(fs, path):  # noqa: F811
-    cached = fsspec.filesystem("simplecache", fs=fs)
-    with pytest.raises(KeyError), contextlib.closing(cached.open(path, "wb")) as file:
+@pytest.fixture(params=["simplecache", "filecache"])
+def cached(request, fs):  # noqa: F811
+    return fsspec.filesystem(request.param, fs=fs, skip_instance_cache=True)
+
+
+@pytest.mark.parametrize("mode", ["wt", "wb"])
+def test_a_cached_file_that_is_closed_during_a_failure_is_not_saved(fs, cached, path, mode):  # noqa: F811
+    with pytest.raises(KeyError), contextlib.closing(cached.open(path, mode)) as file:
+        file.write(text_for(mode))
+        raise KeyError
+    assert (fs.cat(path), cached.cat(path)) == (b"old", b"old")
+
+
+def test_a_handler_saves_a_cached_file_that_it_opens_and_hears_of_one_that_it_only_closes(fs, cached, path):  # noqa: F811
+    earlier = cached.open(path, "wb")
+    try:
+        raise KeyError
+    except KeyError:
+        with pytest.raises(KeyError):
+            earlier.close()
+        with cached.open(path, "w") as file:
+            file.write("new")
+    assert fs.cat(path) == b"new"
+
+
+def test_a_cache_does_not_send_a_failed_file_with_its_transaction(fs, path):  # noqa: F811
+    cached = fsspec.filesystem("simplecache", fs=fs, skip_instance_cache=True)
+    with pytest.raises(OSError), cached.transaction, contextlib.suppress(KeyError), cached.open(path, "wb") as file:
         file.write(b"half")
         raise KeyError
     assert fs.cat(path) == b"old"

@@ -6,7 +6,7 @@ import warnings
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import IO, Any, TypeVar
+from typing import IO, Any, NoReturn, TypeVar
 
 from tenfold.client.api.blocking import File, GridPath
 from tenfold.client.local.positioned import Positioned
@@ -206,10 +206,9 @@ class Replacement(io.BufferedIOBase):
         if self.closed:
             return
         failure = sys.exception()
-        if failure and failure is not self._earlier_exception and not is_orderly(failure):
+        if failure and is_new_failure(failure, self._earlier_exception):
             self.discard()
-            failure.add_note("The tenfold:// file that was being written has not been saved.")
-            raise failure  # It is on its way up anyway, unless a handler is closing the file and must not miss this.
+            refuse_to_save(failure)
         super().close()
         if self._autocommit or self._failure:
             self.commit()
@@ -224,6 +223,16 @@ def close_after(failure: BaseException | None, close: Callable[[], object]) -> N
         raise failure
     except BaseException:
         close()
+
+
+def is_new_failure(exception: BaseException | None, earlier: BaseException | None) -> bool:
+    """`earlier` is what was being handled when the file was opened."""
+    return bool(exception and exception is not earlier and not is_orderly(exception))
+
+
+def refuse_to_save(failure: BaseException) -> NoReturn:
+    failure.add_note("The tenfold:// file that was being written has not been saved.")
+    raise failure  # It is on its way up anyway, unless a handler is closing the file and must not miss this.
 
 
 def is_orderly(exception: BaseException) -> bool:

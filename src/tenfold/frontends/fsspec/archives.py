@@ -11,6 +11,8 @@ from typing import IO, Any
 from fsspec.core import OpenFile
 from fsspec.implementations.zip import ZipFileSystem
 
+from tenfold.frontends.fsspec.caches import leads_to_grid
+
 
 class Member(io.BufferedIOBase):
     """One that is being written. It holds its archive, which could not be finished if it were collected meanwhile."""
@@ -53,10 +55,3 @@ def is_on_grid(archive: Any) -> bool:
     """Whether this is an archive that was given one of our addresses, perhaps behind a cache, and not an open file."""
     is_archive = issubclass(type(archive), ZipFileSystem) and hasattr(archive, "zip")
     return is_archive and isinstance(archive.of, OpenFile) and leads_to_grid(archive.of.fs)
-
-
-def leads_to_grid(system: Any) -> bool:
-    """Whether this is our file system, or a cache in front of it."""
-    while system and system.protocol != "tenfold":
-        system = getattr(system, "fs", None)
-    return bool(system)

@@ -1,0 +1,70 @@
+"""fsspec's caches in front of the grid. They collect a new content in a local file, and send it however that ends."""
+
+import functools
+import sys
+from contextlib import ExitStack, suppress
+from typing import Any
+
+from fsspec.core import OpenFiles
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
+
+from tenfold.frontends.streams import close_after, is_new_failure, refuse_to_save
+
+
+def leads_to_grid(system: Any) -> bool:
+    """Whether this is our file system, or a cache in front of it."""
+    while system and system.protocol != "tenfold":
+        system = getattr(system, "fs", None)
+    return bool(system)
+
+
+def is_cached_replacement(file: Any) -> bool:
+    return isinstance(file, LocalTempFile) and file.mode[0] in "wx" and leads_to_grid(file.fs)
+
+
+def adapt_caches() -> None:
+    plain_start, plain_close, plain_exit = LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.__exit__
+    plain_exit_all, plain_get = OpenFiles.__exit__, CachingFileSystem.get
+
+    def start(file: LocalTempFile, *arguments: Any, **options: Any) -> None:
+        plain_start(file, *arguments, **options)
+        if is_cached_replacement(file):
+            file.earlier_exception = sys.exception()
+
+    def is_spoiled(file: Any, failure: BaseException | None) -> bool:
+        is_open = is_cached_replacement(file) and not file.closed
+        return is_open and is_new_failure(failure, vars(file).get("earlier_exception"))
+
+    def close(file: LocalTempFile) -> None:
+        """As `Replacement`'s. The cache's readers must not get the part that was written either."""
+        if (failure := sys.exception()) and is_spoiled(file, failure):
+            file.closed = True
+            with suppress(FileNotFoundError):
+                file.discard()
+            refuse_to_save(failure)
+        plain_close(file)
+
+    def leave(file: LocalTempFile, *raised: Any) -> None:
+        if is_spoiled(file, raised[1]):
+            close_after(raised[1], file.close)
+        plain_exit(file, *raised)
+
+    def leave_all(openers: OpenFiles, *raised: Any) -> None:
+        """A cache sends these files before it closes them."""
+        with ExitStack() as discarding:  # Each raises the failure again, so none is sent.
+            for file in openers.files:
+                if raised and is_spoiled(file, raised[1]):
+                    discarding.callback(close_after, raised[1], file.close)
+                elif is_cached_replacement(file) and not file.fh.closed:
+                    file.flush()
+        plain_exit_all(openers, *raised)
+
+    @functools.wraps(plain_get)
+    def get(cache: CachingFileSystem, *arguments: Any, **options: Any) -> Any:
+        """A cache keeps nothing of a `get`, but would plan it by itself, without our checks of names and symlinks."""
+        if not leads_to_grid(cache):
+            return plain_get(cache, *arguments, **options)
+        return cache.fs.get(*arguments, **options)
+
+    LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.__exit__ = start, close, leave
+    OpenFiles.__exit__, CachingFileSystem.get = leave_all, get
