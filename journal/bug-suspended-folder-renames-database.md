@@ -7,7 +7,10 @@ The folder woke and finished the rename, so the commits stayed in the old name's
 
 **Cause:** Taking over a lease refuses the last holder's saves of the file, but not a rename, and the folder never checked that it still had the lease.
 
-**Fix:** It checks before the rename and after it. If the lease has been lost by then, it renames the database back, and tries again later.
-A folder that is killed or cut off between those two renames still leaves the log behind.
+**Fix:** It checks before the rename and after it. If the lease has been lost by then, and only the old name has a log, it renames the database back, and tries again later.
+A folder that is killed or cut off between those two renames still leaves the log behind, and so does a program that has taken the lease
+and begins its log only after that check.
 
-**Test:** `tests/sync/test_databases.py`, `test_a_rename_is_undone_if_the_lease_was_lost_during_it`.
+The first fix renamed it back whenever the lease was lost. A second tester showed that this parted it from the log of a program that had opened the new name.
+
+**Test:** `tests/sync/test_databases.py`, `test_a_rename_is_undone_if_the_lease_was_lost_during_it` and the next.

@@ -226,6 +226,23 @@ class TestWithAMount:
         mount.stop(), a.once()
         assert rows(a / to) == ["first", "bob"]
 
+    async def test_but_not_if_the_new_name_was_opened(self, a, on_grid, mount, monkeypatch):
+        async def suspended(*arguments, **options):
+            await rename(*arguments, **options)
+            if not opened:
+                wait_for((mount / "new").exists)
+                opened.append(bob := stack.enter_context(connect(mount / "new", "WAL")))
+                bob.execute("INSERT INTO t VALUES ('bob')")
+
+        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
+        opened, rename = [], Directory.rename
+        monkeypatch.setattr(Directory, "rename", suspended)
+        with ExitStack() as stack:
+            await a.once_in_process()
+            assert {"new", "new-wal"} <= on_grid().keys()
+        mount.stop(), a.once()
+        assert rows(a / "new") == ["first", "bob"]
+
     @pytest.mark.xfail(strict=True, raises=AssertionError, reason="renaming a directory holds no database's lease")
     async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(self, a, on_grid, mount, monkeypatch):
         async def open_and_rename(*arguments, **options):

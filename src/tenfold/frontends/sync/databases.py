@@ -147,6 +147,11 @@ async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
     return ""
 
 
+async def has_log_on_grid(grid: Grid, holder: Directory, name: str) -> bool:
+    """An empty -wal counts too, since its program may yet commit."""
+    return bool(await holder.get(f"{name}-wal") or await live_log_on_grid(grid, holder, name))
+
+
 async def is_any_leased(grid: Grid, top: Entry) -> bool:
     """As `is_any_locked`. Each directory is read afresh, and only a database with a side file is asked about."""
 

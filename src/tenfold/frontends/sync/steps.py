@@ -290,8 +290,10 @@ class Steps:
                 try:
                     if lease:
                         await lease.confirm()
-                except ConflictError:  # This device was suspended, and a program may have a log under the old name.
-                    await target.rename(name, source, entry.name, replace=False)
+                except ConflictError:  # This device was suspended, and a program may have opened either name.
+                    has_log = partial(databases.has_log_on_grid, self._grid)
+                    if await has_log(source, entry.name) and not await has_log(target, name):
+                        await target.rename(name, source, entry.name, replace=False)
                     raise
         if left:
             return  # The next plan finds that both sides have moved it.
