@@ -12,3 +12,4 @@ Refusing protected nobody, since the member's other ways to make room, `tenfold 
 **Cost:** For such a member, a program on a mount that opens the database between that check and the change is not kept waiting, and can be parted from its log.
 
 **Test:** `tests/sync/test_databases.py`, `test_a_member_whose_quota_was_lowered_far_can_delete_shrink_and_rename_them`.
+`test_a_commit_during_a_rename_is_kept_whatever_the_members_quota` shows the cost, and is expected to fail far over quota.

@@ -14,3 +14,4 @@ and begins its log only after that check.
 The first fix renamed it back whenever the lease was lost. A second tester showed that this parted it from the log of a program that had opened the new name.
 
 **Test:** `tests/sync/test_databases.py`, `test_a_rename_is_undone_if_the_lease_was_lost_during_it` and the next.
+`test_a_commit_is_kept_if_the_folder_that_lost_the_lease_stops_as_it_wakes` is expected to fail.

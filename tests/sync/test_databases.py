@@ -1,7 +1,8 @@
 """SQLite databases arrive whole, whoever has them open, in a folder or on a mount."""
 
+import os
 import sqlite3
-from contextlib import ExitStack, asynccontextmanager, closing
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 
 import pytest
 
@@ -16,9 +17,10 @@ from tests.live_grid import wait_for
 from tests.mount.conftest import start_mount  # noqa: F401
 from tests.mount.mounting import needs_fuse
 from tests.operations.test_cooperative import Member, coop, publish
-from tests.sync.test_races import planned
+from tests.sync.test_races import Killed, planned
 
 ROWS = [(bytes([1]) * 3000,)] * 100
+NO_LEASE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="far over quota, no lease can be held")
 
 
 def connect(path, mode):
@@ -242,6 +244,51 @@ class TestWithAMount:
             assert {"new", "new-wal"} <= on_grid().keys()
         mount.stop(), a.once()
         assert rows(a / "new") == ["first", "bob"]
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the rename's own step renames it back")
+    @pytest.mark.parametrize("end", [Killed, OutcomeUnknownError], ids=["killed", "cut off"])
+    async def test_a_commit_is_kept_if_the_folder_that_lost_the_lease_stops_as_it_wakes(
+        self, a, mount, monkeypatch, end
+    ):
+        async def suspended(*arguments, **options):
+            stack.enter_context(connect(mount / "db", "WAL")).execute("INSERT INTO t VALUES ('bob')")
+            await rename(*arguments, **options)
+            raise end("no answer")
+
+        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
+        rename = Directory.rename
+        monkeypatch.setattr(Directory, "rename", suspended)
+        with ExitStack() as stack:
+            with suppress(OutcomeUnknownError):
+                async with planned(a, Do.MOVE_REMOTE):
+                    pass
+            a.once(code=None)
+        mount.stop(), a.once(code=None)
+        assert rows(a / "new") == ["first", "bob"]
+
+    @pytest.mark.parametrize("quota", ["15 GB", pytest.param("1 MB", marks=NO_LEASE)])
+    async def test_a_commit_during_a_rename_is_kept_whatever_the_members_quota(
+        self, a, b, live, mount, monkeypatch, quota
+    ):
+        async def open_and_rename(*arguments, **options):
+            bob = stack.enter_context(closing(sqlite3.connect(mount / "db", isolation_level=None, timeout=0)))
+            with suppress(sqlite3.OperationalError):  # The lease keeps it out.
+                bob.execute("INSERT INTO t VALUES ('bob')")
+                committed.append("bob")
+            return await rename(*arguments, **options)
+
+        member = Member(live, name := f"renamer with {quota}")
+        member("put", "-", stdin=os.urandom(3_000_000))
+        b.home = member.home
+        a.write({"other": b""}), make(a, "WAL"), b.once(), b.shell("mv db new")
+        coop(live, "quota", name, quota), publish(live)
+        wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == (4 if quota == "1 MB" else 0))
+        committed, rename = ["first"], Directory.rename
+        monkeypatch.setattr(Directory, "rename", open_and_rename)
+        with ExitStack() as stack:
+            await b.once_in_process()
+        mount.stop(), a.once(code=None)
+        assert rows(a / "new") == committed
 
     @pytest.mark.xfail(strict=True, raises=AssertionError, reason="renaming a directory holds no database's lease")
     async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(self, a, on_grid, mount, monkeypatch):

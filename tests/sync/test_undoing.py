@@ -254,7 +254,7 @@ def test_a_slow_restore_at_a_full_quota_loses_nothing(member_with_quota, tmp_pat
     member("sync", "work:", top, "--once")
     for name in newer:
         copy(tmp_path / "backup" / name, top / name), member("sync", "work:", top, "--once", code=None)
-    restore(tmp_path / "backup", top, "by renaming"), member("sync", "work:", top, "--once", code=None)
+    restore(tmp_path / "backup", top, "by renaming"), member("sync", "work:", top, "--once")
     assert {*newer.values()} <= {place.read_bytes() for place in top.glob("plan*")}
 
 
