@@ -13,7 +13,7 @@
 
 **Not taken.** Withholding only the acknowledgement would leave a stored version whose header reaches the real disks without its shares.
 
-**Cost.** A group that has lost seven disks for good has a quarter of its key folders' room until its volunteers act. The refusal at first also hit [later replacements](bug-replaced-disks-pass-for-substitutes.md) and followed [a failed revival](bug-old-shares-take-the-carried-room.md).
+**Cost.** A group that has lost seven disks for good has a quarter of its key folders' room until its volunteers act. The refusal also hits [later replacements](bug-replaced-disks-pass-for-substitutes.md), and at first followed [a failed revival](bug-old-shares-take-the-carried-room.md).
 
 **What is left.** If the key folder fails, or another program fills it between a save's admission and its copy, the share stays behind, and `status` says so. `tests/simulation/test_server_limits.py` shows that as an expected failure.
 

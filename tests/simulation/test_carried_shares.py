@@ -95,20 +95,40 @@ async def give_up(disks):
     await asyncio.sleep(20)
 
 
-@simulated(converges=False)
-async def test_disks_that_are_replaced_one_at_a_time_in_a_later_era_are_only_refilled(world):
-    _, new, content, disks = await saved_meanwhile(world, 7)
-    await give_up(disks)
-    for server in (replaced := world.holders(new)[5:9]):
-        server.key_drive.fill(1_000_000)
-        await empty(world, [server])
-        await restored(world, new, limit_s=60)
+async def fail_to_mount(world, servers):
+    """The disks that they had."""
+    for server in servers:
         server.kill()
-        server.start()
-        await asyncio.sleep(10)
-    device = world.device()
-    await device.run(device.grid.create(content))
-    assert not any(map(carried, replaced))
+    disks = {server: server.snapshot() for server in servers}
+    await empty(world, disks)
+    await asyncio.sleep(15)
+    return disks
+
+
+@simulated(converges=False)
+async def test_a_survivor_that_fails_to_mount_in_the_new_era_still_counts_for_old_files(world):
+    old, _, _, disks = await saved_meanwhile(world, 7)
+    survivor = next(server for server in world.holders(old) if server not in disks)
+    await put_back(world, await fail_to_mount(world, [survivor]))
+    await put_back(world, dict(list(disks.items())[:4]))
+    assert await unrecorded(world, old, "read") == b"old"
+
+
+async def saved_after_two_waves(world, holders):
+    """Four disks go missing, and later four more. A file is made, and all eight are put back."""
+    disks = await fail_to_mount(world, holders[:4]) | await fail_to_mount(world, holders[4:8])
+    file = await world.device(timeout_s=30).create(b"later")
+    await put_back(world, disks)
+    await asyncio.sleep(60)
+    return file
+
+
+@simulated(group_bits=0, converges=False)
+async def test_a_save_outlasts_the_return_of_disks_that_went_missing_in_two_waves_in_a_later_era(world):
+    _, new, _, disks = await saved_meanwhile(world, 7)
+    await give_up(disks)
+    file = await saved_after_two_waves(world, world.holders(new))
+    assert await unrecorded(world, file, "read") == b"later"
 
 
 @simulated(converges=False)

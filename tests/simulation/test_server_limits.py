@@ -4,12 +4,12 @@ import asyncio
 
 import pytest
 
-from tenfold.errors import UnavailableError
+from tenfold.errors import RefusedError, UnavailableError
 from tests.repair.scripts import restored
 from tests.repair.test_leaving import leave, publish, replaced_while_away, stored, until_left
 from tests.simulation.machines import outcome
-from tests.simulation.test_carried_shares import carried, give_up, leave_room, saved_meanwhile
-from tests.simulation.test_eras import unrecorded
+from tests.simulation.test_carried_shares import carried, give_up, leave_room, saved_after_two_waves, saved_meanwhile
+from tests.simulation.test_eras import empty, unrecorded
 from tests.simulation.test_long_substitutions import assert_all_read, on_substitutes
 from tests.simulation.test_membership_schedules import stored_everywhere
 from tests.simulation.test_returning_disks import put_back
@@ -49,20 +49,30 @@ async def test_old_files_return_with_the_disks_although_their_servers_have_left(
     await assert_all_read(world, files)
 
 
-@known("only the first run on a new disk knows that the old one served in the present era")
+@known("in the first era a substitute logs and copies nothing, and the disk that returns counts as old")
+@simulated(group_bits=0, converges=False)
+async def test_a_save_outlasts_the_return_of_disks_that_went_missing_in_two_waves_in_the_first_era(world):
+    _, holders = await stored_everywhere(world, b"old")
+    await asyncio.sleep(5)
+    file = await saved_after_two_waves(world, holders)
+    assert await unrecorded(world, file, "read") == b"later"
+
+
+@known("in a later era every new disk passes for a substitute, since the old one may return")
 @simulated(converges=False)
-async def test_a_replaced_disk_is_only_refilled_even_if_its_server_restarts_before_it_joins(world):
-    _, new, _, disks = await saved_meanwhile(world, 7)
+async def test_disks_that_are_replaced_one_at_a_time_in_a_later_era_are_only_refilled(world):
+    _, new, content, disks = await saved_meanwhile(world, 7)
     await give_up(disks)
-    (server := world.holders(new)[0]).wipe()
-    world.network.partition([server], [other for other in world.servers if other is not server])
-    server.start()
-    await asyncio.sleep(10)
-    server.kill()
-    world.calm()
-    await restored(world, new, limit_s=60)
-    await asyncio.sleep(10)
-    assert not carried(server)
+    for server in (replaced := world.holders(new)[5:9]):
+        server.key_drive.fill(1_000_000)
+        await empty(world, [server])
+        await restored(world, new, limit_s=60)
+        server.kill()
+        server.start()
+        await asyncio.sleep(10)
+    device = world.device()
+    assert not isinstance(await outcome(device.run(device.grid.create(content))), RefusedError)
+    assert not any(map(carried, replaced))
 
 
 @known("eight founders on their first disks cannot tell a new grid from one that they have forgotten")

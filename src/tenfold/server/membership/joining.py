@@ -169,8 +169,7 @@ async def join(seat: Seat, slot: int, era: int = 0, answered: Collection[bytes] 
     stayed = seat.slot == slot
     reach = seat.reach.after_join(slot, since, era_now, stayed=stayed)
     is_blank = afresh and all(seen.since >= since for seen in quorum.holders_among(seat.view, told).values())
-    joined = Joined(seat.group, reach.since, slot, reach.sealed, stayed, is_blank)
-    await local.guard.join(joined, local.views.era_before_start(seat.group))
+    await local.guard.join(Joined(seat.group, reach.since, slot, reach.sealed, stayed, is_blank))
     # The files must be on disk before the record that says so, and that before anyone is told.
     await local.store.sync()
     if afresh and not held:

@@ -66,8 +66,6 @@ class RollbackGuard:
         """The latest change of an earlier run that this one has taken into account."""
         self._absent: list[_Absent] = []
         """The missing folder, and each substitute that has gone missing since. Any of them may return."""
-        self._has_just_swapped = False
-        """The last of those was in use until this start."""
         self._signed: SignedPoint | None = None
         self._neighbours: dict[bytes, SignedPoint] = {}
         if raw := store.get_meta(_NEIGHBOURS):
@@ -124,11 +122,9 @@ class RollbackGuard:
             self._begin_log(None)
         elif age is Age.OLD and noted and not notes.missing:
             self._begin_log(Missing(noted.files, run))
-            self._has_just_swapped = True
         elif age is Age.OLD and noted and self._absent[-1].joined:
             self._absent.append(_Absent(missing := Missing(noted.files, run)))
             notes.append(Swapped(missing))
-            self._has_just_swapped = True
         # While no file changes, a backup from an earlier run has lost none.
         files = Point(run, self._found.files.changes)
         level = noted and age in (Age.CURRENT, Age.UNPROVEN) and noted.files.changes == files.changes
@@ -162,16 +158,10 @@ class RollbackGuard:
         self._views = views
         self._view_changed.set()
 
-    async def join(self, entry: Joined, era_before_start: int = 0) -> None:
-        """Call it before this folder acknowledges anything in a group. From its era on, if not 0, that is logged.
-
-        A disk that is replaced within an era is only refilled, as in the first era. If it returns, it counts as old.
-        """
+    async def join(self, entry: Joined) -> None:
+        """Call it before this folder acknowledges anything in a group. From its era on, if not 0, that is logged."""
         if not self._notes.missing:
             return
-        is_awaited = any(join.era for join in _joins(self._absent, entry.group))
-        if self._has_just_swapped and entry.era <= era_before_start and not is_awaited:
-            entry = replace(entry, era=0)
         joins = _joins(self._absent[-1:], entry.group)
         if all(join.era for join in joins) and not (entry.stayed and joins[-1:] == [entry]):
             self._note_joined(entry)

@@ -37,7 +37,6 @@ class ViewNotes:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._noted: dict[Group, View] = {}
-        self._first_eras: dict[Group, int] = {}
         self._unwritten: dict[Group, View] = {}
         self._changed = asyncio.Event()
 
@@ -49,12 +48,7 @@ class ViewNotes:
                 raw = next(bodies_in(self._disk.read(name, 0, self._disk.size(name))), b"")
                 view = view.merged(msgspec.msgpack.decode(raw, type=View))
         self._noted[group] = view
-        self._first_eras.setdefault(group, view.era)
         return view
-
-    def era_before_start(self, group: Group) -> int:
-        """An era that the group had reached in an earlier run of this server."""
-        return min((era for other, era in self._first_eras.items() if other.covers(group)), default=0)
 
     def note(self, group: Group, view: View) -> None:
         before = self._noted[group]
