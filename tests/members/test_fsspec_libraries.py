@@ -50,10 +50,17 @@ def test_closing_an_archive_that_cannot_be_saved_says_so(archive, path, monkeypa
         archive(path, "w").close()
 
 
+@pytest.mark.parametrize("cache", ["", "simplecache::", "filecache::"])
 @pytest.mark.parametrize("crashes", [False, True])
-def test_an_archive_that_only_fsspec_holds_is_saved_at_exit_unless_the_program_crashed(fs, path, shared_grid, crashes):  # noqa: F811
+def test_an_archive_that_only_fsspec_holds_is_saved_at_exit_unless_the_program_crashed(
+    fs,  # noqa: F811
+    path,  # noqa: F811
+    shared_grid,
+    crashes,
+    cache,
+):
     program = "import fsspec, sys; options = {'zip': {'mode': 'w'}, 'tenfold': {'home': sys.argv[1]}}\n"
-    program += "opener = fsspec.open('zip://note::tenfold://' + sys.argv[2], 'wb', **options)\n"
+    program += f"opener = fsspec.open('zip://note::{cache}tenfold://' + sys.argv[2], 'wb', **options)\n"
     program += f"with opener as file: file.write(b'new'); assert not {crashes}"
     done = subprocess.run([sys.executable, "-c", program, shared_grid.home, path], capture_output=True)
     assert done.returncode == crashes
@@ -107,6 +114,30 @@ def test_a_member_that_outlives_its_opener_is_saved(archive, path, zipped, mode,
     file.close()
     content = archive(path, "r").cat("note")
     assert (gzip.decompress(content) if compression else content) == b"new"
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+@pytest.mark.parametrize("first_mode", ["w", "a"])
+def test_adding_to_an_archive_finishes_the_one_that_is_still_held(archive, top, zipped, first_mode, cache):  # noqa: F811
+    for name, mode in zip("abc", (first_mode, "a", "a"), strict=True):
+        opener = fsspec.open(f"zip://{name}::{cache}tenfold://{top}/all.zip", "wb", **zipped(mode))
+        with opener as file:
+            file.write(b"new")
+    opener.fs.close()
+    assert archive(f"{top}/all.zip", "r").cat(list("abc")) == dict.fromkeys("abc", b"new")
+
+
+def test_two_archives_never_add_to_one_file_at_once(archive, top):  # noqa: F811
+    first, elsewhere = archive(f"{top}/all.zip", "a"), archive(f"{top}/other.zip", "a")
+    with first.open("a", "wb"), pytest.raises(ValueError, match="open writing handle"):
+        archive(f"{top}/all.zip", "a")
+    second = archive(f"{top}/all.zip", "a")
+    with pytest.raises(ValueError, match="already closed"):
+        first.pipe("late", b"new")
+    for system in (second, elsewhere):
+        system.pipe("b", b"new")
+        system.close()
+    assert archive(f"{top}/all.zip", "r").ls("", detail=False) == ["a", "b"]
 
 
 def test_an_archive_that_was_being_added_to_is_readable_after_a_crash(archive, top, shared_grid):  # noqa: F811
@@ -197,6 +228,24 @@ def test_an_archive_whose_member_fails_halfway_is_not_saved(fs, path, zipped, ca
     del file
     gc.collect()
     assert fs.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_an_archive_whose_cached_member_fails_halfway_is_not_saved(fs, path, zipped, cache):  # noqa: F811
+    opener = fsspec.open(f"{cache}::zip://rows::tenfold://{path}", "wb", **zipped("w"))
+    with pytest.raises(KeyError), opener as file:
+        file.write(b"half")
+        raise KeyError
+    opener.fs.fs.close()
+    assert fs.cat(path) == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec does not fetch the old content first")
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_cached_files_with_a_common_block_are_appended_to(fs, path, shared_grid, cache):  # noqa: F811
+    with fsspec.open_files([f"{cache}::tenfold://{path}"], "ab", tenfold={"home": str(shared_grid.home)}) as files:
+        files[0].write(b"+")
+    assert fs.cat(path) == b"old+"
 
 
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])

@@ -12,8 +12,8 @@ from fsspec.core import OpenFile
 from fsspec.mapping import FSMap
 
 from tenfold.frontends.fsspec.archives import adapt_archives, is_on_grid
-from tenfold.frontends.fsspec.caches import adapt_caches, is_cached_replacement
-from tenfold.frontends.fsspec.closing import closed_at_exit, is_ours
+from tenfold.frontends.fsspec.caches import adapt_caches, is_cached_replacement, layers, leads_to_grid
+from tenfold.frontends.fsspec.closing import closed_at_exit, finish_archives_at, is_ours, note_opener
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import close_after, is_orderly
 
@@ -38,7 +38,7 @@ def close_through_compressors() -> None:
 
 @functools.cache
 def adapt_classes() -> None:
-    plain_clear, plain_exit = FSMap.clear, OpenFile.__exit__
+    plain_clear, plain_enter, plain_exit = FSMap.clear, OpenFile.__enter__, OpenFile.__exit__
 
     @functools.wraps(plain_clear)
     def clear(mapping: FSMap) -> None:
@@ -52,16 +52,26 @@ def adapt_classes() -> None:
             system.rm(top, recursive=True)
             system.mkdir(top)
 
+    def enter(opener: OpenFile) -> Any:
+        adds = opener.mode == "r+b"  # As an archive in mode `a` opens its file.
+        if (adds or opener.mode == "wb") and leads_to_grid(opener.fs):
+            if adds:
+                finish_archives_at(opener)
+            note_opener(opener)
+        return plain_enter(opener)
+
     def leave(opener: OpenFile, *raised: Any) -> None:
         """A failure must reach the file below, also through an archive, which would otherwise be saved later."""
-        failure, archive = raised[1] if raised else None, opener.fs
+        failure = raised[1] if raised else None
         if any(is_ours(file) or is_cached_replacement(file) for file in opener.fobjects):
             close_after(failure, opener.close)
             return
         plain_exit(opener, *raised)
-        if failure and not is_orderly(failure) and is_on_grid(archive) and archive.mode == "w":
-            close_after(failure, archive.close)
+        if failure and not is_orderly(failure):
+            for archive in filter(is_on_grid, layers(opener.fs)):
+                if archive.mode == "w":
+                    close_after(failure, archive.close)
 
-    FSMap.clear, OpenFile.__exit__ = clear, leave
+    FSMap.clear, OpenFile.__enter__, OpenFile.__exit__ = clear, enter, leave
     adapt_archives()
     adapt_caches()

@@ -2,20 +2,31 @@
 
 import functools
 import sys
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from typing import Any
 
 from fsspec.core import OpenFiles
 from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
+from fsspec.spec import AbstractFileSystem
 
 from tenfold.frontends.streams import close_after, is_new_failure, refuse_to_save
 
 
+def layers(system: Any) -> Iterator[Any]:
+    """A file system and those that it wraps, as a cache does."""
+    while isinstance(system, AbstractFileSystem):
+        yield system
+        system = getattr(system, "fs", None)
+
+
+def grid_behind(system: Any) -> Any:
+    return next((layer.grid for layer in layers(system) if layer.protocol == "tenfold"), None)
+
+
 def leads_to_grid(system: Any) -> bool:
     """Whether this is our file system, or a cache in front of it."""
-    while system and system.protocol != "tenfold":
-        system = getattr(system, "fs", None)
-    return bool(system)
+    return grid_behind(system) is not None
 
 
 def is_cached_replacement(file: Any) -> bool:

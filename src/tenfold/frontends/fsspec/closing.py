@@ -1,4 +1,4 @@
-"""Closing all file objects when the program ends."""
+"""Closing what a program leaves open: everything when it ends, and an archive when it adds to that file anew."""
 
 import atexit
 import gc
@@ -7,23 +7,52 @@ import os
 import sys
 from contextlib import ExitStack
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakSet, WeakValueDictionary
+
+from fsspec.core import OpenFile
 
 from tenfold.frontends.fsspec.archives import Member, is_on_grid
+from tenfold.frontends.fsspec.caches import grid_behind
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import Replacement
 
 _open_streams: WeakSet[io.BufferedIOBase] = WeakSet()
+_openers: WeakValueDictionary[int, OpenFile] = WeakValueDictionary()
+"""Those for writing. Any may be an archive's, and behind a cache it has no stream of ours."""
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_open_streams.clear)
+    os.register_at_fork(after_in_child=_openers.clear)
 
 
 def closed_at_exit(stream: io.BufferedIOBase) -> io.BufferedIOBase:
     _open_streams.add(stream)
-    # Exit handlers run last to first, and this one needs every connection that has been made so far.
+    _close_first_at_exit()
+    return stream
+
+
+def note_opener(opener: OpenFile) -> None:
+    _openers[id(opener)] = opener
+    _close_first_at_exit()
+
+
+def _close_first_at_exit() -> None:
+    """Exit handlers run last to first, and this one needs every connection that has been made so far."""
     atexit.unregister(_close_all)
     atexit.register(_close_all)
-    return stream
+
+
+def finish_archives_at(opener: OpenFile) -> None:
+    """An unfinished archive has no index, so one that adds to the same file would begin again without its members."""
+    place = (grid_behind(opener.fs), opener.path)
+    if earlier := [other for other in _busy_openers() if (grid_behind(other.fs), other.path) == place]:
+        for archive in filter(is_on_grid, gc.get_objects()):
+            if archive.of in earlier:
+                archive.close()
+
+
+def _busy_openers() -> list[OpenFile]:
+    """`valuerefs` is a copy, so other threads may open files meanwhile."""
+    return [opener for reference in _openers.valuerefs() if (opener := reference()) and opener.fobjects]
 
 
 def is_ours(file: object) -> bool:
@@ -42,7 +71,7 @@ def _close_all() -> None:
         for wrapper in gc.get_referrers(*filter(_saves_in_place, writing)):
             if isinstance(wrapper, io.TextIOWrapper):
                 closing.callback(wrapper.close)
-        objects = gc.get_objects() if writing else []
+        objects = gc.get_objects() if writing or _busy_openers() else []
         for archive in filter(_is_due, objects):
             closing.callback(archive.close)
         for member in objects:  # An open one would keep its archive from being finished.
@@ -58,9 +87,9 @@ def _is_due(archive: Any) -> bool:
     """Whether this is an archive that fsspec would finish later, when nothing can be saved any more.
 
     A program that writes to `zip://name::tenfold://...` has no archive to close. One that has crashed keeps the old
-    file, unless it was adding to that, which is unreadable until it is finished.
+    file, unless it was adding to that in place, which is unreadable until it is finished.
     """
     if not is_on_grid(archive):
         return False
     has_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")  # At a prompt, an error ends nothing.
-    return archive.mode == "a" or not has_crashed
+    return (archive.mode == "a" and is_ours(archive.fo)) or not has_crashed
