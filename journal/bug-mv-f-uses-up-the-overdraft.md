@@ -9,6 +9,6 @@ none, and each replaced file may leave a pointer.
 
 **Fix:** Only the copy of the member's own file with a sole name gets the overdraft, and only while at least half of that is left.
 
-**Cost:** The others are refused at a full quota, with nothing replaced. `rm` and then `mv` need no room.
+**Cost:** The others are refused at a full quota, with nothing replaced. `rm` and then `mv` need no room. That was too strict: see `bug-mv-f-refused-at-a-quota-full-of-trash.md`.
 
-**Test:** `tests/members/test_replacing.py`, `test_a_copy_gets_no_overdraft_if_the_move_does_not_pay_it_back` and the next.
+**Test:** `tests/members/test_replacing.py`, `test_a_large_copy_gets_no_overdraft_if_the_move_does_not_pay_it_back` and the next.

@@ -88,14 +88,14 @@ async def test_without_room_for_the_copy_nothing_is_replaced_until_the_target_is
     home = await Household.make("fill old 2000000", "put new other", "fill thesis 3000000", "rm thesis")
     before, home.world.quotas["ann"] = await home.files(), home.world.used_bytes("ann")
     error = await home.run("force new old")
-    assert isinstance(error, RefusedError) and "tenfold rm" in str(error)
+    assert isinstance(error, RefusedError) and "tenfold rm" in str(error) and "trash empty" in str(error)
     assert await home.files() == before
     await home.do("rm old", "mv new old")
     assert await home.trash() == ["thesis", "old"]
 
 
 @pytest.mark.parametrize("kept_by", ["a colleague", "a hard link"])
-async def test_a_copy_gets_no_overdraft_if_the_move_does_not_pay_it_back(kept_by):
+async def test_a_large_copy_gets_no_overdraft_if_the_move_does_not_pay_it_back(kept_by):
     home = await Household.make("put new other")
     await home.do("fill old 900000", member="bob" if kept_by == "a colleague" else "ann")
     await home.do(*["ln old twin"] * (kept_by == "a hard link"))
@@ -110,6 +110,37 @@ async def test_nor_if_half_of_it_is_used_already():
     home.world.quotas["ann"] = home.world.used_bytes("ann") - 600_000
     assert isinstance(await home.run("force new old"), RefusedError)
     await home.do("rm old", "mv new old")
+
+
+async def full_of_trash(kept_by, size):
+    home = await Household.make("put new other", "fill thesis 3000000", "rm thesis")
+    await home.do(f"fill old {size}", member="bob" if kept_by == "a colleague" else "ann")
+    await home.do(*{"a hard link": ["ln old twin"], "a former link": ["ln old twin", "final twin"]}.get(kept_by, []))
+    home.world.quotas["ann"] = home.world.used_bytes("ann")
+    return home
+
+
+@pytest.mark.parametrize("kept_by", ["a colleague", "a hard link", "a former link"])
+async def test_any_small_file_is_replaced_when_the_quota_is_full_of_trash(kept_by):
+    home = await full_of_trash(kept_by, 100_000)
+    await home.do("force new old")
+    assert (await home.files())["old"] == "other"
+    assert await home.trash() == ["thesis", "old"]
+
+
+@pytest.mark.xfail(strict=True, reason="no trash gives way for the copy")
+async def test_so_is_a_large_one():
+    home = await full_of_trash("a colleague", 900_000)
+    assert await home.run("force new old") is None
+
+
+async def test_copies_that_are_made_together_leave_half_of_the_overdraft():
+    home = await Household.make(*(f"put new{n} other" for n in range(4)))
+    await home.do(*(f"fill old{n} 300000" for n in range(4)), member="bob")
+    quota = home.world.quotas["ann"] = home.world.used_bytes("ann")
+    grid = home.session()
+    await asyncio.gather(*(home.run(f"force new{n} old{n}", grid) for n in range(4)))
+    assert 300_000 < home.world.used_bytes("ann") - quota <= 1 << 19
 
 
 async def test_a_later_version_that_is_removed_meanwhile_is_restored_before_the_copy():

@@ -4,7 +4,7 @@ The file itself cannot go there: its caps are to show the one that takes its nam
 So the trash gets a copy first, and without one nothing is replaced.
 """
 
-from contextlib import AbstractAsyncContextManager, aclosing, suppress
+from contextlib import AbstractAsyncContextManager, aclosing, nullcontext, suppress
 from functools import partial
 from typing import IO
 
@@ -26,7 +26,7 @@ from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
 
 _MOST_OWED_BYTES = 1 << 19
-"""Each replaced file may leave a pointer. The rest of the overdraft is for moves and restores."""
+"""After the move, which may also leave a pointer. The rest of the overdraft is for moves and restores."""
 
 
 async def force(source: GridPath, target: GridPath, copying: AbstractAsyncContextManager[object]) -> Entry | None:
@@ -57,7 +57,9 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
             await holder.edit(partial(Rows.trash, entry=old))
             return Kept(old)
     except (RefusedError, UnavailableError) as error:
-        error.args = (f"the trash got no copy of {target}, so it stays; 'tenfold rm' needs no copy ({error})",)
+        is_full = isinstance(error, RefusedError) and error.owner == holder.session.peers.identity.admission.key
+        room = ", and 'tenfold trash empty' may make room" * is_full
+        error.args = (f"the trash got no copy of {target}, so it stays; 'tenfold rm' needs no copy{room} ({error})",)
         raise
 
 
@@ -65,9 +67,7 @@ async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> int:
     """Returns the number of the version, or 0 if the file is gone."""
 
     def may_overdraw(refusal: RefusedError) -> bool:
-        """Only if the move gives this member the space back."""
-        is_freed = old.sole_name and owner == holder.session.peers.identity.admission.key
-        return is_freed and refusal.short_bytes - stat.size <= _MOST_OWED_BYTES
+        return refusal.short_bytes - freed_bytes <= _MOST_OWED_BYTES
 
     async def download(version: Snapshot) -> tuple[Stat, bytes]:
         content.seek(0)
@@ -85,8 +85,11 @@ async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> int:
             raise
         except NotFoundError:
             return 0
+        is_own = old.sole_name and owner == holder.session.peers.identity.admission.key
+        freed_bytes = stat.size if is_own else 0
         if stat.size:
-            await making(partial(_trash_content, holder, old, stat, content, at_us), may_overdraw)
+            async with nullcontext() if is_own else holder.session.chores.borrowing:  # Each must see what is owed.
+                await making(partial(_trash_content, holder, old, stat, content, at_us), may_overdraw)
         return stat.sequence
 
 
