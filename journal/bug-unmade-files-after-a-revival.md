@@ -15,6 +15,6 @@ A removal that keeps a file because its register may be lost now says so.
 **Weighed in vain:** Marking the entry with the era in which it was written would change the format.
 
 **Cost:** On such a grid, one more save for a move of a sole name, and an empty file is made before its creation returns. A move that dies just after
-making the register leaves that small file until the name is next moved. A device that has not heard of any new era yet uses the old order for `mkdir`.
+making the register leaves that small file until the name is next moved. A device that had not heard of the new era kept the old order: see `bug-unmade-files-from-a-device-that-was-away.md`.
 
 **Test:** `tests/members/test_reviving_trees.py`, the tests with `after_a_revival` in their names, and the two that follow them.

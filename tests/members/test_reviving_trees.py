@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import json
+from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
@@ -15,7 +17,7 @@ from tenfold.client.directory.register import Register
 from tenfold.client.directory.removing import change_log_cap, lease_cap
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
-from tenfold.errors import BygoneError, UnavailableError, UnvouchedError
+from tenfold.errors import BygoneError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import parse_cap
 from tests.live_grid import wait_for
 from tests.members.household import Household, cut_off
@@ -186,6 +188,33 @@ async def test_a_mkdir_that_dies_after_a_revival_can_be_repeated():
     async for home in cut_off_after_a_revival([], "mkdir d"):
         await home.do("mkdir d", "put d/f text")
         assert await home.files() == {"d/f": "text"}
+
+
+@pytest.mark.parametrize("kind", [Kind.DIRECTORY, Kind.FILE])
+async def test_a_device_that_hears_of_the_loss_only_as_it_adds_a_name_makes_the_file_first(kind):
+    for steps in itertools.count():
+        home = await Household.make(seed=steps)
+        home.world.era, grid = 1, home.session(steps=steps)
+        top = grid.directory(home.top)
+        grid.peers.groups.view = lambda index, top=top: SimpleNamespace(era=int(bool(top.file.last_seen)))
+        with suppress(TenfoldError):
+            await top.add_empty("new", kind)
+        was_cut_off, grid.steps = grid.steps < 0, -1
+        await grid.chores.close()
+        assert {entry.cap.index for entry in await home.session().directory(home.top).entries()} <= home.world.stored
+        if not was_cut_off:
+            break
+    assert list(await home.entries()) == ["new"]
+
+
+@pytest.mark.xfail(strict=True, reason="the new file's group is not asked before the name is added")
+async def test_so_does_one_whose_directory_is_in_a_group_that_lost_nothing():
+    for steps in range(8):
+        home = await Household.make(seed=steps)
+        home.world.era, grid = 1, home.session(steps=steps)
+        grid.peers.groups.view = lambda index: SimpleNamespace(era=0)
+        await home.run("mkdir d", grid)
+        assert {entry.cap.index for entry in await home.session().directory(home.top).entries()} <= home.world.stored
 
 
 async def test_an_empty_file_has_no_name_after_a_revival_until_it_is_made():

@@ -75,6 +75,10 @@ class _Made(Exception):
     pass
 
 
+class _DisksLost(Exception):
+    pass
+
+
 class Directory(Upkeep):
     # ---- Adding ----
 
@@ -91,9 +95,8 @@ class Directory(Upkeep):
     async def add_empty(self, name: str, kind: Kind = Kind.FILE, mode: int | None = None) -> Entry:
         """The name comes first, in one save. A file is made by `fill`, or else soon, empty. A directory is made now."""
         entry = self.new_entry(name, kind, mode)
-        return await (
-            self.make(entry) if kind is Kind.DIRECTORY or self._knows_of_loss(entry) else self._add_new(entry)
-        )
+        named = None if kind is Kind.DIRECTORY else await self._add_new(entry)
+        return named or await self.make(entry)
 
     async def make(self, entry: Entry, *, overdraw: bool = False) -> Entry:
         """Adds an entry that has a fresh key, and makes its file, empty.
@@ -118,13 +121,12 @@ class Directory(Upkeep):
         def giving_up(now: Entry | None) -> Entry | None:
             return now.but(until_s=1) if now and now.cap == entry.cap and now.state is State.NEW else now
 
-        if self._knows_of_loss(entry):
+        if not await self._add_new(entry):
             async with self.expecting(entry, replace=False) as arrival:
                 self._chores.new_keys.add(entry.write_cap)
                 await fill()
                 await self.edit(name_it)
             return entry
-        await self._add_new(entry)
         try:
             await fill()
         except NotFoundError:
@@ -538,9 +540,21 @@ class Directory(Upkeep):
 
     # ---- Internals ----
 
-    async def _add_new(self, entry: Entry) -> Entry:
+    async def _add_new(self, entry: Entry) -> Entry | None:
+        """Names a file that is not made yet, unless disks have been lost."""
+
+        async def put(rows: Rows) -> None:
+            if self._knows_of_loss(entry):  # A device that was away hears of it only as it reads the directory.
+                raise _DisksLost
+            await _put(entry, rows, replace=False)
+
         entry = entry.but(state=State.NEW)
-        await self.add(entry)
+        if self._knows_of_loss(entry):
+            return None
+        try:
+            await self.edit(put)
+        except _DisksLost:
+            return None
         self._chores.new_keys.add(entry.write_cap)
         return entry
 
