@@ -134,8 +134,9 @@ async def test_so_is_a_large_one():
     assert await home.run("force new old") is None
 
 
-async def test_copies_that_are_made_together_leave_half_of_the_overdraft():
-    home = await Household.make(*(f"put new{n} other" for n in range(4)))
+@pytest.mark.parametrize("seed", range(10))
+async def test_copies_that_are_made_together_leave_half_of_the_overdraft(seed):
+    home = await Household.make(*(f"put new{n} other" for n in range(4)), seed=seed)
     await home.do(*(f"fill old{n} 300000" for n in range(4)), member="bob")
     quota = home.world.quotas["ann"] = home.world.used_bytes("ann")
     grid = home.session()
