@@ -8,5 +8,5 @@
 
 **Fix:** The copy's name is cut to 255 bytes. It keeps the label, which tells it from the others, and the ending.
 
-**Test:** `tests/members/test_trash_commands.py`, `test_a_long_name_is_copied_out_of_a_trash`. It replaces an expected failure that opened the name
-by its path. A path still holds no such name, and `tidy` advises only `ls` and `cp -r`.
+**Test:** `tests/members/test_trash_commands.py`, `test_a_long_name_is_copied_out_of_a_trash`. A path still holds no such name, which an expected failure
+in `test_known_limits.py` shows. It was first removed with this fix, and an independent check had it put back.

@@ -5,7 +5,9 @@ from contextlib import suppress
 import pytest
 
 import tenfold
+from tenfold.client.directory.errors import NameTooLongError
 from tenfold.client.directory.pointers import hand_over
+from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import UnavailableError
 from tests.members.household import Household, cut_off
 
@@ -85,3 +87,12 @@ async def test_a_trash_keeps_its_path_when_0_3_0_deletes_its_directory():
     await home.session().file(await home.cap("d")).delete()
     await home.session().directory(home.top).edit(lambda rows: rows.set("d", None))
     assert await home.run("restore d/f") is None
+
+
+@pytest.mark.xfail(strict=True, raises=NameTooLongError, reason="with its label, the name is longer than a path allows")
+async def test_a_long_name_can_be_read_through_the_cap_of_its_trash():
+    home = await Household.make(f"put {'x' * 240} text", f"rm {'x' * 240}")
+    trash = home.session().path(trash_cap(home.top).read_cap())
+    (entry,) = await trash.entries()
+    assert await home.shown(entry.cap) == "text"
+    await (trash / entry.name).open()
