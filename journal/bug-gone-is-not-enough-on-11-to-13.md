@@ -15,4 +15,4 @@ The survivors would see exactly the same, and serve the old version.
 
 **Cost.** The old promise for seven or more lost is withdrawn. Their keys must run once more.
 
-**Test.** `tests/operations/test_verdicts.py`
+**Test.** `tests/operations/test_verdicts.py`. The limit itself is an expected failure in `tests/simulation/test_server_limits.py`.

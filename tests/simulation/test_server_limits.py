@@ -116,3 +116,17 @@ async def test_four_machines_that_are_restored_with_their_keys_give_no_old_versi
     world.calm(dead=holders[4:7])
     await asyncio.sleep(60)
     assert await read_unrecorded(world, file, holders) != b"v1"
+
+
+@known("the survivors cannot tell the seven from servers that are cut off and go on saving")
+@simulated(12, converges=False, group_bits=0)
+async def test_five_of_twelve_read_once_the_other_seven_are_revoked(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    lost = [server for server in world.servers if server not in holders[:5]]
+    for server in lost:
+        server.bury()
+    world.retire(*lost)
+    world.amend(revoked=tuple(server.key for server in lost))
+    await publish(world)
+    await asyncio.sleep(60)
+    assert await unrecorded(world, file, "read") == b"v1"
