@@ -12,6 +12,7 @@ A folder that is killed or cut off between those two renames still leaves the lo
 and begins its log only after that check.
 
 The first fix renamed it back whenever the lease was lost. A second tester showed that this parted it from the log of a program that had opened the new name.
+A third showed that a stray, empty `-wal` at the new name then kept it from going back. A log with commits now outranks an empty one.
 
-**Test:** `tests/sync/test_databases.py`, `test_a_rename_is_undone_if_the_lease_was_lost_during_it` and the next.
+**Test:** `tests/sync/test_databases.py`, `test_a_rename_is_undone_if_the_lease_was_lost_during_it` and the next two.
 `test_a_commit_is_kept_if_the_folder_that_lost_the_lease_stops_as_it_wakes` is expected to fail.

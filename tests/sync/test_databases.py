@@ -228,6 +228,23 @@ class TestWithAMount:
         mount.stop(), a.once()
         assert rows(a / to) == ["first", "bob"]
 
+    async def test_also_if_an_empty_log_lies_at_the_new_name(self, a, on_grid, mount, monkeypatch):
+        async def suspended(*arguments, **options):
+            if not opened:
+                (mount / "new-wal").touch()
+                opened.append(bob := stack.enter_context(connect(mount / "db", "WAL")))
+                bob.execute("INSERT INTO t VALUES ('bob')")
+            await rename(*arguments, **options)
+
+        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
+        opened, rename = [], Directory.rename
+        monkeypatch.setattr(Directory, "rename", suspended)
+        with ExitStack() as stack:
+            await a.once_in_process()
+            assert {"db", "db-wal"} <= on_grid().keys()
+        mount.stop(), a.once()
+        assert rows(a / "new") == ["first", "bob"]
+
     async def test_but_not_if_the_new_name_was_opened(self, a, on_grid, mount, monkeypatch):
         async def suspended(*arguments, **options):
             await rename(*arguments, **options)

@@ -147,9 +147,9 @@ async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
     return ""
 
 
-async def has_log_on_grid(grid: Grid, holder: Directory, name: str) -> bool:
-    """An empty -wal counts too, since its program may yet commit."""
-    return bool(await holder.get(f"{name}-wal") or await live_log_on_grid(grid, holder, name))
+async def log_rank_on_grid(grid: Grid, holder: Directory, name: str) -> tuple[bool, bool]:
+    """A log with commits ranks above an empty -wal, whose program may yet commit, and that above none."""
+    return bool(await live_log_on_grid(grid, holder, name)), bool(await holder.get(f"{name}-wal"))
 
 
 async def is_any_leased(grid: Grid, top: Entry) -> bool:

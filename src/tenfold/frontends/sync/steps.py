@@ -291,8 +291,8 @@ class Steps:
                     if lease:
                         await lease.confirm()
                 except ConflictError:  # This device was suspended, and a program may have opened either name.
-                    has_log = partial(databases.has_log_on_grid, self._grid)
-                    if await has_log(source, entry.name) and not await has_log(target, name):
+                    log_rank = partial(databases.log_rank_on_grid, self._grid)
+                    if await log_rank(source, entry.name) > await log_rank(target, name):
                         await target.rename(name, source, entry.name, replace=False)
                     raise
         if left:
