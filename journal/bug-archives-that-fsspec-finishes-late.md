@@ -12,6 +12,7 @@
 | Has a text member in mode `a` that is open at exit | That member is empty |
 | Is open at `sys.exit(1)` | Saved with the members so far |
 | Has a member that failed inside `fs.open`'s block | Saved with half of that member |
+| Is abandoned but still held, as by a kept exception, while a retry saves a whole one | It replaces that one at exit, in silence |
 | Is added to by two programs at once | One program's members are lost |
 
 **Tried in vain.** Saving only at a `close` ended the partial archives, and made clean programs lose their archives, so it was undone. Nothing was tried for the other rows.

@@ -99,3 +99,11 @@ def test_two_programs_that_add_to_one_archive_at_once_keep_its_members(run, arch
             run("fsspec.url_to_fs('zip://::' + url, **options)[0].pipe('second', b'x')", place, "a")
         held.close()
     assert archive(place, "r").ls("", detail=False) == ["first", "old", "second"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every archive that is still held is finished at exit")
+def test_an_abandoned_archive_does_not_replace_a_later_one(run, archive, path):  # noqa: F811
+    program = "first, second = (fsspec.url_to_fs('zip://::' + url, **options)[0] for _ in range(2))\n"
+    program += "first.pipe('a', b'1'); second.pipe('a', b'1'); second.pipe('b', b'2'); second.close()"
+    run(program, path)
+    assert archive(path, "r").ls("", detail=False) == ["a", "b"]

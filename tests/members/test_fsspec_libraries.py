@@ -50,6 +50,16 @@ def test_closing_an_archive_that_cannot_be_saved_says_so(archive, path, monkeypa
         archive(path, "w").close()
 
 
+@pytest.mark.parametrize("cache", ["simplecache::", "filecache::"])
+def test_a_cached_archive_that_was_abandoned_does_not_replace_a_later_one_at_exit(archive, path, shared_grid, cache):  # noqa: F811
+    program = "import fsspec, sys; options = {'zip': {'mode': 'w'}, 'tenfold': {'home': sys.argv[1]}}\n"
+    program += f"begin = lambda: fsspec.url_to_fs('zip://::{cache}tenfold://' + sys.argv[2], **options)[0]\n"
+    program += "first = begin(); first.pipe('a', b'1')\n"
+    program += "second = begin(); second.pipe('a', b'1'); second.pipe('b', b'2'); second.close()"
+    subprocess.run([sys.executable, "-c", program, shared_grid.home, path], check=True)
+    assert archive(path, "r").ls("", detail=False) == ["a", "b"]
+
+
 @pytest.mark.parametrize("cache", ["", "simplecache::", "filecache::"])
 @pytest.mark.parametrize("crashes", [False, True])
 def test_an_archive_that_only_fsspec_holds_is_saved_at_exit_unless_the_program_crashed(
@@ -58,7 +68,11 @@ def test_an_archive_that_only_fsspec_holds_is_saved_at_exit_unless_the_program_c
     shared_grid,
     crashes,
     cache,
+    request,
 ):
+    if cache and not crashes:
+        reason = "at exit it cannot be told from one that was abandoned"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     program = "import fsspec, sys; options = {'zip': {'mode': 'w'}, 'tenfold': {'home': sys.argv[1]}}\n"
     program += f"opener = fsspec.open('zip://note::{cache}tenfold://' + sys.argv[2], 'wb', **options)\n"
     program += f"with opener as file: file.write(b'new'); assert not {crashes}"

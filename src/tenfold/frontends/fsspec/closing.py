@@ -26,19 +26,14 @@ if hasattr(os, "register_at_fork"):
 
 def closed_at_exit(stream: io.BufferedIOBase) -> io.BufferedIOBase:
     _open_streams.add(stream)
-    _close_first_at_exit()
+    # Exit handlers run last to first, and this one needs every connection that has been made so far.
+    atexit.unregister(_close_all)
+    atexit.register(_close_all)
     return stream
 
 
 def note_opener(opener: OpenFile) -> None:
     _openers[id(opener)] = opener
-    _close_first_at_exit()
-
-
-def _close_first_at_exit() -> None:
-    """Exit handlers run last to first, and this one needs every connection that has been made so far."""
-    atexit.unregister(_close_all)
-    atexit.register(_close_all)
 
 
 def finish_archives_at(opener: OpenFile) -> None:
@@ -71,7 +66,7 @@ def _close_all() -> None:
         for wrapper in gc.get_referrers(*filter(_saves_in_place, writing)):
             if isinstance(wrapper, io.TextIOWrapper):
                 closing.callback(wrapper.close)
-        objects = gc.get_objects() if writing or _busy_openers() else []
+        objects = gc.get_objects() if writing else []
         for archive in filter(_is_due, objects):
             closing.callback(archive.close)
         for member in objects:  # An open one would keep its archive from being finished.
