@@ -7,6 +7,11 @@ class TenfoldError(Exception):
     exit_code = 1
 
 
+class ClosedError(TenfoldError):
+    def __init__(self) -> None:
+        super().__init__("the connection was closed before the call had ended")
+
+
 class BadInputError(TenfoldError, ValueError):
     """An argument, cap or settings file is wrong. Nothing was changed."""
 

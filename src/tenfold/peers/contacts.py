@@ -48,7 +48,7 @@ class Contacts:
         self._fetching = asyncio.Lock()
         self._offers_at = -math.inf
         self._tasks: dict[asyncio.Task[Any], None] = {}
-        self._closed = self._outdated = False
+        self.is_closed = self._outdated = False
 
     def link(self, key: bytes) -> Link:
         """Every request fails if the server is revoked, or not in the roster yet."""
@@ -120,13 +120,13 @@ class Contacts:
         task = asyncio.create_task(work)
         self._tasks[task] = None
         task.add_done_callback(self._tasks.pop)
-        if self._closed:
+        if self.is_closed:
             task.cancel()
         return task
 
     def close(self) -> list[asyncio.Task[Any]]:
         """Cancel all background work, and return it."""
-        self._closed = True
+        self.is_closed = True
         for task in self._tasks:
             task.cancel()
         return list(self._tasks)
@@ -142,7 +142,7 @@ class Contacts:
 
         def on_reply(reply: Message | None) -> None:
             done.set()
-            if isinstance(reply, News) and not self._closed:  # However late, it need not be fetched again.
+            if isinstance(reply, News) and not self.is_closed:  # However late, it need not be fetched again.
                 with suppress(Refusal):
                     self.take(reply)
 

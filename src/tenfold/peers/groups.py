@@ -1,12 +1,12 @@
 """What a device knows of who holds each file."""
 
 import asyncio
-from collections.abc import Callable, Collection, Coroutine, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
 
-from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.errors import ClosedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.net import budget
@@ -111,7 +111,7 @@ class Groups:
     async def refresh(self, index: bytes, *, is_repeat: bool = True) -> bool:
         """Ask the council who the holders are, and where. Whether that is news. A repeat needs the budget."""
         before = self.holders(index), self.book.digest, self.roster.serial
-        await asyncio.shield(self._refreshing(index, is_repeat=is_repeat))
+        await self.join(asyncio.shield(self._refreshing(index, is_repeat=is_repeat)))
         return (self.holders(index), self.book.digest, self.roster.serial) != before
 
     async def confirm(self, index: bytes, standings: Mapping[bytes, Standing], spare: int = 0) -> bool:
@@ -151,6 +151,16 @@ class Groups:
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run something until it ends or this device or server does."""
         return self._contacts.spawn(work)
+
+    async def join(self, work: Awaitable[None]) -> None:
+        """Await what was spawned. If closing ends it, the caller fails: a cancelled task would pass unnoticed."""
+        try:
+            await work
+        except asyncio.CancelledError:
+            caller = asyncio.current_task()
+            if self._contacts.is_closed and caller and not caller.cancelling():
+                raise ClosedError from None
+            raise
 
     def close(self) -> None:
         self._contacts.close()

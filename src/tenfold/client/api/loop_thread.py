@@ -12,7 +12,7 @@ from contextlib import suppress
 from typing import ParamSpec, TypeVar
 
 from tenfold.base import system
-from tenfold.errors import TenfoldError
+from tenfold.errors import ClosedError, TenfoldError
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -56,7 +56,7 @@ class LoopThread:
         done = threading.Lock()
         done.acquire()
         results: list[T] = []
-        failure: BaseException = TenfoldError("the connection was closed before the call had ended")
+        failure: BaseException = ClosedError()
         task: asyncio.Task[None]
 
         async def call() -> None:

@@ -257,7 +257,7 @@ class Saver:
             base = finder.presume(claim.base)
         for edit in save.batch.edits:
             if edit.fetching and edit.is_fetching:
-                await edit.fetching
+                await self._peers.groups.join(edit.fetching)
         if base and self._is_better_to_claim(save, base):
             return Event.NO_CLAIM
         save.attempt = _Attempt(base, claim.sequence, claim, self._host.now(), claim.ancestors)
