@@ -50,6 +50,18 @@ async def after_the_last_step():
     asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGINT)
     print("done")
 
+async def as_the_loop_closes():
+    loop = asyncio.get_running_loop()
+    shut_down = loop.shutdown_asyncgens
+    loop.shutdown_asyncgens = lambda: (shut_down(), signal.raise_signal(signal.SIGINT))[0]
+    print("done")
+
+async def once_it_is_closed():
+    loop = asyncio.get_running_loop()
+    close = loop.close
+    loop.close = lambda: (close(), signal.raise_signal(signal.SIGINT))
+    print("done")
+
 def early():
     interrupts.system.new_event_loop = lambda: signal.raise_signal(signal.SIGINT)
     return never()
@@ -87,6 +99,8 @@ def test_an_interrupt_before_the_loop_runs_prints_no_warning():
     assert run("early") == ["interrupted"]
 
 
-@pytest.mark.parametrize("moment", ["in_the_last_step", "after_the_last_step"])
+@pytest.mark.parametrize(
+    "moment", ["in_the_last_step", "after_the_last_step", "as_the_loop_closes", "once_it_is_closed"]
+)
 def test_an_interrupt_that_comes_too_late_leaves_the_result(moment):
     assert run(moment) == ["done"]

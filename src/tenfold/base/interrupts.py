@@ -23,7 +23,7 @@ def run(work: Awaitable[T]) -> T:
     handlers = ExitStack()
     main = _with_deferred_interrupt(work, handlers)
     try:
-        with asyncio.Runner(loop_factory=system.new_event_loop) as runner, handlers:
+        with handlers, asyncio.Runner(loop_factory=system.new_event_loop) as runner:
             return runner.run(main)
     finally:
         for one in (main, work):  # Python would warn of one that an early Ctrl-C has kept from starting.
@@ -32,14 +32,15 @@ def run(work: Awaitable[T]) -> T:
 
 
 async def _with_deferred_interrupt(work: Awaitable[T], handlers: ExitStack) -> T:
-    """The handler stays until the loop has stopped. asyncio's would raise once the work is done, and break that."""
+    """The handler stays until the loop is closed. asyncio's would raise once the work is done, and break that."""
     loop, task, cancel = asyncio.get_running_loop(), asyncio.current_task(), signal.getsignal(signal.SIGINT)
     if not (task and callable(cancel)) or threading.current_thread() is not threading.main_thread():
         return await work
 
     def defer(number: int, frame: FrameType | None) -> None:
         signal.signal(number, signal.default_int_handler)
-        loop.call_soon_threadsafe(lambda: task.done() or cancel(number, frame))
+        if not task.done():
+            loop.call_soon_threadsafe(lambda: task.done() or cancel(number, frame))
 
     @handlers.callback
     def put_back() -> None:
