@@ -402,3 +402,17 @@ async def test_an_upload_whose_naming_is_lost_gets_its_name():
         if not sleeper.slept:
             break
     assert expected > 2
+
+
+def test_a_link_to_what_was_deleted_is_named_and_fails_no_listing_or_revival(shared_grid):
+    cli = shared_grid.cli
+    top, gone = cli("mkdir").text, cli("mkdir").text
+    cli("ln", gone, f"{top}/link")
+    cli("rm", gone)
+    listed = cli("ls", "-r", top)
+    assert listed.text == "link" and b"link: the file has been deleted" in listed.stderr
+    assert cli("revive", "-r", top).text == "link: the file has been deleted"
+    for command in "ls", "revive":
+        cli(command, "-r", f"{top}/link", code=3)
+    cli("rm", cli("mkdir", f"{top}/own").text)
+    assert b"own: the file has been deleted" in cli("ls", "-r", top, code=3).stderr

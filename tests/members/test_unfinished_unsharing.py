@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from tenfold.client.directory.aliases import Aliases
 from tenfold.errors import OutcomeUnknownError, RefusedError
 from tests.members.household import Household, at_each_step, cut_off
 
@@ -85,3 +86,39 @@ async def test_links_that_lead_out_of_the_tree_are_named(caplog):
     caplog.clear()
     await home.do("unshare d")
     assert caplog.messages == ["these links lead out of the tree, and their caps still work: 'f'"]
+
+
+@pytest.mark.parametrize("tries", [1, 2])
+@pytest.mark.parametrize("then", [["final other", "unshare all/d"], ["unshare all"]])
+async def test_links_in_a_directory_that_was_left_are_mended_once_it_can_be_unshared(tries, then):
+    first = "mkdir all/d/sub", "put all/d/f text", "alias f all/d/f", "ln f: all/d/sub/link", "ln all/d all/d/sub/up"
+    home = await Household.make(*first, "ln all/d/sub other")
+    old = await home.cap("all/d/sub")
+    for _ in range(tries):
+        assert isinstance(await home.run("unshare all/d"), OutcomeUnknownError)
+    assert await home.shown((await (home.session().path(old) / "link").entry()).cap) is None
+    await home.do(*["mv other all/other"] * (len(then) == 1), *then)
+    for way in "all/d/sub/link", "all/d/sub/up/f":
+        assert await home.shown(await home.cap(way)) == "text"
+    assert not await home.session().directory(home.session().trash.lists[1]).entries()
+
+
+LINKED = ["mkdir d/sub", "put d/f text", "alias f d/f", "ln f: d/sub/link", "ln d d/sub/up"]
+
+
+@pytest.mark.parametrize("rival", ["d", "d/sub", "d/f"])
+async def test_links_outlast_two_unsharings_at_once(rival):
+    async for home, _, _ in at_each_step(LINKED, "unshare d", lambda home: home.run(f"unshare {rival}")):
+        await home.do("unshare d")
+        assert await home.shown(await home.cap("d/sub/up/f")) == "text"
+        assert rival == "d/f" or await home.shown(await home.cap("d/sub/link")) == "text"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the member who began has the notes on the links")
+async def test_and_one_that_a_colleague_finishes():
+    async for home in cut_off(LINKED, "unshare d"):
+        grid = home.session(member="sam", secret=b"sam's")
+        grid.aliases = Aliases(grid, grid.secret)
+        await home.run("unshare d", grid)
+        await home.do("unshare d")
+        assert await home.shown(await home.cap("d/sub/link")) == "text"

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import json
+import logging
 import stat
 import time
 from collections.abc import Awaitable, Callable
@@ -18,8 +19,10 @@ from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError,
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.replacing import force
-from tenfold.errors import BadInputError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, DeletedError, TenfoldError, UnavailableError
 from tenfold.frontends.replaced import info_of
+
+log = logging.getLogger(__name__)
 
 _COPIES_AT_ONCE = 4
 """Each is held in a local file."""
@@ -57,8 +60,7 @@ async def _ls(grid: Grid, arguments: argparse.Namespace) -> None:
     if not (entry.cap and is_directory):
         found = [(entry.name or str(path), entry)]
     elif arguments.recursive:
-        under = grid.path(entry.cap).walk(on_error=lambda _, error: errors.append(error))
-        found = [("/".join(place.names), child) async for place, child in under][1:]
+        found = await _all_under(grid.path(entry.cap), errors)
     else:
         found = [(child.name, child) for child in await grid.path(entry.cap).entries()]
 
@@ -83,6 +85,20 @@ async def _ls(grid: Grid, arguments: argparse.Namespace) -> None:
         print("\n".join(map(_long_line if arguments.long else _short_line, rows)))
     if errors:
         raise errors[0]
+
+
+async def _all_under(top: GridPath, errors: list[TenfoldError]) -> list[tuple[str, Entry]]:
+    """A link to a directory that was deleted hides nothing, so it is no error."""
+    failed: dict[GridPath, TenfoldError] = {}
+    found = {place: entry async for place, entry in top.walk(on_error=failed.__setitem__)}
+    for place, error in failed.items():
+        if place.names:
+            error.args = (f"{shown('/'.join(place.names))}: {error}",)
+        if place.names and isinstance(error, DeletedError) and not found[place].counted:
+            log.warning("%s", error)
+        else:
+            errors.append(error)
+    return [("/".join(place.names), entry) for place, entry in found.items() if place.names]
 
 
 def _short_line(row: dict[str, Any]) -> str:

@@ -13,7 +13,7 @@ from tenfold.client.directory.missing_trash import begin_anew
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.recounting import name_arrivals
 from tenfold.client.directory.remnants import begin_unmade, has_remnants, raise_if_absent, revive_empty, revive_or_begin
-from tenfold.errors import BadInputError, BygoneError, NotFoundError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, BygoneError, DeletedError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.local import open_input
@@ -126,6 +126,9 @@ async def _tree(grid: Grid, top: Entry) -> None:
             if isinstance(part.cap, WriteCap) and part.cap.directory and await begin_anew(grid, part.cap):
                 print(f"{shown(part.label)}: its trash was lost, and is begun anew")
         except TenfoldError as error:
+            if isinstance(error, DeletedError) and part.names and not part.entry.counted:  # A link keeps nothing alive.
+                print(f"{shown(part.label)}: {error}")
+                return False
             note(part, error)
         return part.label not in errors
 

@@ -135,11 +135,12 @@ class Unsharing:
             await self._links.relink(self._met)
             if self._refusal:
                 raise self._refusal
-            await self._links.forget()
+            if not any(entry.write_cap.directory for entry in left):  # Its links are changed once it has a fresh key.
+                await self._links.forget()
             self._warn_of_links()
             if left:
                 raise PathError(
-                    f"{left[0]!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
+                    f"{left[0].name!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
                     " other names that 'ln' gave; remove those, also from the trash, or unshare a directory that has"
                     " them all"
                 )
@@ -150,8 +151,8 @@ class Unsharing:
         if names := [one.name for one in links if isinstance(one.cap, WriteCap) and not self._links.follows(one.cap)]:
             log.warning("these links lead out of the tree, and their caps still work: %s", ", ".join(map(repr, names)))
 
-    async def _move_tree(self, top: list[Name]) -> list[str]:
-        """Returns the names of the files that also have one outside."""
+    async def _move_tree(self, top: list[Name]) -> list[Entry]:
+        """Returns a name of each of the files that also have one outside."""
         waiting: defaultdict[Cap | None, list[Name]] = defaultdict(list)
         ready = [top] if await self._are_all(top) else []
         waiting[top[0].entry.cap], move = top, partial(self._move, inside=False)
@@ -164,7 +165,7 @@ class Unsharing:
                 waiting[name.entry.cap].append(name)
             caps = dict.fromkeys(name.entry.cap for name in found)
             ready = [waiting[cap] for cap in caps if await self._are_all(waiting[cap])]
-        return [names[0].entry.name for names in waiting.values()]
+        return [names[0].entry for names in waiting.values()]
 
     async def _are_all(self, names: list[Name]) -> bool:
         entry = names[0].entry
