@@ -14,7 +14,6 @@ A refusal names `trash empty`.
 
 **Cost:** Copies that the move does not pay back are sent one at a time, so that each sees what the others owe.
 
-**Still open:** Copies that need more than that are refused although the trash has room to give. `trash empty`, or `rm` and then `mv`, gets past it.
+For copies that need more than that, see `bug-mv-f-refused-for-a-large-file.md`.
 
 **Test:** `tests/members/test_replacing.py`, `test_any_small_file_is_replaced_when_the_quota_is_full_of_trash` and the next two.
-`test_so_is_a_large_one` is expected to fail.

@@ -2,9 +2,11 @@
 
 import asyncio
 import os
+from contextlib import nullcontext
 
 import pytest
 
+from tenfold.client.directory import replacing
 from tenfold.client.directory.trashed import trash_cap
 from tenfold.client.directory.walking import Place, Walk
 from tenfold.errors import BygoneError, OutcomeUnknownError, RefusedError, UnavailableError, UnvouchedError
@@ -85,7 +87,7 @@ async def test_a_large_file_can_be_restored():
 
 
 async def test_without_room_for_the_copy_nothing_is_replaced_until_the_target_is_removed():
-    home = await Household.make("fill old 2000000", "put new other", "fill thesis 3000000", "rm thesis")
+    home = await Household.make("fill old 2000000", "put new other", "fill thesis 1500000", "rm thesis")
     before, home.world.quotas["ann"] = await home.files(), home.world.used_bytes("ann")
     error = await home.run("force new old")
     assert isinstance(error, RefusedError) and "tenfold rm" in str(error) and "trash empty" in str(error)
@@ -128,10 +130,58 @@ async def test_any_small_file_is_replaced_when_the_quota_is_full_of_trash(kept_b
     assert await home.trash() == ["thesis", "old"]
 
 
-@pytest.mark.xfail(strict=True, reason="no trash gives way for the copy")
-async def test_so_is_a_large_one():
-    home = await full_of_trash("a colleague", 900_000)
+@pytest.mark.parametrize(("kept_by", "size"), [("a colleague", 900_000), ("a hard link", 900_000), ("", 2_000_000)])
+async def test_so_is_a_large_one(kept_by, size):
+    home = await full_of_trash(kept_by, size)
     assert await home.run("force new old") is None
+    await home.do("mv old new", "restore old")
+    assert len((await home.files())["old"]) == size
+
+
+async def test_only_the_oldest_trash_gives_way_for_it():
+    home = await Household.make("fill old 2000000", "put new other")
+    for name in "abc":
+        await home.do(f"fill {name} 1500000", f"rm {name}")
+    home.world.quotas["ann"] = home.world.used_bytes("ann")
+    await home.do("force new old")
+    assert await home.trash() == ["c", "old"]
+
+
+async def test_no_copy_gives_way_to_another_of_the_same_command():
+    home = await Household.make("put new1 other", "put new2 other", "fill thesis 2500000", "rm thesis")
+    await home.do("fill old1 2000000", "fill old2 2000000", member="bob")
+    home.world.quotas["ann"], grid = home.world.used_bytes("ann"), home.session()
+    await home.perform(grid, "force new1 old1")
+    assert isinstance(await home.run("force new2 old2", grid), RefusedError)
+    assert await home.trash() == ["old1"]
+
+
+async def test_large_copies_are_sent_one_at_a_time(monkeypatch):
+    """Servers would let each have the same free room, and then refuse the moves."""
+
+    async def slowly(*arguments):
+        under_way.append(arguments)
+        for _ in range(500):
+            await asyncio.sleep(0)
+        await send(*arguments)
+        assert under_way.pop() is arguments and not under_way
+
+    home = await Household.make("put new1 other", "put new2 other", "fill old1 2000000", "fill old2 2000000")
+    grid, under_way, send = home.session(), [], replacing._trash_content
+    monkeypatch.setattr(replacing, "_trash_content", slowly)
+    await asyncio.gather(*(home.perform(grid, f"force new{n} old{n}") for n in (1, 2)))
+    await grid.chores.close()
+
+
+async def test_the_removed_tree_that_has_the_source_does_not_give_way():
+    home = await Household.make("mkdir d", "fill d/new 3000000", "fill old 2000000")
+    grid, cap = home.session(), await home.cap("d")
+    await home.do("rm-r d")
+    home.world.quotas["ann"] = home.world.used_bytes("ann")
+    with pytest.raises(RefusedError):
+        await replacing.force(grid.path(cap) / "new", home.path(grid, "old"), nullcontext())
+    await grid.chores.close()
+    assert await home.trash() == ["d"]
 
 
 @pytest.mark.parametrize("seed", range(10))

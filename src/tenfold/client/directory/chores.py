@@ -68,7 +68,7 @@ class Chores:
         """Files that this session has named, and not yet tried to make."""
         self.making: WeakValueDictionary[Cap, asyncio.Lock] = WeakValueDictionary()
         self.borrowing = asyncio.Lock()
-        """Held for a copy that may use the overdraft without paying it back."""
+        """Held for a copy that is large, or may use the overdraft without paying it back."""
         self.pointing: dict[tuple[Cap | None, int], Chore] = {}
         """By the file and the turn, until its entry says that this is done."""
         self.asides = Asides()

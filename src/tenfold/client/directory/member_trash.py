@@ -158,10 +158,14 @@ class MemberTrash:
         entries = GivingWay(self._session, reach, member, reach.aliases or set()).oldest_first()
         return sum([size async for _, size in entries])
 
+    def spare(self, cap: Cap) -> None:
+        """Keeps a file or directory from giving way to any later save of this session."""
+        self._spared[cap.index] += 1
+
     @contextmanager
     def sparing(self, cap: Cap) -> Iterator[None]:
         """Keeps a file or directory that is being copied from giving way to its own copy."""
-        self._spared[cap.index] += 1
+        self.spare(cap)
         try:
             yield
         finally:

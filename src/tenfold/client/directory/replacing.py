@@ -1,9 +1,11 @@
 """Putting what `tenfold mv -f` is about to replace into the trash. A program's rename is a save, and keeps nothing.
 
 The file itself cannot go there: its caps are to show the one that takes its name, and content is signed for one key.
-So the trash gets a copy first, and without one nothing is replaced.
+So the trash gets a copy first, and without one nothing is replaced. At a full quota the copy uses the overdraft, and
+only if that is not enough does older trash give way.
 """
 
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, aclosing, nullcontext, suppress
 from functools import partial
 from typing import IO
@@ -12,7 +14,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import NotKeptError, preparing
 from tenfold.client.directory.moving import ATTEMPTS, Kept
-from tenfold.client.directory.overdraft import Sections, making
+from tenfold.client.directory.overdraft import May, Sections, making
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.rows import Rows, removal_time_us
 from tenfold.client.directory.upkeep import Upkeep
@@ -27,6 +29,8 @@ from tenfold.format.sections import Tag
 
 _MOST_OWED_BYTES = 1 << 19
 """After the move, which may also leave a pointer. The rest of the overdraft is for moves and restores."""
+_SMALL_BYTES = 1 << 17
+"""Servers let each of several uploads have the same free room. The overdraft covers a few of this size."""
 
 
 async def force(source: GridPath, target: GridPath, copying: AbstractAsyncContextManager[object]) -> Entry | None:
@@ -49,7 +53,8 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
         return Kept()
     if moved.names_same(old) or moved.is_link_to(old):
         return Kept()
-    _, holder = await each([source, target], GridPath.holder)
+    start, holder = await each([source, target], GridPath.holder)
+    holder.session.trash.spare(start.cap)
     try:
         with preparing():
             if old.counted:  # A hard link too, since its other names may be replaced at the same moment.
@@ -88,16 +93,24 @@ async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> int:
         is_own = old.sole_name and owner == holder.session.peers.identity.admission.key
         freed_bytes = stat.size if is_own else 0
         if stat.size:
-            async with nullcontext() if is_own else holder.session.chores.borrowing:  # Each must see what is owed.
-                await making(partial(_trash_content, holder, old, stat, content, at_us), may_overdraw)
+            is_harmless = is_own and stat.size <= _SMALL_BYTES
+            async with nullcontext() if is_harmless else holder.session.chores.borrowing:  # Each must see what is owed.
+                await _finding_room(partial(_trash_content, holder, old, stat, content, at_us), may_overdraw)
         return stat.sequence
 
 
-async def _trash_content(
-    holder: Upkeep, old: Entry, stat: Stat, content: IO[bytes], at_us: int, sections: Sections
-) -> None:
-    """No trash gives way for the copy. Removing the target first keeps both."""
+async def _finding_room(create: Callable[[Sections | None], Awaitable[None]], may_overdraw: May) -> None:
+    try:
+        return await making(create, may_overdraw)
+    except RefusedError as refusal:
+        if not refusal.short_bytes:
+            raise
+    await create(None)  # An ordinary save, for which the trash gives way.
 
+
+async def _trash_content(
+    holder: Upkeep, old: Entry, stat: Stat, content: IO[bytes], at_us: int, sections: Sections | None
+) -> None:
     async def end_overdraft(draft: Draft) -> None:
         draft.sections[Tag.OVERDRAFT] = b""
 
@@ -107,9 +120,10 @@ async def _trash_content(
 
     cap = WriteCap(holder.session.peers.host.random.randbytes(KEY_BYTES))
     copy = Entry.for_cap(old.name, cap, old.mode, owned=True)
+    holder.session.trash.spare(cap)  # The command's other copies must not push it out.
     async with holder.expecting(copy) as arrival:
         content.seek(0)
         await arrival.file.create(content, None, new_key=True, sections=sections)
-        if any(sections.values()):
+        if sections and any(sections.values()):
             await arrival.file.edit(end_overdraft)
         await holder.edit(trash)
