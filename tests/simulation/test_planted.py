@@ -18,7 +18,7 @@ CAUGHT_BY = {
     "free-for-incomplete": ("a saved chunk given up", "miss_edits_in_turn"),
     "skip-unsaved-base": ("a chunk saved on too few", "miss_edits_in_turn"),
     "accept-older": ("sequence lowered", None),
-    "acknowledge-when-overtaken": ("edit not applied exactly once", "pause"),
+    "acknowledge-when-overtaken": ("edit not applied exactly once", None),
     "retry-applies-again": ("edit not applied exactly once", None),
     "unknown-called-failed": ("wrong data", None),
     "refusals-are-final": ("edit not applied exactly once", "run_out_of_room"),
@@ -33,14 +33,24 @@ CAUGHT_BY = {
     "no-repair": ("shares are not restored", None),
 }
 
+# Seeds that have caught a bug which only one or two schedules in a hundred meet. They are tried before the others.
+# A change to what the product sends may spoil them: `python -m tests.simulation 150 --plant BUG` finds new ones.
+LIKELY_SEEDS = {"acknowledge-when-overtaken": (69, 98)}
 
-@pytest.mark.parametrize("bug", BUGS)
-def test_the_bug_is_caught(bug):
-    check, only = CAUGHT_BY[bug]
+
+def assert_caught(bug, check, only, likely=()):
+    seeds = sorted(range(MAX_SEEDS), key=lambda seed: seed not in likely)
     with BUGS[bug]():
-        caught = (
-            seed for seed in range(MAX_SEEDS) if any(found.check == check for found in run_schedule(seed, only)[1])
-        )
+        caught = (seed for seed in seeds if any(found.check == check for found in run_schedule(seed, only)[1]))
         seed = next(caught, None)
     assert seed is not None
     assert run_schedule(seed, only)[1] == []
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_the_bug_is_caught(bug):
+    assert_caught(bug, *CAUGHT_BY[bug], LIKELY_SEEDS.get(bug, ()))
+
+
+def test_pauses_alone_catch_an_acknowledgement_of_an_overtaken_write():
+    assert_caught("acknowledge-when-overtaken", "edit not applied exactly once", "pause")
