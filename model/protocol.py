@@ -41,10 +41,10 @@ def is_recorded(setup, view, recorders, margin=0):
     return all(sum(m in recorders for m in setup.councils[c]) >= setup.majority(c) + margin for c in councils)
 
 
-def is_polled(setup, view, informed):
+def is_polled(setup, view, informed, spare=0):
     for council in view.councils:
         answers = [informed[member] for member in setup.councils[council] if member in informed]
-        needed = len(setup.councils[council]) - setup.majority(council) + 1
+        needed = len(setup.councils[council]) - setup.majority(council) + 1 + spare
         trusted = len(answers) if setup.without == "informed" else sum(answers)
         if trusted < needed and len(answers) < needed + setup.outvoted:
             return False

@@ -3,11 +3,15 @@
 import pytest
 
 from model import changes
+from model.changes import Case
 from model.doubts import exhaust_doubts
 from model.reaches import exhaust_reaches
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
 from model.setups import FULL, SMALL
+from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.view import Council, Tenure, Term, View
+from tenfold.protocol.wire.group_messages import Seen
 
 
 @pytest.mark.parametrize("name", ["restarts", "empty disks", "power cut", "new grid", "two joins", "renewal"])
@@ -83,6 +87,29 @@ def test_no_change_that_may_begin_harms_the_servers_that_run():
 @pytest.mark.parametrize("rule", changes.RULES)
 def test_a_change_causes_an_outage_without_a_rule(rule):
     assert changes.exhaust_changes(rule).failure.startswith("an outage")
+
+
+@pytest.mark.parametrize(
+    ("rule", "case", "lost"),
+    [
+        ("spare-for-saves", Case(old=10, up=10, new=2, started=1, informed=1), "saves, with 3 more down"),
+        ("spare-for-polls", Case(old=10, up=9, new=11, started=4, informed=4), "saves, with 0 more down"),
+        ("new-poll", Case(old=10, up=9, new=11, started=4, informed=0), "restarts, with 0 more down"),
+    ],
+)
+def test_the_model_shows_the_outages_that_real_grids_had(rule, case, lost):
+    assert changes.exhaust_changes(rule, [case]).failure.startswith(f"an outage of {lost}")
+
+
+@pytest.mark.parametrize("pressing", [False, True])
+def test_the_product_hands_over_exactly_when_the_model_does(pressing):
+    holders = tuple(Tenure(0, bytes([n])) for n in range(10))
+    for case in changes.cases():
+        old, new = (Council(at, tuple(bytes([n]) for n in members)) for at, members in enumerate(case.councils))
+        view = View(tuple(map(Term, holders)), holders, (old,))
+        answers = {bytes([n]): Seen(0, 0, 0, 0, 0, view, informed=case.knows(n)) for n in case.running}
+        allowed = changes.may_hand_over(case.start().state, case.running, pressing)
+        assert quorum.may_hand_over(view, new, answers, (), pressing=pressing) == allowed, case
 
 
 def test_no_disk_claims_an_era_of_which_it_has_missed_a_save():

@@ -62,7 +62,7 @@ def may_hand_over(
 
     Those that answer must be able to finish the hand-over. They must also include one of its newcomers, and have as
     many to spare for saves as before, or three, unless it is `pressing` because it shuts out a retired or revoked key.
-    `model/changes.py` checks this with spares counted against a majority, which is less than a save needs.
+    `model/changes.py` checks this.
 
     To finish it they must also be a poll of both councils. Most newcomers first poll when the view names them, and so
     cannot help each other to become informed.
