@@ -6,7 +6,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from model import changes, doubts, protocol, reaches
+from model import changes, doubts, protocol, reaches, recalls
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
 from model.setups import FULL, LARGER, SMALL
@@ -18,8 +18,9 @@ DOUBTS = "inherited doubts"
 LIAR = "doubts and a liar"
 CHANGES = "absent servers"
 REACHES = "returning disks"
-NAMES = [SCRIPTED, DOUBTS, LIAR, CHANGES, REACHES, *SETUPS]
-RULES = protocol.RULES | doubts.RULES | changes.RULES | reaches.RULES
+RECALLS = "former holders"
+NAMES = [SCRIPTED, DOUBTS, LIAR, CHANGES, REACHES, RECALLS, *SETUPS]
+RULES = protocol.RULES | doubts.RULES | changes.RULES | reaches.RULES | recalls.RULES
 
 
 def search(name, schedules, without=""):
@@ -29,6 +30,8 @@ def search(name, schedules, without=""):
         return changes.exhaust_changes(without)
     if name == REACHES:
         return reaches.exhaust_reaches(without)
+    if name == RECALLS:
+        return recalls.exhaust_recalls(without)
     if name == DOUBTS:
         return doubts.exhaust_doubts(3, without)
     if name == LIAR:
@@ -43,7 +46,8 @@ def break_rule(rule, names, schedules):
             rule in doubts.RULES
         ):
             continue
-        if (name == CHANGES) != (rule in changes.RULES) or (name == REACHES) != (rule in reaches.RULES):
+        apart = {CHANGES: changes, REACHES: reaches, RECALLS: recalls}
+        if any((name == own) != (rule in model.RULES) for own, model in apart.items()):
             continue
         if (result := search(name, schedules, rule)).failure:
             return f"{result.failure} in {name!r}, {len(result.trace)} steps"
@@ -70,7 +74,7 @@ def main():
             return 0
         failed = False
         for name, result in zip(names, pool.map(partial(search, schedules=args.schedules), names), strict=True):
-            unit = "schedules" if name in (*FULL, SCRIPTED, CHANGES) else "states"
+            unit = "schedules" if name in (*FULL, SCRIPTED, CHANGES, RECALLS) else "states"
             print(f"{name:24} {result.count:10,} {unit}, {result.saves:,} saved: {result.failure or 'ok'}", flush=True)
             print(*(f"    {step}\n" for step in result.trace), sep="", end="")
             failed |= bool(result.failure)

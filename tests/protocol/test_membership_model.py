@@ -6,12 +6,14 @@ from model import changes
 from model.changes import Case
 from model.doubts import exhaust_doubts
 from model.reaches import exhaust_reaches
+from model.recalls import exhaust_recalls
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
 from model.setups import FULL, SMALL
 from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.view import Council, Tenure, Term, View
 from tenfold.protocol.wire.group_messages import Seen
+from tests.simulation.planted import edit
 
 
 @pytest.mark.parametrize("name", ["restarts", "empty disks", "power cut", "new grid", "two joins", "renewal"])
@@ -115,3 +117,34 @@ def test_the_product_hands_over_exactly_when_the_model_does(pressing):
 def test_no_disk_claims_an_era_of_which_it_has_missed_a_save():
     assert exhaust_reaches().failure == ""
     assert exhaust_reaches(without="sealed").failure == "a save is denied"
+
+
+@pytest.mark.parametrize(
+    ("without", "failure"),
+    [
+        ("", ""),
+        ("asked-back", "the old files stay away"),
+        ("endorsed", "an invitation is refused for ever"),
+        ("own-poll", "a liar takes a slot"),
+    ],
+)
+def test_former_holders_bring_an_era_back_exactly_when_seven_know_it(without, failure):
+    assert exhaust_recalls(without).failure.partition(",")[0] == failure
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "failure"),
+    [
+        ("len(wishes) < WRITE_QUORUM", "len(wishes) < WRITE_QUORUM - 1", "slots move for ever"),
+        ("len(wishes) < WRITE_QUORUM", "len(wishes) < WRITE_QUORUM + 1", "the old files stay away"),
+        ("free[:lacking]", "[]", "slots move for ever"),
+        (
+            "seen.kept if seen.aim in (NO_SLOT, *reaching) else seen.aim",
+            "seen.kept",
+            "an invitation is refused for ever",
+        ),
+    ],
+)
+def test_the_model_catches_a_bug_in_who_is_asked_back(old, new, failure):
+    with edit("protocol.membership.eras.recalled", old, new)():
+        assert exhaust_recalls().failure.partition(",")[0] == failure

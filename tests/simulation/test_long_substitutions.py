@@ -214,3 +214,22 @@ async def test_old_files_return_with_the_disks_although_newcomers_have_taken_the
     assert not any(seat.since for server in world.servers for seat in server.server.membership.held())
     assert [{*world.holders(file)} for file in files[: len(placed)]] == [{*holders} for holders in placed]
     await restored(world, *files, limit_s=60)
+
+
+@simulated(group_bits=0, converges=False)
+async def test_seven_disks_bring_old_files_back_although_two_of_their_servers_last_held_the_same_slot(world):
+    founders = world.servers.copy()
+    files, disks = await on_substitutes(world, 10)
+    await world.add_servers(11)
+    await asyncio.sleep(100)
+    newcomers = sorted(world.servers[10:], key=lambda server: server in world.holders(files[0]))
+    await switch_off(newcomers[:8])  # Two of them hold slots, and only founders are left to stand in.
+    world.calm()
+    await asyncio.sleep(100)
+    slots = {server: server.server.membership.seat(files[0].cap.index).kept for server in founders}
+    returning = sorted(founders, key=lambda server: server in world.holders(files[0]))[:7]
+    assert len({slots[server] for server in returning}) < 7
+    await put_back(world, {server: disks[server] for server in returning})
+    await assert_all_read(world, files)
+    assert not any(seat.since for server in world.holders(files[0]) for seat in server.server.membership.held())
+    await restored(world, *files, limit_s=60)

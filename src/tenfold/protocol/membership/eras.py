@@ -61,17 +61,25 @@ def vouched_since(era: int, since: Iterable[int]) -> int:
 def recalled(view: View, answers: Mapping[bytes, Seen]) -> dict[int, bytes]:
     """Former holders, by their slots, with which seven holders would reach back to an earlier era than now.
 
+    Each gets the slot that it is on its way to, or held last. After standing in, two may have held the same one last,
+    and one of them gets another if seven cannot be had without it. `model/recalls.py` checks this.
+
     `Reach` decides what each still knows once it has joined. Three liars gain no slot unless four others reach back.
     """
     holders = quorum.holders_among(view, answers)
     vouched = vouched_since(view.era, (seen.since for seen in holders.values()))
     reaching = {seen.kept for seen in holders.values() if seen.since < vouched}
-    former = {
-        seen.kept: key
+    wishes = {
+        key: seen.kept if seen.aim in (NO_SLOT, *reaching) else seen.aim
         for key, seen in sorted(answers.items(), key=lambda item: (item[1].aim != NO_SLOT, item[0]))
-        if seen.since < vouched and seen.kept not in (NO_SLOT, *reaching) and not (seen.leaving or key in view.servers)
+        if seen.since < vouched and seen.kept != NO_SLOT and not (seen.leaving or key in view.servers)
     }
-    return former if len(reaching) + len(former) >= WRITE_QUORUM else {}
+    if len(reaching) + len(wishes) < WRITE_QUORUM:
+        return {}
+    former = {slot: key for key, slot in wishes.items() if slot not in reaching}
+    lacking = max(0, WRITE_QUORUM - len(reaching) - len(former))
+    free = [slot for slot in range(len(view.servers)) if slot not in (*reaching, *former)]
+    return former | dict(zip(free[:lacking], (key for key in wishes if key not in former.values()), strict=False))
 
 
 def least_sequence(asked_with: View, counted: Collection[Standing] = ()) -> int:
