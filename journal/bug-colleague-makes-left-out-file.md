@@ -1,12 +1,16 @@
-# A colleague who removes a line and makes its file gets what is written there
+# A colleague who removes a line and makes its file got what was written there
 
 **Found by:** the developers, in a review of what a withdrawn line covers.
 
-**How it shows:** A colleague takes `*.key` out of `.tenfoldignore` and makes `bank.key`. It arrives in the member's folder, and what the member then writes into it is sent.
+**How it showed:** A colleague took `*.key` out of `.tenfoldignore` and made `bank.key`. It arrived in the member's folder, and what the member then wrote into it was sent.
+Renaming a file or a directory to such a name did the same, as did a symlink, or the member's own rename.
 
-**Cause:** A withdrawn line holds for new files and directories. This is an edit of a synced file.
+**Cause:** A withdrawn line held only for new files and directories. These were edits of synced files.
 
-**Still open:** It looks exactly like a team that has begun to share such files. Keeping each of them out until it is released, as is done for
-directories, would close it. That would also stop colleagues' files from arriving after any line is removed, and has not been built.
+**Fix:** A withdrawn line holds as any other does, on both sides, until the member releases one thing that it names. That replaces the separate rules for new files,
+directories and conflict copies. Letting the file arrive and holding back its edits was rejected: the colleague could rename or delete it, or make it a
+conflict, and each of those sends an edit by another way.
 
-**Test:** `tests/sync/test_withdrawn_lines.py`, `test_a_colleague_who_removes_a_line_and_makes_its_file_gets_nothing_that_is_written_there`, expected to fail.
+**Cost:** After a line is removed on purpose, the files that it named reach each other device only after one `--release` there. Its status lists them.
+
+**Test:** `tests/sync/test_withdrawn_lines.py`, `test_a_colleague_who_removes_a_line_and_makes_its_file_gets_nothing_that_is_written_there` and the next.

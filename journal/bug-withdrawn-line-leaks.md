@@ -19,6 +19,8 @@ objects. Syncing that directory whole let a colleague get its files by making it
 A second tester found that a new file was sent as a conflict copy, if a colleague's took its name. That copy is kept out, and this is
 noted on disk before the rename.
 
+[A later fix](bug-colleague-makes-left-out-file.md) replaced these rules: the line now holds on both sides.
+
 **Cost:** After a line is removed on purpose, each other device must release one file for it, and each directory that was kept out by then.
 
 **Test:** `tests/sync/test_withdrawn_lines.py`.

@@ -8,8 +8,10 @@ import time
 
 import pytest
 
+from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync.exclusions import ask_to_release
 from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.trees import Local, Remote, Synced
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 
@@ -167,6 +169,8 @@ def test_a_list_that_leaves_out_everything_can_be_mended_on_the_grid(a, root):
     sync(a)
     (root / LIST).open().replace(b"*.o")
     sync(a)
+    assert a.files() == {LIST: b"*.o"} and a.status()["kept_out"].keys() == {"x"}
+    run("sync", "--release", a / "x"), sync(a)
     assert a.files() == {LIST: b"*.o", "x": b"x"}
 
 
@@ -224,7 +228,7 @@ def test_a_move_to_the_desktops_trash_is_a_deletion(a, on_grid):
 
 
 class Scanned:
-    """A folder with no grid."""
+    """A folder with no grid. Its record makes each change of the list the member's own."""
 
     def __init__(self, top):
         self.top = top
@@ -232,7 +236,7 @@ class Scanned:
         self.restart()
 
     def restart(self):
-        self.tree = LocalTree(self.top, {})
+        self.tree = LocalTree(self.top, {LIST: Synced(Local(Kind.FILE, b"other"), Remote(Kind.FILE))})
 
     def offered(self, *paths):
         """The contents that would be sent."""

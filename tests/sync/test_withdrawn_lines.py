@@ -1,19 +1,28 @@
-"""A line that someone else takes out of the list still holds for this device's new files."""
+"""A line that someone else takes out of the list still holds on this device, until the member ends it."""
+
+import shutil
 
 import pytest
 
-from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do
 from tests.live_grid import tenfold as run
-from tests.sync.test_copies import die
+from tests.sync.test_copies import die, restore
 from tests.sync.test_left_out import LIST, SECRET
-from tests.sync.test_races import Killed, planned
+from tests.sync.test_races import planned
 
 
 @pytest.fixture(autouse=True)
 def listed(a):
     a.write({LIST: b"*.key\n!public.key\n/private\n", "x": b"x"})
     a.once()
+
+
+def share(device, root, name):
+    """A colleague empties the list and makes a file, and the member lets that in."""
+    (root / LIST).put(b""), (root / name).create(b"first")
+    device.once()
+    run("sync", "--release", device / name)
+    device.once()
 
 
 @pytest.mark.parametrize("change", [b"", b"*.key\n!public.key\n/private\n!*\n", None])
@@ -36,18 +45,21 @@ async def test_nor_does_one_who_renames_the_list_as_the_folder_is_killed(a, root
     assert on_grid().keys() == {"old list", "x"}
 
 
-def test_the_colleagues_own_files_arrive_and_their_directory_once_it_is_released(a, root, on_grid):
+def test_the_colleagues_own_files_arrive_once_one_thing_of_their_line_is_released(a, root, on_grid):
     (root / LIST).put(b"*.key\nprivate/\n"), a.once()
     (root / LIST).put(b""), (root / "private").mkdir()
-    (root / "private/theirs").create(b"theirs"), (root / "team.key").create(b"team")
+    (root / "private/theirs").create(b"theirs"), (root / "team.key").create(b"team"), (root / "2.key").create(b"2")
     a.once()
-    assert a.files().keys() == {LIST, "x", "team.key"} and a.status()["kept_out"].keys() == {"private"}
+    assert a.files().keys() == {LIST, "x"} and a.status()["kept_out"].keys() == {"private", "team.key", "2.key"}
     run("sync", "--release", a / "private")
     a.once()
     a.write({"private/theirs": b"edited", "private/more": b"more", "private/new.key": SECRET, "d/private/y": b"y"})
     a.once()
+    assert "team.key" not in a.files()
+    run("sync", "--release", a / "team.key")
+    a.once()
     assert on_grid() == {path: content for path, content in a.files().items() if content != SECRET}
-    assert on_grid()["private/theirs"] == b"edited"
+    assert on_grid()["private/theirs"] == b"edited" and a.status()["kept_out"].keys() == {"private/new.key"}
 
 
 @pytest.mark.parametrize("how", ["makes it", "makes it as the member does", "renames another to it"])
@@ -89,25 +101,11 @@ def test_a_line_that_the_member_removes_ends_at_once(a, root, on_grid, command, 
 
 @pytest.mark.parametrize("how", ["edited there too", "deleted there"])
 def test_an_edit_of_a_synced_file_that_the_line_named_is_sent(a, root, on_grid, how):
-    (root / LIST).put(b""), (root / "team.key").create(b"first")
-    a.once()
+    share(a, root, "team.key")
     (root / "team.key").remove() if how == "deleted there" else (root / "team.key").put(b"theirs")
     a.write({"team.key": b"mine", "private/diary": SECRET})
     a.once()
     assert b"mine" in on_grid().values() and SECRET not in on_grid().values()
-
-
-@pytest.mark.parametrize(
-    ("path", "content"),
-    [("d/bank.key", SECRET), ("bank.key", SECRET * 500), ("bank.key", SECRET)],
-    ids=["far", "large", "alike"],
-)
-def test_deleting_a_synced_file_of_the_line_lets_no_new_one_through(a, root, on_grid, path, content):
-    (root / LIST).put(b""), (root / "sample.key").create(b"sample")
-    a.once()
-    (a / "sample.key").unlink(), a.write({path: content})
-    a.once()
-    assert on_grid().keys() == {LIST, "x"}
 
 
 def test_a_new_file_stays_out_when_a_colleagues_takes_its_name(a, root, on_grid):
@@ -115,38 +113,43 @@ def test_a_new_file_stays_out_when_a_colleagues_takes_its_name(a, root, on_grid)
     a.once()
     (root / "new.key").create(b"theirs"), a.write({"new.key": SECRET})
     a.once(), a.once()
-    assert SECRET not in on_grid().values() and {SECRET, b"theirs"} <= set(a.files().values())
+    assert on_grid() == {LIST: b"", "x": b"x", "new.key": b"theirs"} and a.files()["new.key"] == SECRET
+    run("sync", "--release", a / "new.key")
+    a.once()
+    assert {SECRET, b"theirs"} <= set(a.files().values()) and on_grid() == a.files()
 
 
-async def test_and_also_if_the_folder_is_killed_once_it_has_its_conflict_name(a, root, on_grid, monkeypatch):
+@pytest.mark.parametrize("how", ["makes it", "renames another to it", "makes it a symlink", "the member renames"])
+def test_a_colleague_who_removes_a_line_and_makes_its_file_gets_nothing_that_is_written_there(a, root, on_grid, how):
+    a.write({"draft": b""}), a.once()
     (root / LIST).put(b"")
-    a.once()
-    (root / "new.key").create(b"theirs"), a.write({"new.key": SECRET})
-    monkeypatch.setattr(Folder, "add", lambda *arguments: die())
-    with pytest.raises(Killed):
-        await a.once_in_process()
-    assert "new.key" not in a.files()
-    a.once()
-    assert SECRET not in on_grid().values() and {SECRET, b"theirs"} <= set(a.files().values())
-
-
-def test_a_synced_file_of_the_line_that_is_renamed_and_saved_at_once_is_sent_when_it_is_released(a, root, on_grid):
-    (root / LIST).put(b""), (root / "team.key").create(b"first")
-    a.once()
-    a.shell("mv team.key final.key && sed -i s/first/mine/ final.key")
-    a.once()
-    assert a.status()["kept_out"].keys() == {"final.key"}
-    run("sync", "--release", a / "final.key")
-    a.once()
-    assert on_grid()["final.key"] == b"mine"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an edit of a synced file is sent, whatever once named it"
-)
-def test_a_colleague_who_removes_a_line_and_makes_its_file_gets_nothing_that_is_written_there(a, root, on_grid):
-    (root / LIST).put(b""), (root / "bank.key").create(b"")
-    a.once()
+    if how == "makes it":
+        (root / "bank.key").create(b"")
+    elif how == "renames another to it":
+        (root / "draft").rename(root / "bank.key")
+    elif how == "makes it a symlink":
+        (root / "bank.key").symlink("draft")
+    else:
+        a.once(), a.shell("mv draft bank.key")
+    a.once(code=None)
     a.write({"bank.key": SECRET})
     a.once(code=None)
+    assert SECRET not in on_grid().values() and a.files()["bank.key"] == SECRET
+
+
+def test_nor_does_one_who_renames_a_directory_so_that_the_line_names_a_file_in_it(a, root, on_grid):
+    a.write({LIST: b"/keys/bank", "other/bank": b""}), a.once()
+    (root / LIST).put(b""), a.once()
+    (root / "other").rename(root / "keys"), a.once(code=None)
+    a.write({"keys/bank": SECRET})
+    a.once(code=None)
     assert SECRET not in on_grid().values()
+
+
+def test_a_restore_does_not_bring_back_a_line_that_was_ended(a, root, on_grid, tmp_path):
+    (root / LIST).put(b""), a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    share(a, root, "team.key")
+    restore(tmp_path / "backup", a.top, "by renaming")
+    a.once()
+    assert a.files() == on_grid() and not a.status()["kept_out"]

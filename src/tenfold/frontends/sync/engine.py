@@ -166,17 +166,12 @@ class Engine:
             steps = steps if self.remote.nodes is nodes and not self._workers.ended else self._steps()
         if isinstance(self.remote.failures.get(identity_of(self.remote.top)), DeletedError):
             raise DeletedError("the directory has been deleted, or its cap taken back; the folder stays as it is")
-        if kept := self.local.exclusions.keep_withdrawn_directories(self.local.nodes, self.remote.nodes):
-            self._dirty.update(kept)
-            return await self._plan()
         while notes := self._workers.free([step for step in steps if step.do in _NOTES]):
             await self._make_durable(notes)
             self._record.put({step.path: _agreement(step) for step in self._workers.free(notes)})
             steps = self._steps()
-        busy = self._workers.busy
-        steps += self._timekeeper.steps(steps, busy)
-        steps = [step for step in steps if step.do not in _NOTES and not self._is_withdrawn(step, busy)]
-        self.local.exclusions.save()
+        steps += self._timekeeper.steps(steps, self._workers.busy)
+        steps = [step for step in steps if step.do not in _NOTES]
         self._folder.origin.flush()
         await self._bring_back()
         self._workers.keep_failures_of(steps)
@@ -194,15 +189,6 @@ class Engine:
             self._refilling.begin(local, busy, arrivals & local.keys())
             return self._steps()
         return steps
-
-    def _is_withdrawn(self, step: Step, busy: set[str]) -> bool:
-        """Only here is it known that a new thing is the member's, and has not just been fetched."""
-        if step.do in (Do.FETCH, Do.SET_ASIDE) and step.local and not step.synced and step.path not in busy:
-            self.local.exclusions.note_rival(step.path, step.local)
-        is_new = step.do is Do.ADD_REMOTE and step.path not in busy
-        if is_kept := is_new and self.local.exclusions.keep_if_withdrawn(step.path, self.local.nodes):
-            self._on_local([step.path])
-        return is_kept
 
     async def _bring_back(self) -> None:
         """What went to the trash before the folder was seen to be emptied or restored. See `recent.py`."""

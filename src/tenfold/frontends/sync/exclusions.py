@@ -12,7 +12,7 @@ back. So each thing that a list leaves out is noted in a file, before any step i
 
 What no scan has seen yet is judged also by the list and the path that it had until this scan. That alone covers what
 has a temporary name, such as `*.tmp`, which is never noted while it is listed, since it is meant to get another.
-What is made later is also judged by the lines that others have taken out (`withdrawn.py`).
+The lines that others have taken out still hold, on both sides (`withdrawn.py`).
 """
 
 import os
@@ -29,14 +29,13 @@ from tenfold.base import system
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.displaced import Hideout
-from tenfold.frontends.sync.ignoring import CONFLICT, IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
+from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
 from tenfold.frontends.sync.likeness import Likeness, marks_of
 from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.system import keeps_births, mount_of, mounted_since
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     Local,
-    Remote,
     Synced,
     birth_of,
     child_of,
@@ -44,7 +43,7 @@ from tenfold.frontends.sync.trees import (
     name_of,
     parent_of,
 )
-from tenfold.frontends.sync.withdrawn import EarlierList, Withdrawn
+from tenfold.frontends.sync.withdrawn import EarlierList, Withdrawn, merged
 
 MOST_GONE = 10_000
 """Of the things that are no longer there and that the list still names, so many are remembered.
@@ -75,7 +74,6 @@ class _Stored(msgspec.Struct):
     """Of the folder's own directory. If that has another, so has everything."""
     mount: str = ""
     earlier_lists: list[EarlierList] = []
-    never_synced: dict[str, str] = {}
 
 
 class Spare(NamedTuple):
@@ -120,7 +118,7 @@ class Exclusions:
         if is_merged := bool(spare and (spare.is_needed or not stored)):
             second = self._read_spare()
             self._noted |= {os.fsdecode(path): one for path, one in second.exclusions.items()}
-            earlier += second.earlier_lists
+            earlier = merged(earlier, second.earlier_lists)
         self._withdrawn = Withdrawn(earlier)
         self._marked: dict[str, tuple[str, int]] = {}
         """By path, the identity and time of change with which a file's marks were read."""
@@ -137,8 +135,6 @@ class Exclusions:
         self._elsewhere: set[str] = set()
         """The paths whose things this scan has found under another."""
         self._released: set[str] = set()
-        self._never_synced = stored.never_synced if stored else {}
-        """By identity, the withdrawn lines that name what is about to become a conflict copy."""
         self._requests: list[Path] = []
         self.hideouts = stored.hideouts if stored else {}
         """For `displaced.py`. They are only stored here."""
@@ -156,23 +152,25 @@ class Exclusions:
     def requests(self) -> list[Path]:
         return list(self._file.parent.glob(_RELEASES))
 
-    def kept(self) -> dict[str, str]:
-        """The paths that stay out though no list says so, each with the rule that once did."""
-        return {path: rule for path in self.rules.kept if (rule := self._noted[path].rule) != PRIVATE}
+    def rule_that_keeps(self, path: str, is_directory: bool) -> str:
+        """The rule that once left it out, if it stays out though no list says so."""
+        if path in self.rules.kept:
+            return rule if (rule := self._noted[path].rule) != PRIVATE else ""
+        return "" if self.rules.rule_for(path, is_directory) else self.rules.withdrawn(path, is_directory)
 
     def begin(self) -> bool:
         """Returns whether the lists have changed, or something was released, so that all must be looked at again."""
         self._likeness = self._likeness or self._likeness_if_needed()
+        has_changed = self._read_lists()
         requests = [request for request in self.requests() if request not in self._requests]
         for request in requests:
-            self._released.add(path := os.fsdecode(request.read_bytes()))
-            was_directory = path in self._noted and self._noted[path].is_directory
-            self._note(path, None)
-            self._withdrawn.release(path, was_directory or (self._top / path).is_dir())
+            self._release(os.fsdecode(request.read_bytes()))
             self._requests.append(request)
-            self._unsaved = True
+        return has_changed or bool(requests)
+
+    def _read_lists(self) -> bool:
         if (lists := read_lists(self._top)) == self.rules.lists:
-            return bool(requests)
+            return False
         self._withdrawn.note_change(self.rules.lists, lists, self._synced)
         self._former = self._former or (self.rules if self._has_former else None)
         self.rules, self._changed_ns = Rules(lists), time.time_ns()
@@ -180,6 +178,15 @@ class Exclusions:
             self._changed_ns = os.lstat(self._top / IGNORE_FILE).st_ctime_ns
         self._unsaved = self._outdated = True
         return True
+
+    def _release(self, path: str) -> None:
+        is_directory = (path in self._noted and self._noted[path].is_directory) or (self._top / path).is_dir()
+        self._withdrawn.release(path, is_directory)
+        if not (path in self._noted or os.path.lexists(self._top / path)):  # Only the grid has it, of either kind.
+            self._withdrawn.release(path, True)
+        self._released.add(path)
+        self._note(path, None)
+        self._unsaved = self._outdated = True
 
     def _likeness_if_needed(self) -> Likeness | None:
         inode, old = str(self._file.parent.stat().st_ino), self._inode
@@ -210,41 +217,6 @@ class Exclusions:
         self._elsewhere.update({self._by_identity.get(identity, path)} - {path})
         self._note(path, Exclusion(identity, nodes[parent_of(path)].identity, True, PRIVATE))
 
-    def keep_if_withdrawn(self, path: str, nodes: Mapping[str, Local]) -> bool:
-        """Between scans, for what is about to be added to the grid. If so, it must be scanned again."""
-        is_directory = nodes[path].kind is Kind.DIRECTORY
-        if path in self._synced or path in self._released or is_list(path):
-            return False
-        if CONFLICT.search(path):
-            rule = self._never_synced.pop(nodes[path].identity, "")
-        else:
-            rule = self._withdrawn.rule_for(path, is_directory)
-        if rule:
-            self._note(path, Exclusion(nodes[path].identity, nodes[parent_of(path)].identity, is_directory, rule))
-        return bool(rule)
-
-    def keep_withdrawn_directories(self, local: Mapping[str, Local], remote: Mapping[str, Remote]) -> list[str]:
-        """Between scans, for those that are new on either side. Returns them, and they must be scanned again.
-
-        Once one was synced, all that the member put there would be sent, or else a repository in it only in part.
-        """
-        kept: list[str] = []
-        new = (local.keys() | remote.keys()) - self._synced.keys() - self._released if self._withdrawn.lists else ()
-        for path in sorted(new):
-            nodes = [side[path] for side in (local, remote) if path in side]
-            is_open = any(node.kind is Kind.DIRECTORY and not node.skip for node in nodes) and path not in self._noted
-            is_due = path and is_open and not (is_within(path, kept) or CONFLICT.search(path))
-            if is_due and (rule := self._withdrawn.rule_for(path, True)):
-                self._note(path, Exclusion("", "", True, rule))
-                kept.append(path)
-        return kept
-
-    def note_rival(self, path: str, node: Local) -> None:
-        """The grid has the name of a new thing too. As a conflict copy, it is still the member's new one."""
-        rule = self._withdrawn.rule_for(path, node.kind is Kind.DIRECTORY)
-        if rule and node.identity and node.identity not in self._never_synced:
-            self._never_synced[node.identity], self._unsaved = rule, True
-
     def judge(
         self,
         path: str,
@@ -274,6 +246,7 @@ class Exclusions:
             names = (path,) if is_shared else (path, before, known)
             rule = next((self._noted[at].rule for at in names if at in self._noted), "")
             rule = rule or ("" if is_shared else stray) or self._rule_until_now(path, before, is_directory, was_there)
+        rule = rule or self._withdrawn.rule_for(path, is_directory)
         if stray:
             del self._strays[identity]
             self._unsaved = True
@@ -296,9 +269,10 @@ class Exclusions:
     def _rule_until_now(self, path: str, before: str, is_directory: bool, was_there: bool) -> str:
         if path in self._synced or before in self._synced or (before == path and not self._former):
             return ""
+        rule = self.rules.rule_for(before, is_directory) or self._withdrawn.rule_for(before, is_directory)
         if self._former and was_there and not is_within(path, self._released):
-            return self._former.rule_for(before, is_directory) or self.rules.rule_for(before, is_directory)
-        return self.rules.rule_for(before, is_directory)
+            return self._former.rule_for(before, is_directory) or rule
+        return rule
 
     def end(self, present: Container[str]) -> None:
         for path in self._elsewhere:
@@ -308,13 +282,12 @@ class Exclusions:
             if one.identity and path not in present:  # Nothing that comes later is to be taken for it.
                 self._note(path, msgspec.structs.replace(one, identity=""))
                 self._strays[one.identity] = one.rule
-        for was in list(self._synced.values()) if self._never_synced else ():  # The two have turned out to be equal.
-            self._unsaved |= bool(self._never_synced.pop(was.local.identity, ""))
         self._likeness, self._has_scanned = None, True
         self._former, self._has_former, self._moved, self._elsewhere = None, True, {}, set()
         if self._outdated:
             listed = {path for path, one in self._noted.items() if self.rules.rule_for(path, one.is_directory)}
-            self.rules, self._outdated = self.rules.keeping(frozenset(self._noted.keys() - listed)), False
+            kept = frozenset(self._noted.keys() - listed)
+            self.rules, self._outdated = self.rules.keeping(kept, self._withdrawn.rule_for), False
             for path in [path for path in self._noted if path in listed and path not in present][:-MOST_GONE]:
                 self._note(path, None)
             self._strays = dict(list(self._strays.items())[-MOST_GONE:])
@@ -326,7 +299,7 @@ class Exclusions:
                 lists = {os.fsencode(name): data for name, data in self.rules.lists.items() if isinstance(data, bytes)}
                 noted = {os.fsencode(path): one for path, one in self._noted.items()}
                 stored = _Stored(lists, noted, self._strays, self.hideouts, self._inode, self._mount)
-                stored.earlier_lists, stored.never_synced = self._withdrawn.lists, self._never_synced
+                stored.earlier_lists = self._withdrawn.lists
                 _write(self._file, msgspec.msgpack.encode(stored))
                 if self._spare:
                     # Marks would let a reader of the device's folder test guesses at a secret.

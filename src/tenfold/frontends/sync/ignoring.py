@@ -9,7 +9,7 @@ import functools
 import os
 import re
 import stat
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -96,6 +96,8 @@ class Rules:
         self.lists = lists or {}
         self.kept: frozenset[str] = frozenset()
         """The paths that stay out though no list says so any more. See `exclusions.py`."""
+        self.withdrawn: Callable[[str, bool], str] = lambda path, is_directory: ""
+        """As `rule_for`, for the lines that others have taken out. See `withdrawn.py`."""
         self._patterns = {name: Patterns(data) for name, data in self.lists.items() if isinstance(data, bytes)}
         self.warnings = [f"{name}: {fault}" for name, patterns in self._patterns.items() for fault in patterns.faults]
         self.fault = (
@@ -105,15 +107,15 @@ class Rules:
         )
         self.rule_for = functools.lru_cache(1 << 19)(self._rule_for)
 
-    def keeping(self, kept: frozenset[str]) -> "Rules":
-        if kept == self.kept:
+    def keeping(self, kept: frozenset[str], withdrawn: Callable[[str, bool], str]) -> "Rules":
+        if (kept, withdrawn) == (self.kept, self.withdrawn):
             return self
         rules = copy.copy(self)
-        rules.kept = kept
+        rules.kept, rules.withdrawn = kept, withdrawn
         return rules
 
     def leaves_out(self, path: str, is_directory: bool) -> bool:
-        return path in self.kept or bool(self.rule_for(path, is_directory))
+        return path in self.kept or bool(self.rule_for(path, is_directory) or self.withdrawn(path, is_directory))
 
     def is_temporary(self, path: str, is_directory: bool) -> bool:
         """Whether it has a name that programs use on the way to another: a default's, or else rsync's."""

@@ -136,7 +136,8 @@ def describe(
         problems[IGNORE_FILE] = rules.fault
     out = {path: node.kind for side in (remote, local) for path, node in side.items() if node.skip == LEFT_OUT}
     out = {path: kind for path, kind in out.items() if path != OWN_FOLDER and path not in tree.displaced.found}
-    kept = {path: rule for path, rule in tree.exclusions.kept().items() if path in out}
+    keeps = tree.exclusions.rule_that_keeps
+    kept = {at: rule for at, kind in out.items() if (rule := keeps(at, kind is Kind.DIRECTORY))}
     left_out = {path: rules.rule_for(path, kind is Kind.DIRECTORY) or _NO_RULE for path, kind in out.items()}
     return Status(
         files,

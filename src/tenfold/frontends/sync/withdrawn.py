@@ -1,11 +1,13 @@
-"""Lines that someone else has taken out of the lists, or overruled. They still hold for this device's new files.
+"""Lines that someone else has taken out of the lists, or overruled. They still hold on this device, both ways.
 
-The member may not know of the change, and go on making files that the line used to leave out. Releasing one of them
-shows that they know, and ends the line. Each earlier list is kept whole, since a `!` line depends on those around it.
+The member may not know of the change, and go on making files that the line used to leave out, or writing to one that a
+colleague has put under such a name. Releasing one of them shows that they know, and ends the line. Each earlier list is
+kept whole, since a `!` line depends on those around it.
 """
 
 import os
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import lru_cache, partial
 
 import msgspec
 from msgspec.structs import replace
@@ -26,9 +28,21 @@ class EarlierList(msgspec.Struct, frozen=True, array_like=True):
     """Its lines that no longer hold, and the `!` lines that the member has added since."""
 
 
+def merged(restored: list[EarlierList], latest: list[EarlierList]) -> list[EarlierList]:
+    """A line that was ended since the backup stays so."""
+    known = {(one.name, one.data) for one in latest}
+    return [one for one in restored if (one.name, one.data) not in known] + latest
+
+
 class Withdrawn:
+    rule_for: Callable[[str, bool], str]
+    """For a path, and whether it is a directory. Those above it do not count.
+
+    It never changes its answers, and is replaced when the lines change.
+    """
+
     def __init__(self, lists: Iterable[EarlierList]) -> None:
-        self._rules = {one: _rules_of(one) for one in lists}
+        self._keep({one: _rules_of(one) for one in lists})
 
     @property
     def lists(self) -> list[EarlierList]:
@@ -46,28 +60,32 @@ class Withdrawn:
             elif not any(_covers(text, data) for text in texts):
                 self._add(EarlierList(os.fsencode(name), data))
 
-    def rule_for(self, path: str, is_directory: bool) -> str:
-        """The directories above it do not count. One that a line names is kept out itself."""
-        return next(self._matches(path, is_directory), "")
-
     def release(self, path: str, is_directory: bool) -> None:
-        self._end(set(map(_line_of, self._matches(path, is_directory))))
+        self._end(set(map(_line_of, _matches(self._rules, path, is_directory))))
 
     def _end(self, lines: set[str]) -> None:
-        self._rules = {replace(one, released=one.released | lines): rules for one, rules in self._rules.items()}
-
-    def _matches(self, path: str, is_directory: bool) -> Iterator[str]:
-        for one, rules in self._rules.items():
-            rule = rules.rule_for(path, is_directory)
-            if rule and not rule.startswith(DEFAULT) and _line_of(rule) not in one.released:
-                taken_in = Patterns("\n".join(line for line in one.released if line.startswith("!")).encode())
-                if not taken_in.match(path, is_directory):
-                    yield rule
+        self._keep({replace(one, released=one.released | lines): rules for one, rules in self._rules.items()})
 
     def _add(self, new: EarlierList) -> None:
         lists = [one for one in self._rules if not _covers(new.data, one.data)] + [new]
         del lists[MOST_LISTS // 2 : -MOST_LISTS // 2]
-        self._rules = {one: self._rules.get(one) or _rules_of(one) for one in lists}
+        self._keep({one: self._rules.get(one) or _rules_of(one) for one in lists})
+
+    def _keep(self, lists: Mapping[EarlierList, Rules]) -> None:
+        self._rules, self.rule_for = lists, lru_cache(1 << 19)(partial(_rule_for, lists))
+
+
+def _rule_for(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) -> str:
+    return next(_matches(lists, path, is_directory), "")
+
+
+def _matches(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) -> Iterator[str]:
+    for one, rules in lists.items():
+        rule = rules.rule_for(path, is_directory)
+        if rule and not rule.startswith(DEFAULT) and _line_of(rule) not in one.released:
+            taken_in = Patterns("\n".join(line for line in one.released if line.startswith("!")).encode())
+            if not taken_in.match(path, is_directory):
+                yield rule
 
 
 def _rules_of(one: EarlierList) -> Rules:
