@@ -31,10 +31,15 @@ async def saved_meanwhile(world, missing):
     return old, new, content + b"!", disks
 
 
-def leave_room(world, size):
-    """For shares, beside the keys. It is as if the rest went just after each save had been admitted."""
-    world.patches.enter_context(swap("server.membership.carrier.Carrier.admit", nothing)())
+def limit_room(world, size):
+    """For shares, beside the keys."""
     world.patches.enter_context(swap("server.membership.carrier.DISK_PART", CAPACITY_BYTES // max(size, 1))())
+
+
+def leave_room(world, size):
+    """The same, as if the rest went just after each save had been admitted."""
+    world.patches.enter_context(swap("server.membership.carrier.Carrier.admit", nothing)())
+    limit_room(world, size)
 
 
 def carried(server):
@@ -195,7 +200,7 @@ async def test_disks_with_no_room_for_the_new_shares_serve_the_old_files_and_tak
 @simulated(converges=False)
 async def test_the_copies_of_a_busy_file_do_not_pile_up(world):
     _, new, _, disks = await saved_meanwhile(world, 7)
-    leave_room(world, 500_000)  # Room for one.
+    limit_room(world, 500_000)  # Room for one.
     for _ in range(20):
         await new.append(b".")
         assert max(len(carried(server)) for server in disks) <= 1
