@@ -12,8 +12,6 @@ That disk then counted as old, although it reached further back than its substit
 
 **Fix.** The attempt is undone. In any era but the first, every substitute logs and carries.
 
-**What is left.** The second case still happens in a group's first era, as it did before. Each wave is refilled from the rest, so no era begins and nothing is logged, and eight disks then turn old at once.
-To log there would make every ordinary replacement of a disk copy its shares beside the keys, and refuse files.
+**What is left.** The second case still happens [in a group's first era](bug-no-way-back-to-substitutes.md).
 
 **Tests.** In `tests/simulation/test_carried_shares.py`: `test_a_survivor_that_fails_to_mount_in_the_new_era_still_counts_for_old_files` and `test_a_save_outlasts_the_return_of_disks_that_went_missing_in_two_waves_in_a_later_era`.
-The first era's is an expected failure in `tests/simulation/test_server_limits.py`.

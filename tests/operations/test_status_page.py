@@ -73,7 +73,7 @@ def test_the_page_says_what_to_do_about_lost_disks(make_grid, page):
     with status_page(grid) as port:
         page.goto(f"http://127.0.0.1:{port}/")
         expect(page.locator("h1")).to_have_text("1 group of files has lost too many disks")
-        expect(page.locator("#advice")).to_contain_text("Put the disks back")
+        expect(page.locator("#advice")).to_contain_text("If disks are missing, put them back")
 
 
 def test_another_sites_name_for_this_machine_gets_nothing(shared_grid):

@@ -4,15 +4,15 @@ import asyncio
 
 import pytest
 
-from tenfold.admin.groups import STRANDED_ADVICE, Losses, what_is_full
-from tenfold.errors import RefusedError, TenfoldError
+from tenfold.admin.groups import STRANDED_ADVICE, SUBSTITUTES_ADVICE, Losses, what_is_full
+from tenfold.errors import RefusedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tests.repair.scripts import head, restored
 from tests.simulation.disk import CAPACITY_BYTES
 from tests.simulation.machines import outcome
 from tests.simulation.planted import nothing, swap
-from tests.simulation.test_eras import empty, unrecorded
-from tests.simulation.test_membership_schedules import stored_everywhere
+from tests.simulation.test_eras import empty, new_file, unrecorded
+from tests.simulation.test_membership_schedules import read_from, stored_everywhere
 from tests.simulation.test_returning_disks import put_back
 from tests.simulation.world import simulated
 
@@ -134,6 +134,56 @@ async def test_a_save_outlasts_the_return_of_disks_that_went_missing_in_two_wave
     await give_up(disks)
     file = await saved_after_two_waves(world, world.holders(new))
     assert await unrecorded(world, file, "read") == b"later"
+
+
+async def swap_folders(world, folders):
+    """Returns those that were in use."""
+    for server in folders:
+        server.kill()
+    used = {server: server.snapshot() for server in folders}
+    await put_back(world, folders)
+    return used
+
+
+@pytest.mark.parametrize("reopened", [False, True])
+@pytest.mark.parametrize("missing", [8, 10])
+@simulated(seeds=range(2), converges=False)
+async def test_servers_can_go_back_to_their_substitutes_if_too_many_disks_return_old(world, missing, reopened):
+    old, holders = await stored_everywhere(world, b"old")
+    disks = {}
+    for wave in holders[:4], holders[4:8], holders[8:missing]:
+        disks |= await fail_to_mount(world, wave)
+    device = world.device(timeout_s=30)
+    await (await device.open(old.cap)).append(b"er")
+    wanted = {old: b"older", await device.create(b"later"): b"later"}
+    substitutes = await swap_folders(world, disks)
+    assert isinstance(await unrecorded(world, old, "read"), UnavailableError)
+    if reopened:
+        wanted[await new_file(world)] = b"newer"
+    statuses = [await server.run(server.server.reporter.status()) for server in world.servers]
+    assert SUBSTITUTES_ADVICE in Losses.of(statuses).warning
+    disks = await swap_folders(world, substitutes)
+    for at in range(0, missing + 3, 3):
+        assert {file: await unrecorded(world, file, "read") for file in wanted} == wanted
+        await restored(world, *wanted)
+        await put_back(world, dict(list(disks.items())[at : at + 3]))
+
+
+@simulated(converges=False)
+async def test_a_substitute_is_old_once_the_disk_that_returned_has_served(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    substitutes = await swap_folders(world, await fail_to_mount(world, holders[:4]))
+    assert not any(server.server.membership.guard._notes.missing for server in substitutes)
+    for server in holders[7:]:
+        server.kill()
+    await (await world.device().open(file.cap)).replace(b"v2")
+    for server in holders[:7]:
+        server.kill()
+    for server, folder in substitutes.items():
+        server.restore(folder)
+    world.calm(dead=holders[4:7])
+    await asyncio.sleep(30)
+    assert await read_from(world, file, holders) is None
 
 
 @simulated(converges=False)

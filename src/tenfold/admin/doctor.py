@@ -151,8 +151,9 @@ def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Fi
     if lost := count_unrecoverable(statuses):
         yield _problem(
             f"repair finds fewer than three shares of {counted(lost, 'file')}. Start any servers that are down, retired"
-            " ones too; if that does not help, members find the files with 'tenfold check -r', and 'tenfold revive'"
-            " them from a copy"
+            " ones too. If disks were put back, run three of their servers on the folders that they used meanwhile."
+            " If that does not help, members find the files with 'tenfold check -r', and 'tenfold revive' them from a"
+            " copy"
         )
     ready = [status.ready for status in statuses if status]
     if not all(ready):

@@ -17,18 +17,22 @@ HUNG_MS = 10_000
 NEARLY_FULL = 0.8
 CATCH_UP_S = 20
 """A server that has just started is given this long."""
+SUBSTITUTES_ADVICE = (
+    "If this began when disks were put back, the newest saves are in the data folders that were used meanwhile: go"
+    " back to those, and then put back three disks at a time."
+)
 LOST_DISKS_ADVICE = (
-    "The files there are unavailable. Put the disks back, and nothing is lost. If the disks are gone, each file's"
-    " writer must run 'tenfold revive'."
+    f"The files there are unavailable. {SUBSTITUTES_ADVICE} If disks are missing, put them back. If they are gone,"
+    " each file's writer must run 'tenfold revive'."
 )
 OLD_FILES_ADVICE = (
-    "They are read again once seven of their servers have the disks back. If the disks are gone, each file's writer"
-    " must run 'tenfold revive'; 'tenfold cp -r --salvage' copies out what is left."
+    f"They are read again once seven of their servers have the disks back. {SUBSTITUTES_ADVICE} If the disks are gone,"
+    " each file's writer must run 'tenfold revive'; 'tenfold cp -r --salvage' copies out what is left."
 )
 GONE_DISK_ADVICE = "stop the server, remove progress/substitute* from its own folder, and start it again"
 BLANK_ADVICE = (
-    "Put the disks back, and nothing is lost. If they are gone, each file's writer must run 'tenfold revive' with a"
-    f" copy, and each of those disks' volunteers must {GONE_DISK_ADVICE}."
+    f"{SUBSTITUTES_ADVICE} If disks are missing, put them back. If they are gone, each file's writer must run"
+    f" 'tenfold revive' with a copy, and each of those disks' volunteers must {GONE_DISK_ADVICE}."
 )
 STRANDED_ADVICE = (
     "The servers have no room beside their keys to carry more over to the lost disks, and refuse new files. If the"

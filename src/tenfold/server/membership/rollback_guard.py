@@ -66,6 +66,8 @@ class RollbackGuard:
         """The latest change of an earlier run that this one has taken into account."""
         self._absent: list[_Absent] = []
         """The missing folder, and each substitute that has gone missing since. Any of them may return."""
+        self._behind_in: set[Group] = set()
+        """For a folder that has returned: the groups that its substitutes served unlogged, until it has caught up."""
         self._signed: SignedPoint | None = None
         self._neighbours: dict[bytes, SignedPoint] = {}
         if raw := store.get_meta(_NEIGHBOURS):
@@ -73,7 +75,7 @@ class RollbackGuard:
         self._view_changed, self._unwritten, self._unsynced = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._heard, self._files_changed = asyncio.Event(), asyncio.Event()
         self._noted_change = self._logged_to = self._found.files.changes
-        self._writing = asyncio.Lock()
+        self._writing, self._ending = asyncio.Lock(), asyncio.Lock()
         self._full_since: float | None = None
         self.logged = asyncio.Event()
         """Set when the log has grown or ended."""
@@ -119,7 +121,10 @@ class RollbackGuard:
         notes, noted = self._notes, self._notes.progress
         run = await self._next_run()
         if age is Age.RETURNED:
-            self._begin_log(None)
+            # If too many return at once to catch up, the way out is for their substitutes to return in turn.
+            behind_in = {join.group for one in self._since_return() for join in one.joins if not join.era}
+            self._begin_log(Missing(noted.files, run) if noted and behind_in else None)
+            self._behind_in = behind_in
         elif age is Age.OLD and noted and not notes.missing:
             self._begin_log(Missing(noted.files, run))
         elif age is Age.OLD and noted and self._absent[-1].joined:
@@ -146,7 +151,7 @@ class RollbackGuard:
 
     def _begin_log(self, missing: Missing | None) -> None:
         self._notes.begin_log(missing)
-        self._absent = [_Absent(missing)] if missing else []
+        self._absent, self._behind_in = [_Absent(missing)] if missing else [], set()
         self.logged.set()
 
     # ---- While running ----
@@ -160,8 +165,16 @@ class RollbackGuard:
 
     async def join(self, entry: Joined) -> None:
         """Call it before this folder acknowledges anything in a group. From its era on, if not 0, that is logged."""
-        if not self._notes.missing:
-            return
+        if self._notes.missing:
+            await self._log_join(entry)
+        async with self._ending:  # No join may go on unlogged until the log's end is on disk.
+            if not entry.era and entry.group in self._behind_in:
+                self._behind_in.remove(entry.group)
+                if self._notes.missing and not (self._behind_in or self.is_logging):
+                    self._begin_log(None)
+                    await self.flush()
+
+    async def _log_join(self, entry: Joined) -> None:
         joins = _joins(self._absent[-1:], entry.group)
         if all(join.era for join in joins) and not (entry.stayed and joins[-1:] == [entry]):
             self._note_joined(entry)
