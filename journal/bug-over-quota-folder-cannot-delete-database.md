@@ -6,10 +6,13 @@
 
 **Cause:** Taking the lease is a save, and is refused once the overdraft is used up.
 
-**Fix:** The folder then only checks that nobody has the lease or a log, just before the change and after any upload.
-Refusing protected nobody, since the member's other ways to make room, `tenfold rm` and `tenfold put`, check nothing.
+**Fix:** At first the folder then only checked that nobody had the lease or a log, just before the change. A program on a mount that opened the database
+after that check could be parted from its log, and lose commits.
 
-**Cost:** For such a member, a program on a mount that opens the database between that check and the change is not kept waiting, and can be parted from its log.
+So without the lease it now only deletes a database that is not in WAL mode, where a commit changes the file itself and beats the deletion as any edit does.
+Everything else is refused, with the ways out: `tenfold rm`, `mv` and `put`. A save of such a database is refused too, since a journal that is begun meanwhile would be played into it.
 
-**Test:** `tests/sync/test_databases.py`, `test_a_member_whose_quota_was_lowered_far_can_delete_shrink_and_rename_them`.
-`test_a_commit_during_a_rename_is_kept_whatever_the_members_quota` shows the cost, and is expected to fail far over quota.
+**Cost:** Such a member cannot make room by shrinking a database in the folder, or by deleting one in WAL mode there.
+
+**Test:** `tests/sync/test_databases.py`, `test_a_member_whose_quota_was_lowered_far_only_deletes_those_that_have_no_wal` and
+`test_a_commit_during_a_rename_is_kept_whatever_the_members_quota`.

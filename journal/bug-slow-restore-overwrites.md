@@ -37,5 +37,7 @@ rejected: `rsync --delete` removes it from `.tenfold-sync`, and the device's fol
 purpose and emptying the folder within the hour, with no edit between, cannot be told from a slow emptying, so that file
 comes back too. An editor's undo and a `git checkout` pay that upload too. A restore that gives new times is missed if the
 record has no hash of the old content, as for a backup from before the upgrade: it is then an edit in every way.
+No rule can mend that. Release 0.4.0 kept no trace of the content, so the disk, the record and the grid are the same as after the member has typed it, and the backup's
+record arrives only after the save. Only a copy of every version that any save replaces would keep it, which is an upload of the whole file for each edit.
 
 **Test:** `tests/sync/test_undoing.py`.

@@ -1,6 +1,8 @@
 """SQLite databases arrive whole, whoever has them open, in a folder or on a mount."""
 
+import fcntl
 import os
+import shutil
 import sqlite3
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 
@@ -11,8 +13,9 @@ from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory
 from tenfold.errors import OutcomeUnknownError
 from tenfold.frontends import lease
-from tenfold.frontends.sync import databases, steps
+from tenfold.frontends.sync import checks, databases, steps
 from tenfold.frontends.sync.planner import Do
+from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.mount.conftest import start_mount  # noqa: F401
 from tests.mount.mounting import needs_fuse
@@ -20,7 +23,7 @@ from tests.operations.test_cooperative import Member, coop, publish
 from tests.sync.test_races import Killed, planned
 
 ROWS = [(bytes([1]) * 3000,)] * 100
-NO_LEASE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="far over quota, no lease can be held")
+TOO_MANY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only so many leases can be kept up")
 
 
 def connect(path, mode):
@@ -146,21 +149,33 @@ async def test_a_lease_that_a_killed_mount_has_left_does_not_undo_a_deletion(a, 
     assert a.files() == on_grid() == {"other": b""}
 
 
-def test_a_member_whose_quota_was_lowered_far_can_delete_shrink_and_rename_them(live, tmp_path):
+def test_a_member_whose_quota_was_lowered_far_only_deletes_those_that_have_no_wal(live, tmp_path):
     member, top = Member(live, "keeper of databases"), tmp_path / "folder"
     member("alias", "create", "work"), top.mkdir()
-    for name in "deleted", "shrunk", "renamed":
-        with connect(top / name, "DELETE") as database:
+    for name, mode in {"deleted": "DELETE", "shrunk": "DELETE", "renamed": "DELETE", "logged": "WAL"}.items():
+        with connect(top / name, mode) as database:
             database.execute("CREATE TABLE t AS SELECT randomblob(3000000) AS x")
     member("sync", "work:", top, "--once")
     coop(live, "quota", "keeper of databases", "1 MB"), publish(live)
     wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
+    before = (top / "shrunk").read_bytes()
     with connect(top / "shrunk", "DELETE") as database:
         database.executescript("DELETE FROM t; VACUUM")
-    (top / "deleted").unlink(), (top / "renamed").rename(top / "new")
+    (top / "deleted").unlink(), (top / "logged").unlink(), (top / "renamed").rename(top / "new")
+    assert member("sync", "work:", top, "--once", code=4).stderr.decode().count("too far over quota") == 3
+    assert member("ls", "work:").text.split() == ["logged", "renamed", "shrunk"]
+    assert member("get", "work:shrunk").stdout == before
+    member("rm", "work:logged"), member("mv", "work:renamed", "work:new"), member("put", top / "shrunk", "work:shrunk")
     member("sync", "work:", top, "--once")
     assert member("ls", "work:").text.split() == ["new", "shrunk"]
     assert member("get", "work:shrunk").stdout == (top / "shrunk").read_bytes()
+
+
+def test_a_directory_that_has_one_under_two_names_is_renamed(a, root, on_grid):
+    make(a, "WAL"), a.shell("mkdir d && mv db d"), a.once()
+    run("ln", f"{a.cap}/d/db", f"{a.cap}/d/again", "--home", a.home)
+    a.once(), a.shell("mv d e"), a.once()
+    assert on_grid().keys() == {"e/db", "e/again"}
 
 
 @needs_fuse
@@ -262,7 +277,6 @@ class TestWithAMount:
         mount.stop(), a.once()
         assert rows(a / "new") == ["first", "bob"]
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the rename's own step renames it back")
     @pytest.mark.parametrize("end", [Killed, OutcomeUnknownError], ids=["killed", "cut off"])
     async def test_a_commit_is_kept_if_the_folder_that_lost_the_lease_stops_as_it_wakes(
         self, a, mount, monkeypatch, end
@@ -283,7 +297,44 @@ class TestWithAMount:
         mount.stop(), a.once(code=None)
         assert rows(a / "new") == ["first", "bob"]
 
-    @pytest.mark.parametrize("quota", ["15 GB", pytest.param("1 MB", marks=NO_LEASE)])
+    async def test_but_a_database_that_has_changed_since_is_not_put_back_beside_that_log(
+        self, a, root, on_grid, tmp_path, monkeypatch
+    ):
+        async def suspended(*arguments, **options):
+            await rename(*arguments, **options)
+            raise Killed
+
+        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
+        rename = Directory.rename
+        with monkeypatch.context() as patch:
+            patch.setattr(Directory, "rename", suspended)
+            async with planned(a, Do.MOVE_REMOTE):
+                pass
+        with connect(shutil.copy(a / "new", tmp_path / "db"), "WAL") as database:
+            database.execute("INSERT INTO t VALUES ('bob')")
+            (root / "db-wal").put((tmp_path / "db-wal").read_bytes())
+            database.execute("UPDATE t SET x = 'later'")
+        (root / "new").put((tmp_path / "db").read_bytes())
+        a.once()
+        assert "db" not in on_grid() and rows(a / "new") == ["later", "later"]
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program takes the lease before it begins its log")
+    async def test_a_commit_is_kept_if_its_log_is_begun_just_after_such_a_rename(self, a, mount, monkeypatch):
+        async def suspended(*arguments, **options):
+            opened.append(stack.enter_context(closing(sqlite3.connect(mount / "db", isolation_level=None))))
+            fcntl.lockf(stack.enter_context((mount / "db").open("rb")), fcntl.LOCK_SH, 1)  # It takes the lease over.
+            await rename(*arguments, **options)
+
+        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
+        opened, rename = [], Directory.rename
+        monkeypatch.setattr(Directory, "rename", suspended)
+        with ExitStack() as stack:
+            await a.once_in_process()
+            opened[0].execute("INSERT INTO t VALUES ('bob')")
+        mount.stop(), a.once(code=None)
+        assert rows(a / "new") == ["first", "bob"]
+
+    @pytest.mark.parametrize("quota", ["15 GB", "1 MB"])
     async def test_a_commit_during_a_rename_is_kept_whatever_the_members_quota(
         self, a, b, live, mount, monkeypatch, quota
     ):
@@ -305,20 +356,25 @@ class TestWithAMount:
         with ExitStack() as stack:
             await b.once_in_process()
         mount.stop(), a.once(code=None)
-        assert rows(a / "new") == committed
+        assert rows(a / ("db" if quota == "1 MB" else "new")) == committed
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="renaming a directory holds no database's lease")
-    async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(self, a, on_grid, mount, monkeypatch):
+    @pytest.mark.parametrize("most", [checks.MOST_LEASES, pytest.param(0, marks=TOO_MANY)], ids=["few", "too many"])
+    async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(
+        self, a, on_grid, mount, monkeypatch, most
+    ):
         async def open_and_rename(*arguments, **options):
-            stack.enter_context(connect(mount / "d/db", "WAL")).execute("INSERT INTO t VALUES ('bob')")
+            bob = stack.enter_context(closing(sqlite3.connect(mount / "d/deep/db", isolation_level=None, timeout=0)))
+            with suppress(sqlite3.OperationalError):  # The lease keeps it out.
+                bob.execute("INSERT INTO t VALUES ('bob')")
             return await rename(*arguments, **options)
 
-        make(a, "WAL"), a.shell("mkdir d && mv db d"), a.once(), a.shell("mv d e")
+        make(a, "WAL"), a.shell("mkdir -p d/deep && mv db d/deep"), a.once(), a.shell("mv d e")
+        monkeypatch.setattr(checks, "MOST_LEASES", most)
         rename = Directory.rename
         monkeypatch.setattr(Directory, "rename", open_and_rename)
         with ExitStack() as stack:
             await a.once_in_process()
-            assert "e/db-wal" not in on_grid()
+            assert on_grid().keys() == {"e/deep/db"}
 
     @pytest.mark.parametrize(
         ("command", "owner", "method"),

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from tenfold import Kind
+from tenfold.client.directory.errors import PathError
 from tenfold.frontends.sync import folder, replaced
 from tenfold.frontends.sync.content import ChangedError, digest_of, stamp_of
 from tenfold.frontends.sync.trees import Local
@@ -22,19 +23,23 @@ from tests.sync.test_databases import make, rows
 COMMIT = """import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript("INSERT INTO t VALUES ('mine')")"""
 
 
-@pytest.fixture
-def foreign(a, monkeypatch):
-    """A synced file for which Linux gives no lease, as if it were another user's."""
+def disown(monkeypatch, place):
+    """Linux gives no lease for the file, as if it were another user's."""
 
     def refusing(file, command, *arguments):
         if command == fcntl.F_SETLEASE and os.fstat(file.fileno()).st_ino == inode:
             raise PermissionError(errno.EACCES, "Permission denied")
         return real(file, command, *arguments)
 
+    real, inode = fcntl.fcntl, place.stat().st_ino
+    monkeypatch.setattr(fcntl, "fcntl", refusing)
+
+
+@pytest.fixture
+def foreign(a, monkeypatch):
     a.write({"f": b"old", "other": b"other"})
     a.once()
-    real, inode = fcntl.fcntl, (a / "f").stat().st_ino
-    monkeypatch.setattr(fcntl, "fcntl", refusing)
+    disown(monkeypatch, a / "f")
     return a / "f"
 
 
@@ -133,11 +138,11 @@ def is_awaited(place):
     return any("BREAKING" in line and f":{os.stat(place).st_ino} " in line for line in leases)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a file's owner, on Linux, can hold up its opening")
-def test_another_users_database_that_is_opened_just_as_it_is_renamed_keeps_its_commit(a, monkeypatch):
-    def refusing(place):
-        raise PermissionError(errno.EACCES, "Permission denied")
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Linux can hold up a file's opening")
 
+
+@pytest.mark.parametrize("where", ["as another user's", pytest.param("on macOS", marks=UNSEEN)])
+def test_a_database_that_is_opened_just_as_it_is_renamed_keeps_its_commit(a, monkeypatch, where):
     def late(source, target):
         if not programs:
             programs.append(sqlite3.connect(place))
@@ -146,9 +151,22 @@ def test_another_users_database_that_is_opened_just_as_it_is_renamed_keeps_its_c
 
     make(a, "WAL")
     place, programs, rename = str(a / "db"), [], folder.rename_new
-    with closing(folder.Folder(a.top, a.home)) as opened, suppress(ChangedError):
-        monkeypatch.setattr(folder, "holding_off_writers", refusing)
+    with closing(folder.Folder(a.top, a.home)) as opened, suppress(ChangedError, PathError):
+        disown(monkeypatch, a / "db")
+        opened._tells_writers = where != "on macOS"
         monkeypatch.setattr(folder, "rename_new", late)
         opened.add(place, str(a / "new"))
-    programs[0].close()
-    assert rows(place if os.path.exists(place) else a / "new") == ["first", "mine"]
+    for program in programs:
+        program.close()
+    assert rows(place if os.path.exists(place) else a / "new") == ["first", *["mine"] * len(programs)]
+
+
+@pytest.mark.parametrize("mode", ["WAL", "DELETE"])
+async def test_another_users_database_is_replaced_only_if_it_has_no_wal(a, b, monkeypatch, mode):
+    make(a, mode), b.once()
+    subprocess.run([sys.executable, "-c", COMMIT, b / "db"], check=True), b.once()
+    disown(monkeypatch, a / "db")
+    status = await a.once_in_process()
+    assert ("another user" in status.problems.get("db", "")) == (mode == "WAL") == (rows(a / "db") == ["first"])
+    a.once()
+    assert a.files().keys() == {"db"} and rows(a / "db") == ["first", "mine"]

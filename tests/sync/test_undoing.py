@@ -446,16 +446,27 @@ def test_a_colleague_can_rotate_a_log_that_was_added_while_it_was_open_and_empty
     assert a.files() == on_grid() == {"old": b"one", "log": b""}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a half that was closed looks like the member's new file")
-def test_a_restore_that_was_killed_and_run_again_leaves_no_deleted_file_cut_short(a, on_grid, tmp_path):
+@pytest.mark.parametrize("half", [b"", b"Mon"])
+def test_a_restore_that_was_killed_and_run_again_keeps_the_whole_of_a_deleted_file(a, on_grid, tmp_path, half):
     a.write({"other": b"other", "plan": b"Monday's"})
     a.once()
     shutil.copytree(a.top, tmp_path / "backup")
     (a / "plan").unlink(), a.once()
-    a.write({"plan": b"Mon"}), a.once()
+    a.write({"plan": half}), a.once()
     restore(tmp_path / "backup", a.top, "by renaming")
     a.once()
-    assert on_grid()["plan"] == b"Monday's"
+    assert a.files() == on_grid() and on_grid()["plan"] == half
+    assert [on_grid()[copy] for copy in a.status()["conflicts"]] == [b"Monday's"]
+
+
+def test_but_a_file_that_was_made_anew_since_the_backup_replaces_the_restored_one(a, root, tmp_path):
+    a.write({"other": b"other", "plan": b"Monday's"})
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    (root / "plan").remove(), (root / "plan").create(b"Tue"), a.once()
+    restore(tmp_path / "backup", a.top, "by renaming")
+    a.once()
+    assert a.files() == {"other": b"other", "plan": b"Tue"}
 
 
 @pytest.mark.xfail(

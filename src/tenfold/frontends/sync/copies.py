@@ -124,6 +124,10 @@ class Origin:
         self._made_since.discard(path)
         self._added.update([identity] if self._is_copy else [])
 
+    def is_backed_up(self, was: Synced) -> bool:
+        """Whether the record was restored, and had just that."""
+        return self._backed_up.get(was.remote.identity) == was.local.content
+
     def check(self) -> None:
         """Raises if the record has gone or been replaced since it was opened."""
         with suppress(FileNotFoundError):

@@ -29,6 +29,10 @@ from tenfold.frontends.sync.system import is_locked
 IN_USE = "it is an SQLite database in use, and waits until the program has finished with it"
 IN_USE_ELSEWHERE = f"{IN_USE}, on another device"
 IN_LOG = "it is an SQLite database in use, or left open: its last commits wait in its -wal until a program closes it"
+NO_LEASE = (
+    "it is an SQLite database, and you are too far over quota to keep programs on mounts from it meanwhile. "
+    "Make room, or close those programs and use 'tenfold rm', 'mv' or 'put'"
+)
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
 
@@ -37,6 +41,7 @@ _LOGS = {"-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"), "-journal": (bytes.
 """How each starts while the database needs it. SQLite empties or zeroes a finished one."""
 _SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
 _SMALLEST_PAGE_BYTES = 512
+_MODE_AT, _WAL_MODE = 18, b"\2"
 _LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
 _SHM_LOCK_BYTES = range(120, 129)
 
@@ -64,6 +69,10 @@ def may_be_database(start: bytes | None) -> bool:
     return start == _MAGIC or _is_blank(start)
 
 
+def has_pages(size: int) -> bool:
+    return size > 0 and size % _SMALLEST_PAGE_BYTES == 0
+
+
 def _is_blank(start: bytes | None) -> bool:
     """As both files are during a database's first transaction."""
     return start is not None and not any(start[:8])
@@ -81,6 +90,15 @@ def start_of(place: str) -> bytes | None:
 
 def is_database(place: str) -> bool:
     return start_of(place) == _MAGIC
+
+
+def is_in_wal_mode(place: str) -> bool:
+    """In other modes SQLite itself refuses to write to a database that has lost its name."""
+    with suppress(OSError):
+        if is_database(place):
+            with open_file(place) as file:
+                return file.read(_MODE_AT + 1)[_MODE_AT:] == _WAL_MODE
+    return False
 
 
 def is_companion(place: str) -> bool:
@@ -128,9 +146,13 @@ async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
     return None
 
 
+async def is_in_wal_mode_on_grid(grid: Grid, entry: Entry) -> bool:
+    return await grid.file(entry.write_cap).read(_MODE_AT, 1) == _WAL_MODE
+
+
 async def is_leasable(grid: Grid, entry: Entry, size: int) -> bool:
     """Whether it is a database that this device can write. The `size` that was synced spares most files a read."""
-    if not (size and size % _SMALLEST_PAGE_BYTES == 0 and isinstance(entry.cap, WriteCap)):
+    if not (has_pages(size) and isinstance(entry.cap, WriteCap)):
         return False
     return await start_on_grid(grid, entry) == _MAGIC
 
@@ -147,7 +169,12 @@ async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
     return ""
 
 
-async def log_rank_on_grid(grid: Grid, holder: Directory, name: str) -> tuple[bool, bool]:
+async def is_log_left_behind(grid: Grid, source: Directory, old: str, target: Directory, new: str) -> bool:
+    """Whether a database that was renamed has a better log under its old name."""
+    return await _log_rank(grid, source, old) > await _log_rank(grid, target, new)
+
+
+async def _log_rank(grid: Grid, holder: Directory, name: str) -> tuple[bool, bool]:
     """A log with commits ranks above an empty -wal, whose program may yet commit, and that above none."""
     return bool(await live_log_on_grid(grid, holder, name)), bool(await holder.get(f"{name}-wal"))
 

@@ -17,6 +17,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from tenfold.base import system
+from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync import databases
@@ -75,6 +76,16 @@ class Folder:
     def check_no_database_in_use(self, place: str) -> None:
         if databases.is_in_use(place):
             raise ChangedError(databases.IN_USE)
+        # Only a file's owner is told whether a program has opened it, and that would begin its log under the old name.
+        if (
+            databases.is_in_wal_mode(place)
+            and self.is_being_written(place) is None
+            and self.own not in Path(place).parents
+        ):
+            raise PathError(
+                "it is an SQLite database of another user, whose programs may have it open;"
+                " close them, and make the file your own"
+            )
 
     def check_free(self, place: str, seen: Local) -> None:
         """Raises unless the file is as it was seen, and no program is at work on it."""

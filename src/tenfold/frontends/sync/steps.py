@@ -48,7 +48,19 @@ from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.time_steps import TimeSteps
-from tenfold.frontends.sync.trees import DELETED, TOP, UNKNOWN, Attempt, Local, Remote, Synced, Times, above, parent_of
+from tenfold.frontends.sync.trees import (
+    DELETED,
+    TOP,
+    UNKNOWN,
+    Attempt,
+    Local,
+    Remote,
+    Synced,
+    Times,
+    above,
+    name_of,
+    parent_of,
+)
 from tenfold.frontends.sync.undoing import Suspicion, Suspicions
 from tenfold.frontends.sync.uploading import upload
 from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
@@ -107,8 +119,6 @@ class Steps:
         async def after_upload() -> None:
             await check_names()
             self._check.still_allowed(step.path)
-            if is_unguarded:
-                await self._check.idle_on_grid(step.path, entry)
 
         assert step.local and step.remote and step.synced
         entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
@@ -118,8 +128,8 @@ class Steps:
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
             if databases.may_be_database(databases.start_of(place)):
                 await self._check.idle_on_grid(step.path, entry)
-            keeping = self._check.kept_idle(step.path, entry)
-            is_unguarded = databases.is_database(place) and not await stack.enter_async_context(keeping)
+            if databases.is_database(place):
+                await stack.enter_async_context(self._check.kept_idle(step, entry))
             if self._remote.is_hard_linked(entry):
                 return await self._send_apart(step, entry, data, mtime_ns)
             if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):
@@ -269,7 +279,6 @@ class Steps:
         source, target = self._remote.holder(step.path), self._remote.holder(to)
         trail = (self._grid.path(self._remote.top) / parent_of(to)).trail
         ends = {step.path: entry, parent_of(to): self._remote.entries[parent_of(to)]}
-        await self._check.none_locked_on_grid(entry)
         await self._check.no_log_to_meet(step.to)
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
@@ -291,8 +300,7 @@ class Steps:
                     if lease:
                         await lease.confirm()
                 except ConflictError:  # This device was suspended, and a program may have opened either name.
-                    log_rank = partial(databases.log_rank_on_grid, self._grid)
-                    if await log_rank(source, entry.name) > await log_rank(target, name):
+                    if await databases.is_log_left_behind(self._grid, source, entry.name, target, name):
                         await target.rename(name, source, entry.name, replace=False)
                     raise
         if left:
@@ -458,8 +466,9 @@ class Steps:
             self._folder.origin.note_added(step.path, remote.identity)
             # With no size, since there is nothing in it to keep.
             return self._agree(step, replace(mine, content=theirs.content, size=0, stamp="", settled=False), remote)
+        is_spare = not await self._may_be_half_restored(step, place, theirs, remote)
         self._check.unmounted(step.path)
-        if mine and step.synced and not has_changed(mine, was):
+        if mine and step.synced and not has_changed(mine, was) and is_spare:
             with self._forgetting(step, _agreement(step, mine, step.synced.remote), _agreement(step, theirs, remote)):
                 self._folder.replace(place, mine, incoming, theirs.content)
             await _make_durable(place)
@@ -479,6 +488,16 @@ class Steps:
         if is_known or not self._folder.origin.unfinished.has(step.path, remote.identity, theirs.content):
             return False
         return await asyncio.to_thread(digest_of, place, theirs.size) == theirs.content
+
+    async def _may_be_half_restored(self, step: Step, place: str, theirs: Local, remote: Remote) -> bool:
+        """Whether the grid has a new file that is only the start of one which a restore has brought back.
+
+        An earlier try at that restore may have left it, or someone may have made it so. Both are kept.
+        """
+        mine, was = step.local, step.synced
+        if not (mine and was and self._folder.origin.is_backed_up(was)) or was.remote.identity == remote.identity:
+            return False
+        return theirs.size < mine.size and await asyncio.to_thread(digest_of, place, theirs.size) == theirs.content
 
     async def _add_local(self, step: Step) -> None:
         assert step.remote
@@ -595,7 +614,35 @@ class Steps:
         self._record.put({step.path: after_comparing(step.synced, theirs.content, remote)})
 
     async def _move_record(self, step: Step) -> None:
-        self._record.move(step.path, step.to)
+        if not await self._return_to_log(step):
+            self._record.move(step.path, step.to)
+
+    async def _return_to_log(self, step: Step) -> bool:
+        """Undoes a database's rename that was cut off, if a program had taken the lease over and begun a log meanwhile.
+
+        Taking it over has saved the file unchanged. The log would damage any other content.
+        """
+        was, entry = step.synced, self._remote.entries.get(step.to)
+        is_own = any(attempt.to == step.to for attempt in self._record.attempts.get(step.path, ()))
+        above_it = self._remote.entries.get(parent := parent_of(step.path))
+        if not (is_own and was and entry and above_it and above_it.kind is Kind.DIRECTORY) or step.remote:
+            return False
+        if not await databases.is_leasable(self._grid, entry, was.local.size):
+            return False
+        source, target, name = self._remote.holder(step.path), self._remote.holder(step.to), name_of(step.path)
+        is_left_behind = partial(databases.is_log_left_behind, self._grid, source, name, target, entry.name)
+        await self._remote.check_shared(parent, above_it)
+        if not await is_left_behind():
+            return False
+        async with self._fetched(step.to, entry, None) as (_, theirs, remote):
+            if theirs.content != was.local.content or remote.content == was.remote.content:
+                return False
+        is_due, now = await asyncio.gather(is_left_behind(), self._grid.file(entry.write_cap).stat())
+        if not is_due or now.last_change != remote.content.decode():
+            raise ChangedError
+        with self._remote.changing(source), self._remote.changing(target):
+            await target.rename(entry.name, source, name, replace=False)
+        return True
 
     async def _merge(self, step: Step) -> None:
         self._record.move(step.path, None)
