@@ -52,6 +52,32 @@ def test_a_server_that_one_copy_has_shut_out_again_stays_out(keeper, tmp_path, s
     assert own.server("mill").key in own.roster.barred
 
 
+@pytest.mark.parametrize("swapped", [False, True])
+def test_so_does_one_that_an_outdated_copy_has_shut_out_without_knowing_of_its_recall(keeper, tmp_path, swapped):  # noqa: F811
+    keeper.admit([offer("mill", 101)])
+    gone = [replace(keeper.server("mill"), retired=True)], [keeper.server("mill").key]
+    keeper.change_servers(*gone)
+    one, other = keeper, copy_of(keeper, tmp_path / "other")
+    one.recall("mill")
+    other.set_quota("Ida", 1)
+    other.change_servers(*gone)
+    other.set_quota("Kit", 1)
+    own, grid = (other, one) if swapped else (one, other)
+
+    own.catch_up(grid.roster, grid.roster_raw)
+    assert own.server("mill").key in own.roster.barred
+
+
+def test_a_copy_that_has_lost_its_modes_goes_on_signing(keeper):  # noqa: F811
+    for number in 101, 102:
+        tenfold(
+            "coop", "admit", f"s{number}", "--address", f"127.0.0.1:{number}", "--disk", "1 TB", "--dir", keeper.path
+        )
+        for name in "earlier", "invitations":
+            (keeper.path / name).chmod(0o755)
+    assert not (keeper.path / "invitations/s102.txt").stat().st_mode & 0o077
+
+
 def test_a_stray_server_does_not_keep_a_roster_from_the_others(make_grid, tmp_path):
     grid = make_grid()
     ida, older = Member(grid, "ida"), shutil.copytree(grid.folder / "cooperative", tmp_path / "older")

@@ -29,7 +29,7 @@ from tenfold.config.offers import (
     read_applicants,
     read_offers,
 )
-from tenfold.config.private import make_private_folder, write_private
+from tenfold.config.private import make_folder, write_private
 from tenfold.config.settings import parse_disk
 from tenfold.config.table import Table
 from tenfold.config.text import MAX_LIST_BYTES, parse_address, parse_name, read_text
@@ -109,7 +109,7 @@ def _admit(arguments: argparse.Namespace) -> None:
 
 
 def _write_invitation(cooperative: Cooperative, name: str) -> Path:
-    make_private_folder(folder := cooperative.path / "invitations")
+    make_folder(folder := cooperative.path / "invitations", 0o700)
     stem = re.sub(r"[^\w-]", "_", name)
     if stem != name:
         stem += "." + cooperative.server(name).key[:4].hex()

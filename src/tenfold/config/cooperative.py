@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
 from tenfold.config.members import Applicant, Member, Members, read_members, write_members
-from tenfold.config.private import locked, make_private_folder, write_private
+from tenfold.config.private import locked, make_folder, make_private_folder, write_private
 from tenfold.config.records import damaged, read_record, write_record
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.chunks import TOTAL_SHARES
@@ -233,7 +233,7 @@ class Cooperative:
 
     def _keep_roster(self, roster: Roster, raw: bytes) -> None:
         if self.roster_raw:
-            make_private_folder(folder := self.path / EARLIER_FOLDER)
+            make_folder(folder := self.path / EARLIER_FOLDER, 0o700)
             write_private(folder / f"roster-{self.roster.serial:09}", self.roster_raw)
             for path in sorted(folder.glob("roster-*"))[:-EARLIER_ROSTERS]:
                 path.unlink()

@@ -13,6 +13,7 @@ from tenfold.protocol.membership.placement import free_spot
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 
 _SETTABLE = "address", "capacity_bytes", "zone", "contact"
+_AMENDABLE = "servers", "revoked", "quotas", "device_keys", "features"
 
 
 def parted_at(one: Roster, other: Roster) -> int:
@@ -64,7 +65,17 @@ def _recalled(base: Roster, by: Roster, other: Roster, earlier: Sequence[Roster]
     at_hand = {(one.serial, one.mark): one for one in (*earlier, other)}
     if not (since := other.line - base.line) <= at_hand.keys():
         return frozenset()
-    return (base.barred - by.barred).intersection(*(at_hand[name].barred for name in since))
+    later = [at_hand[name] for name in since]
+    if any(_repeats(one, before) for one in later for before in (base, *later)):
+        return frozenset()
+    return (base.barred - by.barred).intersection(*(one.barred for one in later))
+
+
+def _repeats(roster: Roster, before: Roster) -> bool:
+    """Whether it was signed next and changed nothing, as when a key is shut out again. It does not show which."""
+    return roster.serial == before.serial + 1 and all(
+        getattr(roster, field) == getattr(before, field) for field in _AMENDABLE
+    )
 
 
 def _entry(own: ServerEntry, grid: ServerEntry, base: ServerEntry | None) -> ServerEntry:
