@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from tenfold.client.directory.aliases import Aliases
-from tenfold.errors import OutcomeUnknownError, RefusedError
+from tenfold.errors import DeletedError, OutcomeUnknownError, RefusedError
 from tests.members.household import Household, at_each_step, cut_off
 
 
@@ -122,3 +122,48 @@ async def test_and_one_that_a_colleague_finishes():
         await home.run("unshare d", grid)
         await home.do("unshare d")
         assert await home.shown(await home.cap("d/sub/link")) == "text"
+
+
+@pytest.mark.parametrize(
+    ("moves", "path"),
+    [
+        (["mv d/a/b/f d/f"], "d/f"),
+        (["mv d/a/b d/b"], "d/b/f"),
+        (["mkdir d/new", "mv d/a/b/f d/new/f"], "d/new/f"),
+        (["ln d/a/b/f d/f", "final d/a/b/f"], "d/f"),
+        (["mv d/a/b/f d/f", "save d/f text"], "d/f"),
+        (["mv d/a/b/f d/f", "rm d/f"], "d/f"),
+    ],
+)
+@pytest.mark.parametrize("is_young", [False, True])
+async def test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too(moves, path, is_young):
+    for steps in itertools.count(0, 3):
+        home = await Household.make("mkdir d/a/b", *["put d/a/b/f text"] * (not is_young), seed=steps)
+        shared = home.session().directory((await home.cap("d/a/b")).read_cap())
+        async with home.asleep("unshare d", steps) as unsharing:
+            try:
+                await home.do(*["put d/a/b/f text"] * is_young)
+                cap = (await shared.get("f")).cap
+            except DeletedError:
+                break
+            errors = [await home.run(move) for move in moves]
+        if not (unsharing.error or any(errors)):
+            await home.run(f"restore {path}")
+            assert (await home.shown(cap), (await home.files())[path]) == (None, "text")
+
+
+async def test_a_link_that_is_moved_up_meanwhile_is_mended():
+    first = ["mkdir d/a/b", "put d/f text", "alias f d/f", "ln f: d/a/b/link"]
+    async for home, error, refused in at_each_step(first, "unshare d", lambda home: home.run("mv d/a/b/link d/link")):
+        assert error or refused or await home.shown(await home.cap("d/link")) == "text"
+
+
+async def test_a_file_that_is_made_under_a_fresh_key_meanwhile_keeps_its_cap():
+    async def make(home):
+        if await home.shown(await home.cap("outside")) is None:
+            await home.do("mkdir d/new", "put d/new/f text")
+            return await home.cap("d/new/f")
+
+    first = ["mkdir d/a/b", "put d/f text", "alias f d/f", "ln f: outside"]
+    async for home, error, cap in at_each_step(first, "unshare d", make):
+        assert not error and (not cap or await home.shown(cap) == "text")

@@ -14,7 +14,7 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.walking import Place, Walk, listing
+from tenfold.client.directory.walking import Walk, listing
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -37,13 +37,13 @@ class Relinking:
         self._linked: set[bytes] = set()
         self._known: list[Link] = []
 
-    async def prepare(self, top: WriteCap) -> None:
+    async def prepare(self, walk: Walk) -> None:
+        """`walk` has been through the tree."""
         for note in (await listing(self._session, self._notes)).entries:
             assert note.cap
             self._noted[note.name] = note.cap.index
             self._earlier[bytes.fromhex(note.name.partition("-")[2])].add(note.cap.index)
         self._known = await self._all_aliases()
-        walk = await Walk(self._session).through([Place.of(top)] if top.directory and self._notes else [])
         links = [item.entry for item in walk.items] + [entry for _, entry in self._known]
         self._linked = {link.cap.index for link in links if link.cap and not link.counted}
 
@@ -94,6 +94,7 @@ class Relinking:
     async def _relink(self, link: Link) -> None:
         holder, entry = link
         if (old := entry.cap) and (new := self.moved.get(old.index)):
+            new = self.moved.get(new.index, new)  # It may have been put under an old key meanwhile, and moved again.
             cap = new if isinstance(old, WriteCap) else new.read_cap() if isinstance(old, ReadCap) else new.verify_cap()
 
             def relinked(now: Entry | None) -> Entry | None:

@@ -12,6 +12,7 @@ it must first save the copy again, and then deletes the copy unless someone has.
 A tree goes from the top down, so that no fresh key is ever put where an old cap could read it. A `next_cap` that is
 found inside it is not fresh for that reason, so that copy is finished and then moved again.
 A directory's trash becomes an entry in the trash of its copy, and then moves like any directory inside the tree.
+Meanwhile a file may be moved to a directory that is done, so at the end the tree is searched for such files.
 """
 
 import asyncio
@@ -41,6 +42,7 @@ from tenfold.client.directory.rows import Presence, Rows, is_superseded, presenc
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import Label, earlier_row, is_bound_for_trash, trash_cap
+from tenfold.client.directory.walking import Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
@@ -55,6 +57,8 @@ log = logging.getLogger(__name__)
 
 _AT_ONCE = 8
 _ATTEMPTS = 8
+_CLEAN_SEARCHES = 2
+"""A file that is being moved can slip past one."""
 
 
 class Name(NamedTuple):
@@ -117,22 +121,28 @@ class Unsharing:
     def __init__(self, session: Session, aliases: Directory | None) -> None:
         self._session = session
         self._links = Relinking(session, aliases)
-        self._met: list[Name] = []
+        self._met: dict[tuple[Cap, str], Name] = {}
         """The links in the directories that have their fresh keys."""
+        self._shared: set[Cap | None] = set()
+        """What was in the tree at the start."""
+        self._tried: set[Cap | None] = set()
         self._refusal: RefusedError | None = None
 
     async def run(self, top: list[Name]) -> None:
         """`top` has the names of one file. Links in the tree, and aliases, go on leading to what they led to."""
+        cap = top[0].entry.write_cap
         with preparing():
-            await self._links.prepare(top[0].entry.write_cap)
+            walk = await Walk(self._session).through([Place.of(cap)] * cap.directory)
+            await self._links.prepare(walk)
+        self._shared = {*walk.places, *(item.entry.cap for item in walk.items)}
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
                 left = await self._move_tree(top)
             except TenfoldError:
                 with suppress(TenfoldError):
-                    await self._links.relink(self._met)
+                    await self._links.relink(self._met.values())
                 raise
-            await self._links.relink(self._met)
+            await self._links.relink(self._met.values())
             if self._refusal:
                 raise self._refusal
             if not any(entry.write_cap.directory for entry in left):  # Its links are changed once it has a fresh key.
@@ -147,25 +157,57 @@ class Unsharing:
 
     def _warn_of_links(self) -> None:
         """A writer of the tree may have moved a file out, and put a link to it in its place."""
-        links = [entry for _, entry in self._met if not Label.split(entry.name)]
+        links = [entry for _, entry in self._met.values() if not Label.split(entry.name)]
         if names := [one.name for one in links if isinstance(one.cap, WriteCap) and not self._links.follows(one.cap)]:
             log.warning("these links lead out of the tree, and their caps still work: %s", ", ".join(map(repr, names)))
 
     async def _move_tree(self, top: list[Name]) -> list[Entry]:
         """Returns a name of each of the files that also have one outside."""
+        if not await self._are_all(top):
+            return [top[0].entry]
+        left = await self._move_each(await self._move(top, inside=False))
+        new, clean = self._links.moved.get(top[0].entry.write_cap.index), 0
+        for _ in range(_ATTEMPTS):
+            if self._refusal or not (new and new.directory) or clean == _CLEAN_SEARCHES:
+                return left
+            await self._links.relink(self._met.values())  # The search then finds one that was moved before that.
+            tried = len(self._tried)
+            left = await self._move_each(await self._missed(new))
+            clean = clean + 1 if len(self._tried) == tried else 0
+        raise ConflictError("someone keeps moving files in the tree")
+
+    async def _move_each(self, found: list[Name]) -> list[Entry]:
+        """With all that is under them. Returns those that it had to leave."""
         waiting: defaultdict[Cap | None, list[Name]] = defaultdict(list)
-        ready = [top] if await self._are_all(top) else []
-        waiting[top[0].entry.cap], move = top, partial(self._move, inside=False)
-        while ready:
-            for names in ready:
-                del waiting[names[0].entry.cap]
-            found = [name for below in await each(ready, move, _AT_ONCE) for name in below]
-            move = partial(self._move, inside=True)
+        while found:
             for name in found:
                 waiting[name.entry.cap].append(name)
             caps = dict.fromkeys(name.entry.cap for name in found)
-            ready = [waiting[cap] for cap in caps if await self._are_all(waiting[cap])]
+            ready = [waiting.pop(cap) for cap in caps if await self._are_all(waiting[cap])]
+            below = await each(ready, partial(self._move, inside=True), _AT_ONCE)
+            found = [name for names in below for name in names]
         return [names[0].entry for names in waiting.values()]
+
+    async def _missed(self, top: WriteCap) -> list[Name]:
+        """The names under a fresh key whose files may have come from under an old one. One made in place has not."""
+
+        async def names_in(cap: WriteCap) -> list[Name]:
+            with suppress(NotFoundError):
+                return await self._names_in(cap)
+            return []
+
+        def is_missed(entry: Entry) -> bool:
+            was_elsewhere = entry.cap in self._shared or entry.token or entry.register
+            return not fresh.issuperset(entry.caps if was_elsewhere else entry.pointers)
+
+        fresh = {*self._links.moved.values()}
+        missed, level, entered = list[Name](), [top], {top}
+        while level:
+            found = [name for names in await each(level, names_in) for name in names]
+            missed += [name for name in found if is_missed(name.entry) and name.entry.cap not in self._tried]
+            caps = dict.fromkeys(name.entry.write_cap for name in found if not is_missed(name.entry))
+            entered.update(level := [cap for cap in caps if cap.directory and cap not in entered])
+        return missed
 
     async def _are_all(self, names: list[Name]) -> bool:
         entry = names[0].entry
@@ -174,6 +216,7 @@ class Unsharing:
     async def _move(self, names: list[Name], *, inside: bool, former: Sequence[Cap] = ()) -> list[Name]:
         """Returns the counted names in it, if any. `former` are the caps that it has just been moved from."""
         entry = names[0].entry
+        self._tried.add(entry.cap)
         if await self._is_dangling(names[0]):
             return []
         recorded = next((name.entry.next_cap for name in names if name.entry.next_cap), None)
@@ -219,7 +262,8 @@ class Unsharing:
         names = [Name(below, child) for child in await below.entries()]
         with suppress(NotFoundError):
             names += [Name(trash, child) for child in await trash.entries()]
-        self._met += [name for name in names if name.entry.cap and not name.entry.counted]
+        links = [name for name in names if name.entry.cap and not name.entry.counted]
+        self._met |= {(link.holder.cap, link.entry.name): link for link in links}
         return [name for name in names if name.entry.cap and name.entry.counted]
 
     async def _is_dangling(self, name: Name) -> bool:
