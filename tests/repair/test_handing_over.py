@@ -7,7 +7,9 @@ import pytest
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.file.danger import patience_s
 from tenfold.protocol.wire.repair_messages import Supply, Verify
+from tenfold.store.log import LOG_NAMES
 from tests.repair.scripts import MIB, Traffic, head, record, repair, restored, rot
+from tests.repair.test_leaving import publish
 from tests.repair.test_stand_ins import ten_copies
 from tests.simulation.planted import swap
 from tests.simulation.world import simulated
@@ -60,6 +62,28 @@ async def test_a_share_is_kept_while_a_stand_in_has_only_the_changes(world):
     await repair(world, file)
     await asyncio.sleep(300)
     assert await complete_copies(world.holders(file)[0], file) and not await head(away[0], file)
+
+
+@simulated(servers=12, group_bits=0)
+async def test_a_store_that_has_lost_its_log_still_frees_the_shares_of_a_slot_that_has_moved(world):
+    file = await world.device().create(world.random.randbytes(MIB))
+    await restored(world, file)
+    await asyncio.sleep(60)
+    former = world.holders(file)[0]
+    former.kill()
+    former.restore({name: data for name, data in former.snapshot().items() if name not in LOG_NAMES})
+    await world.add_servers(1)
+    world.retire(former)
+    await publish(world)
+    await world.until(lambda: former not in world.holders(file))
+    asking = world.hold(Verify)
+    former.start()
+    await world.until(lambda: former.server)
+    assert former.server.store.fresh and await complete_copies(former, file)
+    asking.lift()
+    await asyncio.sleep(300)
+    assert not await complete_copies(former, file)
+    await restored(world, file)
 
 
 @pytest.mark.parametrize("lost", [2, 3])

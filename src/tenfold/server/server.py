@@ -112,6 +112,7 @@ class Server:
     async def start(self, listen_address: str | None = None) -> None:
         peers = self.peers
         await self.membership.open()
+        await self.repair.surplus.restore_marks()
         self._listener = await peers.host.listen(
             listen_address or self.membership.address, peers.identity, self.connections.accept
         )

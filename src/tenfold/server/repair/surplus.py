@@ -84,6 +84,17 @@ class Surplus:
         self._needed.pop((group, share), None)
         self._restart((group, share))
 
+    async def restore_marks(self) -> None:
+        """A fresh store has kept its files and dropped the marks. Call it at a start, before anything is stored."""
+        if not self._store.fresh:
+            return
+        bits, found = self._membership.roster.placement.bits, set[Mark]()
+        async for index, _ in table.scan(self._store, Group(0, 0)):
+            found.update((Group.of(index, bits), copy.share) for copy in self._store.head(index).copies)
+        with suppress(DiskFullError):  # It is better to start, and serve what it has.
+            for group, share in sorted(found):
+                self.mark(group, share)
+
     @property
     def marks(self) -> Collection[Mark]:
         return self._marks.keys()
