@@ -16,6 +16,7 @@ from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.steps import Steps
 from tenfold.frontends.sync.trees import TOP, Attempt, Synced
+from tests.live_grid import tenfold as run
 
 FILES = {"f": b"old", "other": b"other"}
 
@@ -312,10 +313,7 @@ async def test_a_move_that_was_killed_with_both_names_is_finished(a, root, on_gr
     assert on_grid() == a.files()
 
 
-IN_TRASH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old name still counts in the trash")
-
-
-@pytest.mark.parametrize("theirs", ["e/renamed", "g/renamed", pytest.param("renamed", marks=IN_TRASH)])
+@pytest.mark.parametrize("theirs", ["e/renamed", "g/renamed", "renamed"])
 async def test_a_killed_move_leaves_one_name_although_the_new_one_is_renamed(a, root, on_grid, monkeypatch, theirs):
     change(a, "mkdir d e g && echo 1 > d/f && echo 2 > d/kept")
     a.once()
@@ -327,3 +325,30 @@ async def test_a_killed_move_leaves_one_name_although_the_new_one_is_renamed(a, 
     change(a, f"rm {theirs}/f")
     a.once()
     assert on_grid() == a.files() and on_grid()[f"{theirs}/kept"] == b"theirs" and f"{theirs}/f" not in on_grid()
+
+
+async def test_deletions_wait_only_while_a_killed_moves_old_name_is_in_use(a, b, root, on_grid, monkeypatch):
+    change(a, "mkdir d e && echo 1 > d/f && echo 2 > d/g && echo 3 > d/kept")
+    a.once()
+    change(a, "mv d e/new")
+    await die_with_both_names(a, monkeypatch)
+    b.once(), change(b, "rm e/new/f")
+    assert "has another name" in b.once(code=1) and "d/f" in on_grid()
+    run("rm", "-r", f"{b.cap}/d", "--home", b.home)
+    b.once()
+    assert on_grid().keys() - FILES.keys() == {"e/new/g", "e/new/kept"}
+    run("trash", "restore", f"{b.cap}/d", "--home", b.home)
+    b.once(), change(b, "rm e/new/g")
+    assert "has another name" in b.once(code=1) and "d/g" in on_grid()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records where a killed move's other name is")
+async def test_nor_do_they_wait_if_that_name_is_in_a_trash_outside_the_directory(a, b, root, monkeypatch):
+    change(a, "mkdir d e && echo 1 > d/f && echo 2 > d/g && echo 3 > d/kept")
+    a.once()
+    change(a, "mv d e/new")
+    await die_with_both_names(a, monkeypatch)
+    run("rm", "-r", f"{b.cap}/d", "--home", b.home)
+    b.cap += "/e"
+    b.once(), change(b, "rm new/f")
+    assert "has another name" not in b.once(code=None)
