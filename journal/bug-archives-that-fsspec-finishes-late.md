@@ -1,20 +1,38 @@
-# ZIP archives that a program does not close itself can be lost or partial
+# ZIP archives that a program does not close itself could be lost, partial or replace later saves
 
-**Found by** an independent tester of the fixes to fsspec, and by a check of the tests that went with [an undone fix](bug-unclosed-archives-lose-members.md).
+**Found by** independent testers of the fixes to fsspec, and by a check of the tests that went with [an undone fix](bug-unclosed-archives-lose-members.md).
 
-**How it shows, and why.** fsspec finishes an archive when it is collected, where nothing can be raised and the program's outcome is unknown.
+**Cause.** fsspec finishes an archive when it is collected, where nothing can be raised and the program's outcome is unknown. Its file was an ordinary one:
+replaced whatever had been saved since, edited in place in mode `a`, and behind a cache shared with every other archive at that address.
 
-| The archive | Result |
-|---|---|
-| Is collected on fsspec's event loop, where no blocking save can run | Not saved; an error is printed |
-| Is collected while an unrelated exception is handled, which passes for its own failure | Not saved; an error is printed |
-| Is closed after its last member has failed and the failure was caught | Not saved, in silence |
-| Has a text member in mode `a` that is open at exit | That member is empty |
-| Is open at `sys.exit(1)` | Saved with the members so far |
-| Has a member that failed inside `fs.open`'s block | Saved with half of that member |
-| Is abandoned but still held, as by a kept exception, while a retry saves a whole one | It replaces that one at exit, in silence |
-| Is added to by two programs at once | One program's members are lost |
+**Fix.** An archive gets a file of its own kind, in `archive_files.py`. It bypasses caches, is collected on the device in both modes, and knows the version that it opened.
 
-**Tried in vain.** Saving only at a `close` ended the partial archives, and made clean programs lose their archives, so it was undone. Nothing was tried for the other rows.
+| The archive | Before | Now |
+|---|---|---|
+| Is abandoned but still held, while a retry saves a whole one | Replaced that one at exit. Behind a cache, made it invalid if any other file was open | Dropped. If another program saved, it becomes a conflict copy |
+| Is behind a cache and held at a clean exit | Not saved | Saved |
+| Is added to by two programs at once | One program's members were lost | The second adds its members after the first's, on the condition of that version |
+| Is being added to when its program is killed | Invalid | As it was |
+| Is collected on fsspec's event loop | Not saved | Saved by a thread |
+| Is closed after its last member has failed | Not saved, in silence | `close` raises |
+| Has a text member in mode `a` that is open at exit | That member was empty | Its text is flushed first |
+| Has a member that failed inside its block | Saved with half of it | The member is left out |
+| Is dropped while an exception is handled | Not saved | A conflict copy, unless the name is free or the exception is clearly unrelated |
 
-**Test.** `tests/members/test_fsspec_known_limits.py`, all expected to fail.
+A script ran 288 combinations of writer, cache, mode and outcome on real processes, before and after, and an earlier tester's 81 plain uses.
+
+**Cost.** Opening an archive reads the file's version. New members in mode `a` wait in a scratch file until the end. Behind a cache, a program that holds an archive and
+fails in a way that cannot be seen now saves the members so far, as it does without a cache.
+
+**Wrong guesses.**
+
+- A plain condition on the opened version refuses the second of two archives in a loop, since the first is saved after the second has opened. A program's own archives are therefore ordered by their last members.
+- An exception that comes from the event loop, or is raised again from a variable, is in a cycle with its callers' frames. That put off the archive's collection, and so its save. Looking for a missing file raised one.
+
+**Still open.** These cannot be told from correct programs:
+
+- An archive that is dropped after a failure between two members, or held at `sys.exit(1)`, replaces the old one. An exit handler cannot see the exit code. Saving only at a `close` made clean programs lose their archives, and was undone.
+- One that is dropped in an unrelated handler looks like one that the handler gives up, so it does not get the name.
+- A save at collection cannot raise its failure.
+
+**Test.** `tests/members/test_fsspec_known_limits.py`, where the open cases are expected to fail.

@@ -24,7 +24,8 @@ def filesystem(shared_grid):
     filesystem = fsspec.filesystem("tenfold", home=str(shared_grid.home))
     yield filesystem
     filesystem.grid.close()
-    filesystem.clear_instance_cache()
+    for protocol in ("tenfold", "simplecache", "filecache"):
+        fsspec.get_filesystem_class(protocol).clear_instance_cache()
 
 
 @pytest.fixture

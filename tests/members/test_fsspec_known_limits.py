@@ -1,4 +1,4 @@
-"""ZIP archives that fsspec finishes when it sees fit. The README lists these under its known issues."""
+"""ZIP archives that fsspec finishes when it sees fit. The README lists the expected failures."""
 
 import contextlib
 import gc
@@ -8,6 +8,7 @@ import sys
 import fsspec
 import pytest
 
+import tenfold
 from tests.members.test_fsspec import filesystem, top  # noqa: F401
 from tests.members.test_fsspec_libraries import archive, zipped  # noqa: F401
 from tests.members.test_fsspec_saving import fs, path  # noqa: F401
@@ -46,6 +47,8 @@ failed.fs.close()
 """,
 }
 
+AMBIGUOUS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have failed, so it becomes a copy")
+
 
 @pytest.fixture
 def run(shared_grid):
@@ -55,13 +58,11 @@ def run(shared_grid):
     return run
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the save is dropped, and nothing can be raised")
-@pytest.mark.parametrize("fate", CLEAN)
+@pytest.mark.parametrize("fate", [pytest.param(fate, marks=[AMBIGUOUS] * ("handler" in fate)) for fate in CLEAN])
 def test_a_program_that_ends_well_has_saved_its_archive(run, fs, path, fate):  # noqa: F811
     assert run(CLEAN[fate], path) or fs.cat(path).startswith(b"PK")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text is still in its buffer as the member is closed")
 def test_a_text_member_that_is_left_open_is_not_added_empty(run, archive, top):  # noqa: F811
     program = "file = fsspec.open('zip://note::' + url, 'wt', **options).open(); file.write('new')"
     run(program, f"{top}/all.zip", "a")
@@ -76,7 +77,6 @@ def test_an_archive_that_is_left_open_by_a_program_that_exits_with_an_error_is_n
     assert fs.cat(path) == b"old"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="zipfile keeps a member as far as it got")
 @pytest.mark.parametrize("mode", ["w", "a"])
 def test_an_archive_behind_an_address_gets_only_whole_members(archive, top, zipped, mode):  # noqa: F811
     for name in ("whole", "half"):
@@ -90,7 +90,6 @@ def test_an_archive_behind_an_address_gets_only_whole_members(archive, top, zipp
     assert archive(f"{top}/all.zip", "r").ls("", detail=False) == ["whole"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no index while a program adds to it")
 def test_two_programs_that_add_to_one_archive_at_once_keep_its_members(run, archive, top):  # noqa: F811
     place = f"{top}/all.zip"
     for name in ("old", "first"):
@@ -101,9 +100,122 @@ def test_two_programs_that_add_to_one_archive_at_once_keep_its_members(run, arch
     assert archive(place, "r").ls("", detail=False) == ["first", "old", "second"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every archive that is still held is finished at exit")
 def test_an_abandoned_archive_does_not_replace_a_later_one(run, archive, path):  # noqa: F811
     program = "first, second = (fsspec.url_to_fs('zip://::' + url, **options)[0] for _ in range(2))\n"
     program += "first.pipe('a', b'1'); second.pipe('a', b'1'); second.pipe('b', b'2'); second.close()"
     run(program, path)
     assert archive(path, "r").ls("", detail=False) == ["a", "b"]
+
+
+BEGIN = """
+def begin(*names, cache=''):
+    system, _ = fsspec.url_to_fs('zip://::' + cache + url, **options)
+    system.pipe(dict.fromkeys(names, b'new'))
+    return system
+"""
+
+
+@pytest.fixture
+def members(archive, fs, top):  # noqa: F811
+    """Of the archive, and then of each conflict copy."""
+
+    def members(place):
+        return [archive(one, "r").ls("", detail=False) for one in (place, *fs.glob(f"{top}/*conflict*"))]
+
+    return members
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::", "filecache::"])
+def test_an_abandoned_archive_does_not_spoil_a_retry_while_another_file_is_open(run, members, path, cache):  # noqa: F811
+    program = f"first = begin('a', cache='{cache}'); begin('a', 'b', cache='{cache}').close()\n"
+    program += "log = fsspec.open(url + '.log', 'ab', **options['tenfold']).open()"
+    assert not run(BEGIN + program, path)
+    assert members(path) == [["a", "b"]]
+
+
+@pytest.mark.parametrize("ending", ["del first, second", "del second, first", "del first", "del second", ""])
+def test_of_two_archives_that_are_never_closed_the_one_written_last_stays(run, members, path, ending):  # noqa: F811
+    assert not run(BEGIN + "second, first = begin(), begin('a'); second.pipe('b', b'new')\n" + ending, path)
+    assert members(path) == [["b"]]
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_an_abandoned_archive_becomes_a_copy_if_another_program_has_saved(run, archive, members, top, mode):  # noqa: F811
+    (held := archive(place := f"{top}/all.zip", mode)).pipe("a", b"half")
+    run(BEGIN + "begin('a', 'b').close()", place)
+    with pytest.warns(RuntimeWarning, match="was saved as"):
+        del held
+    assert members(place) == [["a", "b"], ["a"]]
+    assert archive(place, "r").cat("a") == b"new"
+
+
+def test_an_archive_that_is_collected_in_a_handler_is_kept_beside_the_old_one(run, members, top):  # noqa: F811
+    run(BEGIN + "begin('old').close()\n" + CLEAN["collected in an unrelated handler"], place := f"{top}/all.zip")
+    assert members(place) == [["old"], ["note"]]
+
+
+def test_closing_an_archive_fails_if_another_program_has_added_the_same_member(run, archive, members, top):  # noqa: F811
+    (held := archive(place := f"{top}/all.zip", "a")).pipe("a", b"ours")
+    run(BEGIN + "begin('a').close()", place, "a")
+    with pytest.raises(tenfold.ConflictError):
+        held.close()
+    assert (members(place), archive(place, "r").cat("a")) == ([["a"]], b"new")
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_a_program_that_is_killed_while_it_adds_leaves_the_old_archive(run, members, top, cache):  # noqa: F811
+    program = f"begin('old').close(); held = begin(cache='{cache}'); held.pipe('big', bytes(1 << 20))\n"
+    run(BEGIN + program + "import os; os._exit(1)", place := f"{top}/all.zip", "a")
+    assert members(place) == [["old"]]
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_program_may_go_on_after_a_member_has_failed(archive, members, top, mode, is_closed):  # noqa: F811
+    archive(place := f"{top}/all.zip", "w").close()
+    system = archive(place, mode)
+    for name in "abc" + "d" * is_closed:
+        with contextlib.suppress(KeyError), system.open(name, "w") as file:
+            file.write("x" * 100_000)
+            file.write({"a": "end", "c": "end"}[name])
+    if is_closed:
+        system.close()
+    del system
+    assert members(place) == [["a", "c"]]
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+@pytest.mark.parametrize("cache", ["simplecache::", "filecache::"])
+def test_a_cache_shows_the_archive_that_was_written_through_it(archive, top, cache, mode):  # noqa: F811
+    for name in "ab":
+        (written := archive(f"{top}/all.zip", mode, cache)).pipe(name, b"new")
+        written.close()
+        assert archive(f"{top}/all.zip", "r", cache).cat(name) == b"new"
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_a_new_archive_is_saved_as_soon_as_it_is_dropped(archive, members, top, mode):  # noqa: F811
+    gc.disable()
+    try:
+        archive(place := f"{top}/all.zip", mode).pipe("a", b"new")
+        assert members(place) == [["a"]]
+    finally:
+        gc.enable()
+
+
+def test_an_archive_that_a_handler_has_made_is_saved_when_its_cycle_is_freed(run, members, top):  # noqa: F811
+    program = """
+def fall_back():
+    try:
+        raise KeyError
+    except KeyError:
+        held = begin('a')
+begin('old').close(), gc.disable(), fall_back()
+try:
+    raise OSError
+except OSError:
+    gc.collect()
+import os; os._exit(0)
+"""
+    run(BEGIN + program, place := f"{top}/all.zip")
+    assert members(place) == [["a"]]

@@ -68,11 +68,7 @@ def test_an_archive_that_only_fsspec_holds_is_saved_at_exit_unless_the_program_c
     shared_grid,
     crashes,
     cache,
-    request,
 ):
-    if cache and not crashes:
-        reason = "at exit it cannot be told from one that was abandoned"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     program = "import fsspec, sys; options = {'zip': {'mode': 'w'}, 'tenfold': {'home': sys.argv[1]}}\n"
     program += f"opener = fsspec.open('zip://note::{cache}tenfold://' + sys.argv[2], 'wb', **options)\n"
     program += f"with opener as file: file.write(b'new'); assert not {crashes}"
@@ -250,16 +246,23 @@ def test_an_archive_whose_cached_member_fails_halfway_is_not_saved(fs, path, zip
     with pytest.raises(KeyError), opener as file:
         file.write(b"half")
         raise KeyError
-    opener.fs.fs.close()
+    with pytest.raises(tenfold.BadInputError, match="not saved"):
+        opener.fs.fs.close()
     assert fs.cat(path) == b"old"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec does not fetch the old content first")
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])
 def test_cached_files_with_a_common_block_are_appended_to(fs, path, shared_grid, cache):  # noqa: F811
     with fsspec.open_files([f"{cache}::tenfold://{path}"], "ab", tenfold={"home": str(shared_grid.home)}) as files:
         files[0].write(b"+")
     assert fs.cat(path) == b"old+"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_cached_files_with_a_common_block_are_edited(fs, path, shared_grid, cache):  # noqa: F811
+    with fsspec.open_files([f"{cache}::tenfold://{path}"], "r+b", tenfold={"home": str(shared_grid.home)}) as files:
+        files[0].write(b"O")
+    assert fs.cat(path) == b"Old"
 
 
 @pytest.mark.parametrize("cache", ["simplecache", "filecache"])
@@ -307,6 +310,15 @@ def test_cached_files_with_a_common_block_are_never_sent_in_part(fs, path, share
 @pytest.fixture(params=["simplecache", "filecache"])
 def cached(request, fs):  # noqa: F811
     return fsspec.filesystem(request.param, fs=fs, skip_instance_cache=True)
+
+
+def test_appending_behind_a_cache_keeps_what_others_have_appended(fs, cached, path):  # noqa: F811
+    assert cached.cat(path) == b"old"
+    fs.grid.open(path).append(b" theirs")
+    with cached.open(path, "a") as file:
+        cached.cat(path)
+        file.write(" ours")
+    assert fs.cat(path) == cached.cat(path) == b"old theirs ours"
 
 
 @pytest.mark.parametrize("mode", ["wt", "wb"])

@@ -205,13 +205,15 @@ class Replacement(io.BufferedIOBase):
         """fsspec, pandas and text wrappers close a file in the same way whether or not their work failed."""
         if self.closed:
             return
-        failure = sys.exception()
-        if failure and is_new_failure(failure, self._earlier_exception):
+        if failure := self._new_failure():
             self.discard()
             refuse_to_save(failure)
         super().close()
         if self._autocommit or self._failure:
             self.commit()
+
+    def _new_failure(self) -> BaseException | None:
+        return sys.exception() if is_new_failure(sys.exception(), self._earlier_exception) else None
 
 
 def close_after(failure: BaseException | None, close: Callable[[], object]) -> None:

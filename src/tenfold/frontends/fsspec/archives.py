@@ -6,12 +6,20 @@ the archive for a `zip://name::tenfold://...` address by itself and nothing says
 
 import functools
 import io
+import sys
+import threading
+from contextlib import suppress
+from types import FrameType
 from typing import IO, Any
 
 from fsspec.core import OpenFile
 from fsspec.implementations.zip import ZipFileSystem
 
-from tenfold.frontends.fsspec.caches import leads_to_grid
+from tenfold.frontends.fsspec.archive_files import ArchiveFile
+from tenfold.frontends.fsspec.caches import bypass, leads_to_grid
+from tenfold.frontends.streams import is_new_failure
+
+_savers: list[threading.Thread] = []
 
 
 class Member(io.BufferedIOBase):
@@ -19,6 +27,7 @@ class Member(io.BufferedIOBase):
 
     def __init__(self, file: IO[bytes], archive: ZipFileSystem) -> None:
         self._file, self.archive = file, archive
+        self._earlier, self._is_dropped = sys.exception(), False
 
     def writable(self) -> bool:
         return True
@@ -27,15 +36,33 @@ class Member(io.BufferedIOBase):
         return self._file.write(data)
 
     def close(self) -> None:
-        try:
-            super().close()
-            self._file.close()
-        finally:
-            self.archive = None
+        """As `Replacement`'s, but one that is only collected is added, as on any file system."""
+        if self._end(None if self._is_dropped else sys.exception()):
+            raise  # With no variable for it, whose cycle would put off the archive's collection.
+
+    def _end(self, failure: BaseException | None) -> bool:
+        """Whether it was left out."""
+        archive, self.archive = self.archive, None
+        super().close()
+        self._file.close()
+        if archive is None or not (isinstance(archive.fo, ArchiveFile) and is_new_failure(failure, self._earlier)):
+            return False
+        archive.fo.take_back(archive.zip)
+        return True
+
+    def _dealloc_warn(self, _: object = None) -> None:
+        self._is_dropped = True
+
+    def __del__(self) -> None:
+        self._dealloc_warn()
+        self.close()
+
+    def __exit__(self, kind: object, failure: BaseException | None, traceback: object) -> None:
+        self._end(failure)
 
 
 def adapt_archives() -> None:
-    plain_open, plain_close = ZipFileSystem._open, ZipFileSystem.close
+    plain_open, plain_close, plain_collect = ZipFileSystem._open, ZipFileSystem.close, ZipFileSystem.__del__
 
     def open_member(archive: ZipFileSystem, *arguments: Any, **options: Any) -> Any:
         file = plain_open(archive, *arguments, **options)
@@ -47,8 +74,55 @@ def adapt_archives() -> None:
         plain_close(archive)
         if is_on_grid(archive):
             archive.of.close()
+            if isinstance(archive.fo, ArchiveFile):
+                archive.fo.check_saved()
 
-    ZipFileSystem._open, ZipFileSystem.close = open_member, close
+    def collect(archive: ZipFileSystem) -> None:
+        if is_on_grid(archive) and isinstance(archive.fo, ArchiveFile):
+            finish_late(archive)
+        else:
+            plain_collect(archive)
+
+    ZipFileSystem._open, ZipFileSystem.close, ZipFileSystem.__del__ = open_member, close, collect
+
+
+def open_for(caller: FrameType, opener: OpenFile) -> io.BufferedIOBase | None:
+    """The file for an archive, if it is one that is entering the opener.
+
+    Only the frame shows that. A program's first archive is already being made when fsspec imports this package.
+    """
+    if caller.f_code is not ZipFileSystem.__init__.__code__ or opener.compression:
+        return None
+    mode = caller.f_locals["mode"]
+    if (mode, opener.mode) not in (("w", "wb"), ("a", "r+b")) or not (way := bypass(opener.fs, opener.path)):
+        return None
+    wait_for_late_saves()
+    file: ArchiveFile = way.system.open_archive(way.path, mode == "a", way.drop_copies)
+    file.belong_to(opener)
+    return file
+
+
+def finish_late(archive: ZipFileSystem) -> None:
+    """For an archive that the program has not closed."""
+    if not isinstance(file := archive.fo, ArchiveFile):
+        archive.close()
+    elif not file.closed:
+        archive.zip.close()
+        save = file.end_late()
+        archive.of.fobjects.clear()
+        if file.is_on_own_loop():  # The garbage collector runs on any thread.
+            (saver := threading.Thread(target=save, daemon=False)).start()
+            _savers.append(saver)
+        else:
+            save()
+
+
+def wait_for_late_saves() -> None:
+    for saver in list(_savers):
+        if saver is not threading.current_thread():
+            saver.join()
+            with suppress(ValueError):
+                _savers.remove(saver)
 
 
 def is_on_grid(archive: Any) -> bool:

@@ -1,13 +1,20 @@
 """fsspec's caches in front of the grid. They collect a new content in a local file, and send it however that ends."""
 
 import functools
+import os
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 from fsspec.core import OpenFiles
-from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
+from fsspec.implementations.cached import (
+    CachingFileSystem,
+    LocalTempFile,
+    SimpleCacheFileSystem,
+    WholeFileCacheFileSystem,
+)
+from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.spec import AbstractFileSystem
 
 from tenfold.frontends.streams import close_after, is_new_failure, refuse_to_save
@@ -29,13 +36,44 @@ def leads_to_grid(system: Any) -> bool:
     return grid_behind(system) is not None
 
 
+class Bypass(NamedTuple):
+    """The way to a file past the caches in front of it."""
+
+    system: Any
+    path: str
+    copies: list[str]
+
+    def drop_copies(self) -> None:
+        for copy in self.copies:
+            with suppress(FileNotFoundError):
+                os.remove(copy)
+
+
+def bypass(system: Any, path: str) -> Bypass | None:
+    """None in a transaction, and if a layer is of a kind that might do more than pass the bytes on."""
+    copies: list[str] = []
+    for layer in layers(system):
+        if layer._intrans:
+            break
+        path = layer._strip_protocol(path)
+        if layer.protocol == "tenfold":
+            return Bypass(layer, path, copies)
+        if type(layer) is DirFileSystem:
+            path = layer._join(path)
+        elif isinstance(layer, WholeFileCacheFileSystem):
+            copies.append(os.path.join(layer.storage[-1], layer._mapper(path)))
+        elif type(layer) is not CachingFileSystem:
+            break
+    return None
+
+
 def is_cached_replacement(file: Any) -> bool:
     return isinstance(file, LocalTempFile) and file.mode[0] in "wx" and leads_to_grid(file.fs)
 
 
 def adapt_caches() -> None:
     plain_start, plain_close, plain_exit = LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.__exit__
-    plain_exit_all, plain_get = OpenFiles.__exit__, CachingFileSystem.get
+    plain_enter_all, plain_exit_all, plain_get = OpenFiles.__enter__, OpenFiles.__exit__, CachingFileSystem.get
 
     def start(file: LocalTempFile, *arguments: Any, **options: Any) -> None:
         plain_start(file, *arguments, **options)
@@ -60,8 +98,17 @@ def adapt_caches() -> None:
             close_after(raised[1], file.close)
         plain_exit(file, *raised)
 
+    def enter_all(openers: OpenFiles) -> Any:
+        """A cache would replace the files in mode `a`, and send nothing in mode `r+`."""
+        return [opener.__enter__() for opener in openers] if _edit_grid(openers) else plain_enter_all(openers)
+
     def leave_all(openers: OpenFiles, *raised: Any) -> None:
         """A cache sends these files before it closes them."""
+        if _edit_grid(openers):
+            with ExitStack() as closing:
+                for opener in openers:
+                    closing.callback(opener.__exit__, *raised)
+            return
         with ExitStack() as discarding:  # Each raises the failure again, so none is sent.
             for file in openers.files:
                 if raised and is_spoiled(file, raised[1]):
@@ -78,4 +125,24 @@ def adapt_caches() -> None:
         return cache.fs.get(*arguments, **options)
 
     LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.__exit__ = start, close, leave
-    OpenFiles.__exit__, CachingFileSystem.get = leave_all, get
+    OpenFiles.__enter__, OpenFiles.__exit__, CachingFileSystem.get = enter_all, leave_all, get
+    for kind in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
+        kind._open = _appending_past_cache(kind._open)
+
+
+def _edit_grid(openers: OpenFiles) -> bool:
+    return leads_to_grid(openers.fs) and ("a" in openers.mode or {"r", "+"} <= set(openers.mode))
+
+
+def _appending_past_cache(plain_open: Callable[..., Any]) -> Callable[..., Any]:
+    """A cache would add to its copy, which may be old, and send that in place of what others have appended."""
+
+    @functools.wraps(plain_open)
+    def open_file(cache: CachingFileSystem, path: str, mode: str = "rb", **options: Any) -> Any:
+        if "a" not in mode or not (way := bypass(cache, path)):
+            return plain_open(cache, path, mode, **options)
+        file = way.system._open(way.path, mode)
+        file.after_flush = way.drop_copies
+        return file
+
+    return open_file

@@ -11,14 +11,14 @@ from weakref import WeakSet, WeakValueDictionary
 
 from fsspec.core import OpenFile
 
-from tenfold.frontends.fsspec.archives import Member, is_on_grid
+from tenfold.frontends.fsspec.archives import Member, finish_late, is_on_grid, wait_for_late_saves
 from tenfold.frontends.fsspec.caches import grid_behind
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import Replacement
 
 _open_streams: WeakSet[io.BufferedIOBase] = WeakSet()
 _openers: WeakValueDictionary[int, OpenFile] = WeakValueDictionary()
-"""Those for writing. Any may be an archive's, and behind a cache it has no stream of ours."""
+"""Those for writing. Any may be an archive's."""
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_open_streams.clear)
     os.register_at_fork(after_in_child=_openers.clear)
@@ -37,12 +37,12 @@ def note_opener(opener: OpenFile) -> None:
 
 
 def finish_archives_at(opener: OpenFile) -> None:
-    """An unfinished archive has no index, so one that adds to the same file would begin again without its members."""
+    """One that adds to a file must come after the members that this program has already written for it."""
     place = (grid_behind(opener.fs), opener.path)
     if earlier := [other for other in _busy_openers() if (grid_behind(other.fs), other.path) == place]:
         for archive in filter(is_on_grid, gc.get_objects()):
             if archive.of in earlier:
-                archive.close()
+                finish_late(archive)
 
 
 def _busy_openers() -> list[OpenFile]:
@@ -59,6 +59,7 @@ def _close_all() -> None:
 
     Archives, text wrappers and then compressors come first, since they write their last bytes to other streams.
     """
+    wait_for_late_saves()
     writing = [stream for stream in _open_streams if not stream.closed and stream.writable()]
     with ExitStack() as closing:  # One that fails does not keep the others from being saved.
         for stream in sorted(_open_streams, key=lambda stream: isinstance(stream, Compressing)):
@@ -68,10 +69,21 @@ def _close_all() -> None:
                 closing.callback(wrapper.close)
         objects = gc.get_objects() if writing else []
         for archive in filter(_is_due, objects):
-            closing.callback(archive.close)
-        for member in objects:  # An open one would keep its archive from being finished.
-            if type(member) is Member and not member.closed and member.archive.mode == "a":
-                closing.callback(member.close)
+            closing.callback(finish_late, archive)
+        for member in filter(_is_being_added, objects):  # An open one would keep its archive from being finished.
+            closing.callback(member.close)
+        for text in objects:
+            if issubclass(type(text), io.TextIOWrapper) and _is_being_added(_buffer_of(text)):
+                closing.callback(text.close)
+
+
+def _is_being_added(member: Any) -> bool:
+    return type(member) is Member and not member.closed and member.archive.mode == "a"
+
+
+def _buffer_of(text: io.TextIOWrapper) -> object:
+    """Whatever a subclass does, and also if it is detached."""
+    return vars(io.TextIOWrapper)["buffer"].__get__(text)
 
 
 def _saves_in_place(stream: io.BufferedIOBase) -> bool:
@@ -82,9 +94,9 @@ def _is_due(archive: Any) -> bool:
     """Whether this is an archive that fsspec would finish later, when nothing can be saved any more.
 
     A program that writes to `zip://name::tenfold://...` has no archive to close. One that has crashed keeps the old
-    file, unless it was adding to that in place, which is unreadable until it is finished.
+    file, unless it was only adding members to that.
     """
-    if not is_on_grid(archive):
+    if not (is_on_grid(archive) and is_ours(archive.fo)):
         return False
     has_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")  # At a prompt, an error ends nothing.
-    return (archive.mode == "a" and is_ours(archive.fo)) or not has_crashed
+    return archive.mode == "a" or not has_crashed

@@ -36,6 +36,7 @@ from tenfold.format.caps import Cap
 from tenfold.frontends.fsspec import getting, moving, patterns
 from tenfold.frontends.fsspec.adapting import adapt_classes, close_through_compressors
 from tenfold.frontends.fsspec.addresses import check_apart, place_of
+from tenfold.frontends.fsspec.archive_files import Addition, ArchiveFile
 from tenfold.frontends.fsspec.closing import closed_at_exit
 from tenfold.frontends.fsspec.connections import shared_grid
 from tenfold.frontends.fsspec.files import CachedReader, VersionReader
@@ -380,6 +381,11 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
             return super().open(path, mode, *arguments, **options)
         text = {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
         return Text(super().open(path, mode.replace("t", "") + "b", *arguments, **options), **text)
+
+    def open_archive(self, path: str, adds: bool, after_save: Callable[[], None]) -> ArchiveFile:
+        put = functools.partial(sync, self.loop, self._pipe_file, path)
+        closed_at_exit(file := (Addition if adds else ArchiveFile)(self._blocking_at(path), put, after_save))
+        return file
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         place = self._blocking_at(path)

@@ -41,9 +41,15 @@ def open_stream(place: GridPath, mode: str, autocommit: bool, save: Callable[[Da
 class _Flushing(io.BufferedIOBase):
     """`io`'s buffers do not pass `flush` on, and after a failed write they may have nothing left to offer."""
 
+    after_flush: Callable[[], None] | None = None
+
     def flush(self) -> None:
-        super().flush()
-        self.raw.flush()  # type: ignore[attr-defined]
+        try:
+            super().flush()
+            self.raw.flush()  # type: ignore[attr-defined]
+        finally:
+            if self.after_flush:
+                self.after_flush()
 
 
 class _Appender(_Flushing, io.BufferedWriter):
