@@ -3,6 +3,10 @@
 import json
 from functools import partial
 
+import pytest
+
+import tenfold
+from tenfold.client.directory.entry import Kind
 from tenfold.client.write import once, placing
 from tenfold.format import conflicts
 from tenfold.format.extents import Extent, Layout
@@ -82,3 +86,19 @@ def test_a_header_has_room_for_every_section_at_its_longest():
         Tag.OVERDRAFT: bytes(1),
     }
     assert unpack(pack(longest)) == longest
+
+
+async def test_counts_pass_to_a_file_that_replaces_one_whose_unsharing_has_stopped(shared_grid):
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        ledger, new = [await (root / name).create(b"-") for name in ("ledger", "new")]
+        await ledger.append(b"a", once="till:1")
+        holder = grid.directory(root.root)
+        fresh = holder.new_entry("", Kind.FILE).cap
+        await holder.edit(lambda rows: rows.swap("ledger", lambda entry: entry.but(next_cap=fresh)))
+        with pytest.raises(tenfold.ConflictError):
+            await (root / "new").rename(root / "ledger", if_version="0" * 16)
+        await (root / "new").rename(root / "ledger")
+        assert (await new.append(b"a", once="till:1")).repeated
+        with pytest.raises(tenfold.NotFoundError):
+            await ledger.read()

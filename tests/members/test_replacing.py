@@ -1,6 +1,7 @@
 """What `tenfold mv -f` replaces goes to the trash."""
 
 import asyncio
+import itertools
 import os
 from contextlib import nullcontext
 
@@ -271,3 +272,23 @@ async def test_so_is_a_save_to_a_file_that_a_link_replaces():
 async def kept(home):
     items = (await Walk(home.session()).through([Place.of(home.top)])).items
     return {await home.shown(item.entry.cap) for item in items if not item.inside}
+
+
+@pytest.mark.parametrize("source", ["new", "d/new"])
+@pytest.mark.parametrize("is_resumed", [False, True])
+async def test_a_save_to_a_file_whose_unsharing_has_stopped_is_kept_too(source, is_resumed):
+    for begun in itertools.count(4, 5):
+        for steps in itertools.count(0, 3):
+            home = await Household.make("mkdir d", "put old text", f"put {source} other", seed=steps)
+            async with home.asleep("unshare old", begun) as unsharing:
+                if not unsharing.slept:
+                    return
+                async with home.asleep(f"force {source} old", steps) as move:
+                    is_old = (await home.files())["old"] == "text"
+                    await home.do(*["put old later"] * is_old)
+                    await move.advance(steps % 4 * 5)
+                    await unsharing.advance(1000 * is_resumed)
+                unsharing.dies_after(0)
+            if not is_old:
+                break
+            assert {"later", "other"} <= await kept(home)

@@ -47,10 +47,15 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "", c
 
     If the trash has a copy of the version with the number `copied`, any later one is kept too.
     """
-    if not (old.kind is heir.kind is Kind.FILE and old.counted and heir.counted) or old.next_cap:
+    if not (old.kind is heir.kind is Kind.FILE and old.counted and heir.counted):
         return Handover(heir, old, old, False)
     # A file with another name lives on, and its own cap stays with it.
     ends = not old.names_same(heir) and not await has_other_names(rows.session, old)
+    if old.next_cap:  # Its caps are being taken back, so they lead to no heir.
+        if not ends:
+            return Handover(heir, old, old, False)
+        sequence = await _take_leave(rows.session, old.write_cap, heir, if_version)
+        return Handover(heir, old, old.but(replaced_at=(copied or sequence,)), True)
     if (
         not (ends or old.names_same(heir) or old.cap in rows.session.chores.settling)
         and await Register(rows.session, old).unconfirmed()

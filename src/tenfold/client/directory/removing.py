@@ -27,6 +27,7 @@ from tenfold.errors import BygoneError, ConflictError, NotFoundError, RefusedErr
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
+from tenfold.format.sections import Tag
 
 BATCH_ENTRIES = 256
 PASSES = 4
@@ -34,6 +35,11 @@ PASSES = 4
 
 Before = Callable[[Draft], Awaitable[None]] | None
 """What is done with the last version of a file, in the save that deletes it."""
+Rescuer = Callable[[Entry], Before]
+
+
+class _Closed(Exception):
+    """An unsharing has just moved the file's content to its copy."""
 
 
 def lease_cap(cap: WriteCap) -> WriteCap:
@@ -78,13 +84,18 @@ class Removal:
         self._freed: set[Entry] = set()
 
     async def free(
-        self, row: Entry, above: frozenset[Cap] = frozenset(), before: Before = None, *, unless_last: bool = False
+        self,
+        row: Entry,
+        above: frozenset[Cap] = frozenset(),
+        rescuer: Rescuer = lambda _: None,
+        *,
+        unless_last: bool = False,
     ) -> None:
         """Deletes the pointers of a discarded row, and its file unless that has another name.
 
         That name may be where an unfinished move took this one. The pointers then stay, as strays of the file.
         """
-        cap = row.write_cap
+        cap, before = row.write_cap, rescuer(row)
         if row in self._freed or cap in above:
             return
         register = Register(self._session, row) if row.register else None
@@ -95,9 +106,14 @@ class Removal:
         else:
             for old in row.pointers:
                 await self.delete_file(old.write_cap(), missing_ok=True)
-        if await is_superseded(self._session, row):
-            await self.free(row.superseded(), above)
+        if is_closed := await is_superseded(self._session, row):
+            await self._free_copy(row, above, rescuer)
         if not register or await register.remove(unless_last=unless_last) or await self._leaves_a_ring(row):
+            if before and row.next_cap and not is_closed:  # Until it is deleted, an unsharing may yet close it.
+                try:
+                    await self._delete(cap, missing_ok=True, before=partial(_unless_closed, before))
+                except _Closed:
+                    await self._free_copy(row, above, rescuer)
             if row.next_cap:  # It has no entries of its own, only copies of those that are about to be freed.
                 await self._delete(row.next_cap, missing_ok=True)
             if row.next_cap and register:
@@ -183,6 +199,10 @@ class Removal:
                 await self._free_each(freed, above)
         raise NotEmptyError(f"{name} is not empty")
 
+    async def _free_copy(self, row: Entry, above: frozenset[Cap], rescuer: Rescuer) -> None:
+        """The copy's versions have numbers of their own, so all of them pass for later than a replaced file's."""
+        await self.free(row.superseded().but(replaced_at=(1,) if any(row.replaced_at[:1]) else ()), above, rescuer)
+
     async def _keep_strays(self, row: Entry) -> None:
         strays = [Entry.for_cap(cap.index.hex(), cap) for cap in row.pointers]
 
@@ -217,6 +237,12 @@ class Removal:
         with suppress(*[NotFoundError] * missing_ok):
             await self._session.file(cap).delete(missing_ok=missing_ok, itself=missing_ok, before=before)
         self._session.chores.progress += 1
+
+
+async def _unless_closed(before: Callable[[Draft], Awaitable[None]], draft: Draft) -> None:
+    if draft.snapshot and draft.snapshot.header.section(Tag.SUCCESSOR):
+        raise _Closed
+    await before(draft)
 
 
 async def settle(closed: list[Entry], rows: Rows) -> None:

@@ -31,7 +31,7 @@ from tenfold.client.directory.filing import dropped, file_and_drop, file_rows
 from tenfold.client.directory.mending import mended, needs_mending
 from tenfold.client.directory.overdraft import Sections
 from tenfold.client.directory.register import LastName
-from tenfold.client.directory.removing import Removal, given_up
+from tenfold.client.directory.removing import Before, Removal, given_up
 from tenfold.client.directory.rescuing import Rescue
 from tenfold.client.directory.rows import (
     HOLD_S,
@@ -427,9 +427,7 @@ class Upkeep:
         try:
             if row.turning:  # A replaced file stays until no pointer leads to it.
                 await self._take_over_pointing(row)
-            rescue = Rescue(self, row.name, row.replaced_at[0]) if row.replaced_at else None
-            before = partial(rescue.before_deleting, row.write_cap) if rescue else None
-            free = partial(Removal(self.session).free, row, frozenset([self.cap]), before)
+            free = partial(Removal(self.session).free, row, frozenset([self.cap]), self._rescuer)
             other_is_gone = self._chores.moved_out.pop(row.name, None)
             try:
                 await free(unless_last=bool(other_is_gone))
@@ -441,6 +439,10 @@ class Upkeep:
             self._chores.start(self.cap, row.name, partial(self._retry, row))
             raise
         self.later(row.name, lambda _: None)
+
+    def _rescuer(self, row: Entry) -> Before:
+        rescue = Rescue(self, row.name, row.replaced_at[0]) if row.replaced_at else None
+        return partial(rescue.before_deleting, row.write_cap) if rescue else None
 
     async def _retry(self, row: Entry) -> None:
         if await self._chores.pause(self.cap, RETRY_S):
