@@ -167,3 +167,20 @@ async def test_a_file_that_is_made_under_a_fresh_key_meanwhile_keeps_its_cap():
     first = ["mkdir d/a/b", "put d/f text", "alias f d/f", "ln f: outside"]
     async for home, error, cap in at_each_step(first, "unshare d", make):
         assert not error and (not cap or await home.shown(cap) == "text")
+
+
+@pytest.mark.parametrize("name", ["d", "d/note"])
+@pytest.mark.parametrize("room", [100_000, 10**7])
+async def test_an_edit_through_the_cap_after_a_save_that_died_outlasts_the_unsharing(name, room):
+    first = ["mkdir d", "fill d/note 500000", "alias cap d/note", "put d/tmp new"]
+    async for home in cut_off(first, "mv-f d/tmp d/note"):
+        grid = home.session()
+        await grid.file(await grid.aliases.get("cap")).edit(lambda draft: draft.write(draft.size, b"+"))
+        if await (grid.path(home.top.read_cap()) / "d/tmp").find():
+            continue
+        home.world.quotas["ann"] = home.world.used_bytes("ann") + room
+        error = await home.run(f"unshare {name}")
+        assert not error or room < 500_000
+        home.world.quotas["ann"] = 10**8
+        await home.do(f"unshare {name}")
+        assert "+" in {text[-1] for text in (await home.files()).values()}

@@ -224,6 +224,9 @@ class Unsharing:
         times: tuple[Stat, Stat] | None = None
         try:
             names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
+            for holder, old in names:  # A replaced file may have edits that are kept only as it becomes a pointer.
+                if old.turning and (failure := await asyncio.shield(holder.point(old))):
+                    raise failure
             former = [*former, *names[0].entry.caps]
             await self._links.expect(former, new)
             with self._session.trash.sparing(entry.write_cap):
