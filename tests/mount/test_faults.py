@@ -1,8 +1,12 @@
 """A save that fails is an error to the program, and never forgotten."""
 
+import contextlib
+import ctypes
 import errno
+import mmap
 import os
 import random
+import resource
 import signal
 import subprocess
 import time
@@ -15,6 +19,8 @@ from tests.live_grid import LiveGrid, wait_for
 from tests.mount.mounting import at_once, needs_fuse, sh
 
 pytestmark = needs_fuse
+
+HALF = 4 << 20
 
 
 @pytest.fixture
@@ -149,3 +155,34 @@ def test_a_revived_file_can_be_locked_again(servers, start_mount):
     servers.cli("revive")
     servers.cli("revive", "-r", "home:")
     assert sh("flock count cat count", start_mount(servers.home, "home:").path) == "1"
+
+
+@pytest.fixture
+def crowded(here, root):
+    """A file of which only the first half fits in the mount's scratch file."""
+    stored = (root / "file").create(bytes(2 * HALF))
+    resource.prlimit(here.process.pid, resource.RLIMIT_FSIZE, (HALF, resource.RLIM_INFINITY))
+    return stored
+
+
+def test_a_mapping_that_outgrows_the_scratch_file_fails_its_sync_and_saves_no_part(here, crowded):
+    file = open(here / "file", "r+b", buffering=0)  # noqa: SIM115
+    with contextlib.suppress(OSError), file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[:] = b"x" * len(mapping)
+        with pytest.raises(OSError, match=os.strerror(errno.EFBIG)):
+            mapping.flush()
+        resource.prlimit(here.process.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+        with pytest.raises(OSError, match=os.strerror(errno.EFBIG)):
+            os.fsync(file.fileno())
+    assert crowded.read() == (here / "file").read_bytes() == bytes(2 * HALF)
+
+
+def test_and_the_mount_reports_the_loss_if_its_descriptor_is_closed(here, crowded):
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype, size = ctypes.c_void_p, ctypes.c_size_t(2 * HALF)
+    with open(here / "file", "r+b") as file:
+        address = libc.mmap(None, size, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+    ctypes.memset(address, 1, size)
+    libc.munmap(ctypes.c_void_p(address), size)
+    assert crowded.read() == sh("cat file", here.path).encode() == bytes(2 * HALF)
+    assert here.stop() == 1 and "changes to 'file' are lost" in here.log

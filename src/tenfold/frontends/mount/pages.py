@@ -165,10 +165,10 @@ class Pages:
             async with handle.shared.turn:
                 if mapped and handle.other_nodes:
                     if self._caches_of(handle.view).allows_copies:  # It could undo a write to another copy.
-                        handle.view.failure = os_error(errno.ESTALE)
+                        handle.view.lose(os_error(errno.ESTALE))
                     data = data[: max(0, handle.view.size - (offset or 0))]  # Another may have cut the file short.
                 if data:
-                    handle.view.write(offset, data)
+                    (handle.view.write_back if mapped else handle.view.write)(offset, data)
             return
         start, tried = handle.view.size if offset is None else offset, set[_Claim]()
         caches, claim = self._caches_of(handle.view), _Claim(handle.node, _pages(start, len(data)))

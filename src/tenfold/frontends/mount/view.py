@@ -195,6 +195,19 @@ class View:
         self._changes.write(at, data)
         self._note_change(appended=offset is None)
 
+    def write_back(self, offset: int | None, data: memoryview) -> None:
+        """For a mapping's pages. The kernel never sends them again, and would give a failure to any program."""
+        try:
+            self.write(offset, data)
+        except OSError as error:
+            self.lose(error)
+
+    def lose(self, error: OSError) -> None:
+        """A change that its program takes for made cannot be kept. The others must not be saved without it."""
+        if not self.failure:
+            self.failure = error
+            self._note_change(appended=False)
+
     def truncate(self, size: int) -> None:
         """Even to the size that it has, this is a change, and moves the file's time."""
         self._check_change(size)
