@@ -4,13 +4,16 @@ import fcntl
 import os
 import signal
 import sqlite3
+import sys
 import time
 from contextlib import closing
 
 import pytest
 
+from tenfold.client.directory.names import fold
+from tenfold.frontends.mount.spellings import may_have_two_forms
 from tests.live_grid import wait_for
-from tests.mount.mounting import is_deleted, needs_fuse, sh
+from tests.mount.mounting import at_once, is_deleted, needs_fuse, sh
 
 pytestmark = needs_fuse
 
@@ -64,14 +67,42 @@ def test_rsync_keeps_a_name_that_is_not_in_the_usual_unicode_form(here, there, t
     assert os.listdir(there.path) == [DECOMPOSED] and (there / COMPOSED).read_text() == "x"
 
 
-@pytest.mark.parametrize("script", ["rsync -a {}/ .", "cp -r {}/. .", "tar cC {} . | tar x"])
-def test_two_names_that_differ_only_in_their_form_are_reported(here, tmp_path, script):
+@pytest.mark.parametrize(
+    "forms", [(COMPOSED, DECOMPOSED), ("\u03a9", "\u2126"), ("\u674e", "\uf9e1"), ("K", "\u212a")], ids=ascii
+)
+@pytest.mark.parametrize(
+    "script", ["rsync -a {}/ .", "rsync -a --inplace {}/ .", "cp -r {}/. .", "tar cC {} . | tar x"]
+)
+def test_two_names_that_differ_only_in_their_form_are_reported(here, tmp_path, script, forms):
     (source := tmp_path / "source").mkdir()
-    (source / COMPOSED).write_text("composed")
-    (source / DECOMPOSED).write_text("decomposed")
+    (source / forms[0]).write_text("composed")
+    (source / forms[1]).write_text("decomposed")
     assert "File exists" in sh(f"! ({script.format(source)})", here.path)
     (name,) = os.listdir(here.path)
     assert (here / name).read_text() == (source / name).read_text()
+
+
+def test_the_normal_form_of_every_character_that_has_another_is_watched():
+    changed = [one for one in map(chr, range(sys.maxunicode + 1)) if fold(one) != one]
+    assert changed and all(may_have_two_forms(fold(one)) for one in changed)
+
+
+def test_so_are_two_forms_that_different_threads_write(here):
+    at_once((here / COMPOSED).write_text, "composed")
+    with pytest.raises(FileExistsError):
+        (here / DECOMPOSED).write_text("decomposed")
+    assert (here / COMPOSED).read_text() == "composed"
+
+
+def test_threads_can_fill_a_directory_that_one_of_them_has_opened_by_its_other_form(here, root):
+    (root / DECOMPOSED).mkdir()
+    folder = os.open(here / COMPOSED, os.O_RDONLY)
+    try:
+        os.mkdir("a", dir_fd=folder)
+        at_once(lambda name: os.mkdir(name, dir_fd=folder), "b", "c")
+    finally:
+        os.close(folder)
+    assert sorted(os.listdir(here / COMPOSED)) == ["a", "b", "c"]
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ from tenfold.frontends.mount.channel import process_of
 from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.node import Node
-from tenfold.frontends.mount.spellings import has_two_forms
+from tenfold.frontends.mount.spellings import may_have_two_forms
 
 _FILES, _THREADS = 65_536, 1024
 """How many are remembered."""
@@ -49,7 +49,7 @@ class Doubles:
             self._sighting(caller, step, "").forms.setdefault(step, form)
         if not node:
             return
-        forms |= {node: name} if has_two_forms(name) else {}
+        forms |= {node: name} if may_have_two_forms(name) else {}
         if forms and node.kind is Kind.DIRECTORY:
             self._walks[caller] = forms
             if len(self._walks) > _THREADS:
@@ -64,7 +64,7 @@ class Doubles:
             seen.suspect_at = now() if seen.forms.get(folder, form) != form else seen.suspect_at
 
     def note_made(self, caller: int, folder: Node, name: str) -> None:
-        if has_two_forms(name) or any(has_two_forms(step.entry.name) for step in folder.upwards()):
+        if may_have_two_forms(name) or any(may_have_two_forms(step.entry.name) for step in folder.upwards()):
             self._sighting(caller, folder, name).is_own = True
 
     def check_removal(self, caller: int, folder: Node, name: str) -> None:

@@ -25,7 +25,7 @@ from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.pages import Pages
 from tenfold.frontends.mount.ranges import Lock
 from tenfold.frontends.mount.space import Space
-from tenfold.frontends.mount.spellings import Spellings, has_two_forms
+from tenfold.frontends.mount.spellings import Spellings, may_have_two_forms
 
 _BILLION = 10**9
 
@@ -43,7 +43,7 @@ def _cached_ns(node: Node) -> int:
 
     It must also see in which form each program spells a name.
     """
-    return int(KERNEL_S * _BILLION) if node.kind is Kind.DIRECTORY and not has_two_forms(node.entry.name) else 0
+    return int(KERNEL_S * _BILLION) if node.kind is Kind.DIRECTORY and not may_have_two_forms(node.entry.name) else 0
 
 
 class Operations:
@@ -95,6 +95,7 @@ class Operations:
         if given & kernel.SET_SIZE and given & kernel.SET_HANDLE:
             await self.files.change(self.files.handles[handle_id], size, None)
         elif given & kernel.SET_SIZE:
+            self._spellings.check_change(request.caller, node.parent, node.entry.name)
             handle = await self.files.open(node, os.O_WRONLY, request.caller)
             try:
                 await self.files.change(handle, size, None)
@@ -187,7 +188,7 @@ class Operations:
     async def open(self, request: Request) -> Reply:
         (flags,) = kernel.WORD.unpack_from(request.body)
         node = self._nodes[request.node]
-        if flags & os.O_TRUNC:
+        if flags & (os.O_ACCMODE | os.O_TRUNC):
             self._spellings.check_change(request.caller, node.parent, node.entry.name)
         async with self._companions.looking(node.parent, node.entry.name):
             handle = await self.files.open(node, flags, request.caller)

@@ -2,49 +2,58 @@
 
 A directory has one entry for both forms. A program that copies in a tree with both would overwrite one file with the
 other, or merge two directories, and report success. The kernel does not say what a lookup is for, so this remembers the
-form in which each program last looked a name up, and refuses a change in another form than its earlier changes.
+form in which each thread last looked a name up, and refuses a change in another form than its program's earlier ones.
 """
 
 import errno
-import unicodedata
+import re
 from collections import OrderedDict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tenfold.client.directory.names import fold
 from tenfold.format.caps import Cap
+from tenfold.frontends.mount.channel import process_of
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.node import Node
 
-_NAMES, _THREADS = 16_384, 8
-"""How many are remembered: names, and threads for each."""
+_NAMES, _PROCESSES, _THREADS = 16_384, 8, 64
+"""How many are remembered: names, processes for each, and threads for each of those."""
+_UNSURE = re.compile(r"[^\x00-\x7f]|[K;`]")
+"""Even a name that no normalization changes may be the normal form of another, as K is of the kelvin sign."""
 
 
-def has_two_forms(name: str) -> bool:
-    return not name.isascii() and not name == fold(name) == unicodedata.normalize("NFD", name)
+def may_have_two_forms(name: str) -> bool:
+    return bool(_UNSURE.search(name))
 
 
 @dataclass(slots=True)
 class _Use:
-    looked_up: str
+    latest: str
+    """It also stands for a thread that has looked nothing up, and works in a directory that another has opened."""
+    looked_up: dict[int, str] = field(default_factory=dict)
     changed: str = ""
 
 
 class Spellings:
     def __init__(self) -> None:
         self._uses: OrderedDict[tuple[Cap, str], dict[int, _Use]] = OrderedDict()
-        """By directory and name, and then by the thread."""
+        """By directory and name, and then by the process."""
 
     def note_lookup(self, caller: int, folder: Node, name: str) -> None:
         if use := self._use(caller, folder, name):
-            use.looked_up = name
+            use.looked_up.pop(caller, None)
+            use.latest = use.looked_up[caller] = name
+            if len(use.looked_up) > _THREADS:
+                del use.looked_up[next(iter(use.looked_up))]
 
     def check_change(self, caller: int, folder: Node | None, name: str) -> None:
         """For a change to what has this name, which is also a change under each directory above it."""
         for above in folder.upwards() if folder else ():
             if use := self._use(caller, above, name):
-                if use.changed not in ("", use.looked_up):
+                form = use.looked_up.get(caller, use.latest)
+                if use.changed not in ("", form):
                     raise os_error(errno.EEXIST)
-                use.changed = use.looked_up
+                use.changed = form
             name = above.entry.name
 
     def forget(self, folder: Node, name: str) -> None:
@@ -52,13 +61,14 @@ class Spellings:
         self._uses.pop((folder.cap, fold(name)), None)
 
     def _use(self, caller: int, folder: Node, name: str) -> _Use | None:
-        if not has_two_forms(name):
+        if not may_have_two_forms(name):
             return None
         uses = self._uses.setdefault(place := (folder.cap, fold(name)), {})
         self._uses.move_to_end(place)
         if len(self._uses) > _NAMES:
             self._uses.popitem(last=False)
-        use = uses[caller] = uses.pop(caller, _Use(name))
-        if len(uses) > _THREADS:
+        process = process_of(caller) or caller
+        use = uses[process] = uses.pop(process, _Use(name))
+        if len(uses) > _PROCESSES:
             del uses[next(iter(uses))]
         return use
