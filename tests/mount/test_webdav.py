@@ -201,6 +201,17 @@ def test_a_broken_off_upload_changes_nothing(dav, root, name, framing):
     assert [dav("DELETE", name).status for _ in range(2)] == [409, 204 if name == "old" else 404]
 
 
+def test_the_first_delete_during_an_upload_is_refused(dav, root):
+    """After a pause of the server, rclone's clean-up can come before the end of what it had sent."""
+    stored = (root / "old").create(b"good")
+    connection = dav.begin("PUT", "old", Content_Length=str(128 << 20))
+    connection.send(bytes(64 << 20))  # More than the sockets hold, so it is being read.
+    status = dav("DELETE", "old").status
+    connection.sock.shutdown(socket.SHUT_WR)
+    assert (status, finish(connection).status) == (409, 400)
+    assert (root / "old").cap() == stored.cap
+
+
 @pytest.mark.parametrize(
     ("body", "headers", "status"),
     [

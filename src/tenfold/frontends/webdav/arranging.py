@@ -28,6 +28,8 @@ class Arrangeable(Resource):
         tokens, user = self.environ["wsgidav.ifLockTokenList"], self.environ["wsgidav.user_name"]
         locks = self.provider.lock_manager
         locks.check_write_permission(url=self.get_ref_url(), depth="infinity", token_list=tokens, principal=user)
+        if self.provider.writable:  # Again: after a pause, this request may have overtaken its upload.
+            self.provider.uploads.check_deletable(self.environ)
         self._delete()
         return True
 

@@ -7,6 +7,7 @@ then finds nothing that differs.
 
 rclone also deletes after a PUT that has failed. That would take the old content, which the failure left whole. So the
 first DELETE after a PUT that failed, or whose client hung up, is refused too, however late it comes.
+If this process was paused, that DELETE can also come while the PUT is still being read.
 
 That PUT may have gone to an earlier process, or to none. rclone means to delete only what it has found, so for a while
 after the start, its first DELETE of a file that this process has not shown it is refused as well.
@@ -53,6 +54,8 @@ class Uploads:
         self._scratch = scratch
         self._changed = threading.Condition()
         self._saving: set[Key] = set()
+        self._arriving: dict[int, Key] = {}
+        """By thread, the path of an upload that no DELETE has followed yet. Its client may have given up already."""
         self._unconfirmed: set[Key] = set()
         """The paths whose last upload was not confirmed to its client."""
         self._started_at = time.monotonic()
@@ -62,7 +65,7 @@ class Uploads:
     @contextmanager
     def receive(self, key: Key, environ: WSGIEnvironment) -> Iterator[IO[bytes]]:
         """The request's whole body. No other upload to the same path is saved until the block ends."""
-        with scratch_file(self._scratch) as content:
+        with self._arrival(key), scratch_file(self._scratch) as content:
             try:
                 with translated():
                     self._read(key, environ, content)
@@ -81,12 +84,25 @@ class Uploads:
         with self._changed:
             if key in self._saving:
                 raise failure(HTTPStatus.CONFLICT, "an upload to this file is being saved")
+            if key in self._arriving.values():
+                self._arriving = {thread: other for thread, other in self._arriving.items() if other != key}
+                self._unconfirmed.add(key)
             is_unseen = is_file and self._may_be_earlier_run(environ) and self._shown.isdisjoint({key, key[:-1]})
             if is_unseen:
                 self._shown.add(key)
             if is_unseen or key in self._unconfirmed:
                 self._unconfirmed.discard(key)
                 raise failure(HTTPStatus.CONFLICT, "an upload may have failed to replace this; ask again to delete it")
+
+    @contextmanager
+    def _arrival(self, key: Key) -> Iterator[None]:
+        with self._changed:
+            self._arriving[threading.get_ident()] = key
+        try:
+            yield
+        finally:
+            with self._changed:
+                self._arriving.pop(threading.get_ident(), None)
 
     def _may_be_earlier_run(self, environ: WSGIEnvironment) -> bool:
         return is_rclone(environ) and time.monotonic() - self._started_at < _AFTER_START_S
