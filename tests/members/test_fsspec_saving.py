@@ -1,9 +1,12 @@
 """fsspec saves only on a real `close` or `commit`, and every failure reaches the program."""
 
+import asyncio
 import gc
 import gzip
+import signal
 import subprocess
 import sys
+import threading
 
 import fsspec
 import pandas
@@ -152,3 +155,42 @@ def test_nothing_is_sent_after_a_change_in_place_has_failed(fs, path, monkeypatc
         with pytest.raises(tenfold.UnavailableError):
             step()
     assert file.closed and fs.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("call", ["pipe", "put", "copy", "close"])
+def test_an_interrupted_call_does_not_save_later(fs, top, path, tmp_path, monkeypatch, call):  # noqa: F811
+    waiting, go_on, plain_put = [], asyncio.Event(), GridPath.put
+
+    async def put(place, *arguments, **options):
+        waiting.append(asyncio.current_task())
+        if len(waiting) == 1:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        await go_on.wait()
+        return await plain_put(place, *arguments, **options)
+
+    async def release():
+        go_on.set()
+        await asyncio.wait(waiting)
+
+    def write():
+        with fs.open(path, "wb") as file:
+            file.write(b"abandoned")
+
+    (local := tmp_path / "local").write_bytes(b"abandoned")
+    fs.pipe(source := f"{top}/source", b"abandoned")
+    calls = {
+        "pipe": lambda: fs.pipe(path, b"abandoned"),
+        "put": lambda: fs.put(str(local), path),
+        "copy": lambda: fs.copy(source, path),
+        "close": write,
+    }
+    earlier = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(GridPath, "put", put)
+            calls[call]()
+    finally:
+        signal.signal(signal.SIGUSR1, earlier)
+    fs.pipe(path, b"confirmed")
+    fs.grid.thread.run(release)
+    assert fs.cat(path) == b"confirmed"

@@ -10,13 +10,13 @@ import os
 import re
 import threading
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 from weakref import WeakValueDictionary
 
-from fsspec.asyn import AsyncFileSystem, sync
+from fsspec.asyn import AsyncFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.local import LocalFileSystem
@@ -37,6 +37,7 @@ from tenfold.frontends.fsspec import getting, moving, patterns
 from tenfold.frontends.fsspec.adapting import adapt_classes, close_through_compressors
 from tenfold.frontends.fsspec.addresses import check_apart, place_of
 from tenfold.frontends.fsspec.archive_files import Addition, ArchiveFile
+from tenfold.frontends.fsspec.cancelling import Method, batch, part_of_batch, run_blocking
 from tenfold.frontends.fsspec.closing import closed_at_exit
 from tenfold.frontends.fsspec.connections import shared_grid
 from tenfold.frontends.fsspec.files import CachedReader, VersionReader
@@ -47,10 +48,23 @@ from tenfold.frontends.local import open_output, pour
 from tenfold.frontends.replaced import by_name, info_of
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 
-Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
-
 TYPES = {Kind.FILE: "file", Kind.DIRECTORY: "directory", Kind.SYMLINK: "link"}
 FILES_AT_ONCE = 16
+_CHANGING = [
+    "pipe_file",
+    "pipe",
+    "put_file",
+    "put",
+    "get_file",
+    "get",
+    "cp_file",
+    "copy",
+    "rm_file",
+    "rm",
+    "mkdir",
+    "makedirs",
+    "rmdir",
+]
 
 
 class _Local(AsyncFileSystemWrapper):  # type: ignore[misc]
@@ -65,11 +79,12 @@ def _operation(method: Method) -> Method:
 
     @functools.wraps(method)
     async def call(self: "TenfoldFileSystem", /, *arguments: Any, **options: Any) -> Any:
-        running, loop = method(self, *arguments, **options), self.grid.thread.loop
         try:
-            if asyncio.get_running_loop() is loop:
-                return await running
-            return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(running, loop))
+            with part_of_batch():
+                running, loop = method(self, *arguments, **options), self.grid.thread.loop
+                if asyncio.get_running_loop() is loop:
+                    return await running
+                return await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(running, loop))
         except NotFoundError as error:
             raise NoSuchEntryError(str(error)) from None
 
@@ -89,6 +104,9 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         self._opened: WeakValueDictionary[int, VersionReader] = WeakValueDictionary()
         """By thread. A `threading.local` would not outlast one call from a thread of DuckDB's."""
         super().__init__(**{"batch_size": FILES_AT_ONCE} | options | {"loop": self.grid.thread.loop})
+        for name in _CHANGING:
+            method = getattr(self, f"_{name}")
+            setattr(self, name, functools.wraps(method)(functools.partial(run_blocking, self, method)))
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -283,6 +301,11 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     # ---- Many files. fsspec does the work, from lists that `patterns` has checked. ----
 
+    @batch
+    async def _pipe(self, *arguments: Any, **options: Any) -> Any:
+        return await super()._pipe(*arguments, **options)
+
+    @batch
     async def _copy(
         self,
         path1: Paths,
@@ -299,6 +322,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         missing_ok = on_error == "ignore" if on_error else recursive
         await super()._copy(sources, targets, recursive, "raise", missing_ok=missing_ok, **options)
 
+    @batch
     async def _put(
         self,
         lpath: Paths,
@@ -316,6 +340,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     async def _check_apart(self, targets: list[str], sources: list[str]) -> None:
         await check_apart(self.grid.twin, targets, sources)
 
+    @batch
     async def _get(
         self,
         rpath: Paths,
@@ -349,9 +374,6 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
             raise NotDirectoryError(f"{place} is not a directory")
         await place.remove()
 
-    def rmdir(self, path: str) -> None:
-        sync(self.loop, self._rmdir, path)
-
     @_operation
     async def _rm_file(self, path: str, recursive: bool = False, **_: Any) -> None:
         await (await self._at(path)).remove(recursive=recursive)
@@ -383,7 +405,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         return Text(super().open(path, mode.replace("t", "") + "b", *arguments, **options), **text)
 
     def open_archive(self, path: str, adds: bool, after_save: Callable[[], None]) -> ArchiveFile:
-        put = functools.partial(sync, self.loop, self._pipe_file, path)
+        put = functools.partial(self.pipe_file, path)
         closed_at_exit(file := (Addition if adds else ArchiveFile)(self._blocking_at(path), put, after_save))
         return file
 
@@ -397,7 +419,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 file = self._opened[threading.get_ident()] = VersionReader(self, path, place)
                 return closed_at_exit(file)
             close_through_compressors()
-            save = functools.partial(sync, self.loop, self._pipe_file, path)
+            save = functools.partial(self.pipe_file, path)
             return closed_at_exit(open_stream(place, mode, autocommit, save))
         except NotFoundError as error:
             raise NoSuchEntryError(str(error)) from None

@@ -1,0 +1,13 @@
+# An interrupted fsspec call overwrote a later save
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** Ctrl-C ended `fs.put`. The program then saved one of its files and read that back. Seconds later the file had the interrupted call's content.
+
+**Cause.** fsspec's `sync` stops waiting, but leaves the coroutine running. Cancelling that alone is not enough, since fsspec starts a task for each file and does not pass a cancellation on.
+
+**Fix.** The blocking methods that change something cancel their task when the caller leaves, as the Python API's do. A call on many files cancels its files' tasks when it ends, which also covers `timeout` and async callers.
+
+**Cost.** An interrupted call on many files can print that a coroutine was never awaited, since fsspec makes them all beforehand.
+
+**Test.** `test_an_interrupted_call_does_not_save_later`.
