@@ -315,5 +315,6 @@ async def test_a_very_deep_tree_takes_steps_in_proportion_to_its_depth():
     grid = MemoryGrid(tree.world, steps=10 * depth)
     await (grid.path(tree.top) / "/".join("x" * depth)).mkdir(parents=True)
     await grid.chores.close()
-    assert await tree.run("rm-r x", steps=10 * depth) == (None, True)
+    reading = depth  # Each directory is read once beforehand, for its hard links.
+    assert await tree.run("rm-r x", steps=reading + 10 * depth) == (None, True)
     assert tree.world.stored == stored

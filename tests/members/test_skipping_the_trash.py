@@ -7,7 +7,7 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.register import Register
-from tests.members.household import Household
+from tests.members.household import Household, cut_off
 
 
 async def one_program(home, *commands):
@@ -143,3 +143,34 @@ async def test_tidying_mends_the_marks_that_an_older_release_left_in_the_trash()
 async def test_so_does_the_last_name_of_a_directory():
     home = await Household.make("mkdir d", "put d/f text", "ln d e", "rm-r d", "rm-r e", "restore e")
     assert await home.files() == {"e/f": "text"}
+
+
+@pytest.mark.parametrize(
+    "command", ["final old", "final old/may/twin", "mv-f old/may/new old/may/twin", "mv-f new old/may/twin"]
+)
+async def test_a_link_whose_end_was_cut_off_makes_no_other_name_spare(command):
+    first = [
+        "mkdir old/may",
+        "mkdir docs",
+        "put docs/f text",
+        "ln docs/f old/may/twin",
+        "put old/may/new x",
+        "put new x",
+    ]
+    async for home in cut_off(first, command):
+        grid, docs = home.session(), home.session().path(home.top.read_cap())
+        if (twin := await (docs / "old/may/twin").find()) and await home.shown(twin.cap) == "text":
+            continue
+        await home.run("rm docs/f", grid)
+        home.world.now_s += 60
+        await home.entries()
+        await home.do("restore docs/f")
+        assert (await home.files())["docs/f"] == "text"
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_two_names_that_are_removed_for_good_at_once_cause_no_warning(seed, caplog):
+    home = await Household.make("mkdir d", "put f text", "ln f d/f", seed=seed)
+    cap = await home.cap("f")
+    await asyncio.gather(home.do("final f"), home.do("final d/f"))
+    assert (await home.shown(cap), caplog.messages) == (None, [])

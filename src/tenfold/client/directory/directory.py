@@ -29,7 +29,7 @@ from tenfold.client.directory.moving import InUse, Kept, Moved, Terms, Trail
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.pointers import hand_over, lasting_cap, may_have_strays, with_strays
-from tenfold.client.directory.register import has_other_names
+from tenfold.client.directory.register import doubt_name, has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
 from tenfold.client.directory.rows import Arrival, Rows, removal_time_us
 from tenfold.client.directory.session import new_token
@@ -356,6 +356,7 @@ class Directory(Upkeep):
                 hold = entry.kind is Kind.FILE and in_use(rest)
                 if not ends and rest.sole_name and (last := self.session.file(rest.write_cap).last_seen):
                     rest = rest.but(replaced_at=(last.sequence,))  # Other devices can go on saving to it.
+                await doubt_name(self.session, rest)
                 await rows.discard(rest, hold=hold)
             return entry, heir
 
@@ -365,7 +366,7 @@ class Directory(Upkeep):
         try:
             if seen and seen.kind is Kind.DIRECTORY and not whole:
                 raise _FoundDirectory(seen)
-            if whole and (tree := seen or await self.get(name)):
+            if recursive and (tree := seen or await self.get(name)):
                 await doubt_names_under(self.session, tree)
             removed, heir = await self.edit(partial(unlink, any_kind=whole), freeing=freeing)
             if heir:

@@ -74,7 +74,7 @@ async def _unless_spare(session: Session, row: Entry) -> Entry | None:
 
 
 async def doubt_names_under(session: Session, top: Entry) -> None:
-    """For a tree that is about to go to the trash. A hard link in it must not make a name that is in use spare."""
+    """For a tree that is about to be removed. A hard link in it must not make a name that is in use spare."""
 
     async def visit(entry: Entry) -> list[Entry]:
         with suppress(TenfoldError):  # What is out of reach must not keep the tree from being removed.

@@ -231,7 +231,8 @@ class MemberTrash:
             if row.state is not State.HELD and (error := await asyncio.shield(Directory(session, holder).give_up(row))):
                 raise error
         found = [one.entry for one in reach.items if one.entry.cap == entry.cap] + [edge.entry for edge in rows]
-        return tokens <= {one.token for one in found if one.counted}
+        missing = tokens - {one.token for one in found if one.counted}
+        return not (missing and missing & await Register(session, entry).unconfirmed())  # They may have gone meanwhile.
 
     async def rows_of(self, entry: Entry) -> list[Edge]:
         """The file's hidden rows, and its names that are not in the trash, as far as the member can reach."""

@@ -39,7 +39,7 @@ from tenfold.client.directory.errors import (
     preparing,
 )
 from tenfold.client.directory.pointers import bring_along, hand_over
-from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, first_register
+from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, doubt_name, first_register
 from tenfold.client.directory.removing import with_pointers_packed
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session, new_token
@@ -118,9 +118,12 @@ async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entr
             raise NotKeptError(old.name)
         copied = terms.kept.sequence
     if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
-        old = await rows.put(entry, replace=terms.replace)
+        if (old := await rows.put(entry, replace=terms.replace)) and not old.names_same(entry):
+            await doubt_name(rows.session, old)
         return Moved(entry, old), old.but(replaced_at=(copied,)) if old and copied else old
     heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name), terms.if_version, copied)
+    if rest and not rest.names_same(entry):
+        await doubt_name(rows.session, rest)
     await rows.set(heir.name, heir)
     return Moved(heir, displaced), rest
 

@@ -21,7 +21,7 @@ from contextlib import suppress
 import msgspec
 
 from tenfold.client.directory.entry import HIDDEN, Entry
-from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError
+from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError, preparing
 from tenfold.client.directory.overdraft import Sections, making
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot
@@ -125,7 +125,7 @@ class Register:
             await self.file.update(confirm)
 
     async def doubt(self) -> None:
-        """The entry is going to the trash."""
+        """The entry is going to the trash, or for good."""
 
         def doubt(raw: bytes) -> bytes:
             if ~self._entry.token not in (tokens := _decode(raw)):
@@ -222,6 +222,13 @@ def first_register(holder: WriteCap, entry: Entry) -> int:
     Servers remember a deleted file, so a directory that has lost its last changes can tell which names had left it.
     """
     return int.from_bytes(tagged_hash("first-register", holder.body + entry.token.to_bytes(8))[:8]) >> 1 or 1
+
+
+async def doubt_name(session: Session, entry: Entry) -> None:
+    """For a name that is about to go. Its token stays until its row is freed, and must make no other name spare."""
+    if entry.register:
+        with suppress(BygoneError, RefusedError, MalformedDirectoryError), preparing():  # Those would never end.
+            await Register(session, entry).doubt()
 
 
 async def has_other_names(session: Session, entry: Entry) -> bool:
