@@ -12,5 +12,8 @@ streamed results, so an open one means a query under way.
 **Still open.** A query can pause for over 2 s between a footer and its rows, while the file changes and another query of the same process reads the new footer.
 Its next calls are then the same as those of the second query's worker on a reused thread, so failing one would fail the other in plain use.
 
+**Tried in vain.** Holding a thread to its unused footer for ever fails that query. But a thread that has only looked at a schema or counted rows has one too.
+On a real grid, 47 of 120 rounds of a query and such a look then failed, each begun after the file's last save. None fails with the limit.
+
 **Tests.** `tests/members/test_fsspec_changing_files.py`: `test_a_query_that_pauses_while_the_file_changes_fails`, and
 `test_a_query_that_pauses_while_another_reads_the_new_footer_fails`, which is expected to fail.
