@@ -11,5 +11,6 @@
 **Cost.** Ten requests from each holder every 10 s, for each file with an unfinished save that cannot be read.
 
 **Not fixed by it.** That schedule itself is still a few seconds late at that commit. Two races of copies, four emptied disks and hung ones come before it, and the eighth fence is up just after the 40 s.
+[The rest of its cause](bug-twins-wait-for-hand-backs.md) was found later.
 
 **Test.** `tests/simulation/test_fences.py`: `test_it_is_fenced_soon_after_a_long_split_has_healed`. A first form, with a split of 400 s, passed without the fix: it ended just before a holder's next turn.

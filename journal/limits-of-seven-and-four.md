@@ -12,6 +12,7 @@ and `test_two_grids.py`.
 | Six of ten show 2, and four are silent | Four died during the save. 2 will stay, and may have been saved | The four have a twin of 2, which a read on their side shows | Returns 2 |
 | Four show 2, and six are silent | 2 was saved | It is only on the four, and one will lose its disk | Returns 2 |
 | Eight holders of a large grid answer, with version 1 | The other servers are down | Six are cut off and replaced, two lie, and the others have saved 2 | Returns 1, but confirms no save |
+| Two copies of a process each send the same append | It was copied just after the program decided on one call | It was copied just before, and each copy decided on its own | Applies both, unless they have `once`. Naming a call earlier only moves that moment |
 | Six sources deny a file, and a seventh shows it | The seventh invented it | Three missed its creation and three lie | A joiner keeps the header |
 | A member says that four holders ignore it, and they answer their fellows | They do | The member wants them deposed | Leaves them until they are revoked |
 

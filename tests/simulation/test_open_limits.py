@@ -10,10 +10,12 @@ from tenfold.protocol.file.reading import Verdict, choose
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.adoption import adopt
 from tenfold.protocol.wire.messages import Announce, Look, Propose, Write
+from tests.history.convergence import CALM_S
 from tests.protocol.test_reading import V2, answers
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
+from tests.simulation.test_heavy_load import spread_out
 from tests.simulation.test_staying import unfinished
 from tests.simulation.test_twins import pair, split
 from tests.simulation.world import simulated
@@ -73,6 +75,21 @@ async def test_what_six_holders_show_does_not_lose_to_a_twin_on_the_other_four(w
     world.calm()
     await asyncio.sleep(30)
     assert shown in (None, await read_afresh(world, cap))
+
+
+@known("the holders that voted get their slots back one at a time, and each move waits for the undecided file")
+@simulated(servers=21, group_bits=0, converges=False)
+async def test_twins_are_decided_within_40_s_of_the_return_of_their_replaced_holders(world):
+    cap, holders, _ = await split(world, 4, higher=False)
+    spread_out(world)
+    for wave in (0, 1, 2, 5, 6, 7), (3, 4, 8, 9):
+        for slot in wave:
+            holders[slot].pause()
+        await asyncio.sleep(20)
+    world.calm()
+    await asyncio.sleep(CALM_S)
+    reader = await world.device(timeout_s=1).open(cap)
+    assert await outcome(reader.read()) in (b"__A", b"__B")
 
 
 @known("holders refuse further versions while the unconfirmed headers nearly fill a message")
