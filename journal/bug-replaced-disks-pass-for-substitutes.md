@@ -12,6 +12,7 @@
 That [lost files](bug-returning-disks-count-as-old.md), and was undone. It had also worked only in the first run on the new folder.
 
 **Weighed in vain.** Sequence numbers do not follow the clock in a later era, so they do not show when it began. A saved file of the era at joining is no sign either, since the last joiners of a real loss find one too.
+Copying only members' writes, and not the refill, would merely put the refusal off. Giving the log up by itself when the room is used would turn a refusal into [unavailable files](bug-no-way-back-to-substitutes.md).
 
 **Why it stays.** A server cannot tell a disk that was replaced from one that failed to mount. Only its volunteer knows, and a refusal is the lesser harm.
 

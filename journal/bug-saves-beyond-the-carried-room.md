@@ -11,10 +11,10 @@
 
 **A wrong guess.** Refusing had been thought to block `revive` for good where the disks are gone. Removing `progress/substitute*` ends the refusals, and `revive` does not need it. The handbook now has that step first.
 
-**Not taken.** Withholding only the acknowledgement would leave a stored version whose header reaches the real disks without its shares.
+**Not enough.** Withholding only the acknowledgement would leave a stored version whose header reaches the real disks without its shares.
 
 **Cost.** A group that has lost seven disks for good has a quarter of its key folders' room until its volunteers act. The refusal also hits [later replacements](bug-replaced-disks-pass-for-substitutes.md), and at first followed [a failed revival](bug-old-shares-take-the-carried-room.md).
 
-**What is left.** If the key folder fails, or another program fills it between a save's admission and its copy, the share stays behind, and `status` says so. `tests/simulation/test_server_limits.py` shows that as an expected failure.
+**What is left.** [A copy that fails after the save was admitted](bug-failed-copy-is-confirmed.md).
 
 **Test.** `tests/simulation/test_carried_shares.py`: `test_any_amount_that_was_confirmed_meanwhile_outlasts_the_return_of_the_disks`. It replaces an expected failure that demanded that the save succeed.

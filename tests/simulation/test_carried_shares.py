@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.admin.groups import STRANDED_ADVICE, SUBSTITUTES_ADVICE, Losses, what_is_full
-from tenfold.errors import RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tests.repair.scripts import head, restored
 from tests.simulation.disk import CAPACITY_BYTES
@@ -36,10 +36,16 @@ def limit_room(world, size):
     world.patches.enter_context(swap("server.membership.carrier.DISK_PART", CAPACITY_BYTES // max(size, 1))())
 
 
-def leave_room(world, size):
+def lose_room(world, size):
     """The same, as if the rest went just after each save had been admitted."""
     world.patches.enter_context(swap("server.membership.carrier.Carrier.admit", nothing)())
     limit_room(world, size)
+
+
+def leave_room(world, size):
+    """The same, and saves are confirmed although their shares stay behind."""
+    world.patches.enter_context(swap("server.membership.carrier.Carrier._check_carried", nothing)())
+    lose_room(world, size)
 
 
 def carried(server):
@@ -89,6 +95,31 @@ async def test_any_amount_that_was_confirmed_meanwhile_outlasts_the_return_of_th
     assert saved
     for file, wanted in (saved | {new: content}).items():
         assert await unrecorded(world, file, "read") == wanted
+
+
+@pytest.mark.parametrize("size", [200_000, 3_000_000])
+@pytest.mark.parametrize("missing", [8, 10])
+@simulated(converges=False)
+async def test_no_save_is_confirmed_if_the_key_folders_filled_up_under_it(world, missing, size):
+    _, new, content, disks = await saved_meanwhile(world, missing)
+    device = world.device(timeout_s=30)
+    small = await device.run(device.grid.create(b"small"))
+    lose_room(world, 500_000)
+    data = world.random.randbytes(size)
+    assert isinstance(await outcome(device.run(device.grid.create(data))), TenfoldError)
+    assert isinstance(await outcome(device.run(small.append(data))), OutcomeUnknownError)
+    await device.run(small.delete())
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") == content
+
+
+@simulated(converges=False)
+async def test_the_copy_of_the_last_save_stays_if_that_of_the_next_edit_does_not_fit(world):
+    _, new, _, disks = await saved_meanwhile(world, 8)
+    before = {server: carried(server) for server in disks}
+    lose_room(world, 100_000)
+    await unrecorded(world, new, "append", b"?")
+    assert all(before.values()) and {server: carried(server) for server in disks} == before
 
 
 async def give_up(disks):
@@ -196,6 +227,18 @@ async def test_a_refused_revival_leaves_the_room_to_new_files(world):
     await asyncio.sleep(90)
     assert all(len(carried(server)) == 1 for server in disks)
     await world.device().create(b"small")
+
+
+@simulated(converges=False)
+async def test_a_revival_that_only_the_substitutes_refuse_may_yet_take_effect(world):
+    old, _, _, disks = await saved_meanwhile(world, 7)
+    for server in disks:
+        server.key_drive.fill(1_200_000)
+    content = world.random.randbytes(900_000)
+    assert isinstance(await unrecorded(world, old, "revive", content), OutcomeUnknownError)
+    await give_up(disks)
+    await asyncio.sleep(90)
+    assert await unrecorded(world, old, "read") == content
 
 
 @simulated(converges=False)

@@ -74,6 +74,7 @@ async def revived_meanwhile(world, *, logged=True):
     """Only the substitute disks ever hear of it, and its shares stay on them."""
     world.patches.enter_context(swap("server.membership.carrier.DISK_PART", 1 << 60)())
     world.patches.enter_context(swap("server.membership.carrier.Carrier.admit", nothing)())
+    world.patches.enter_context(swap("server.membership.carrier.Carrier._check_carried", nothing)())
     file, _, disks = await unmounted(world)
     survivors = [server for server in world.servers if server not in disks]
     for server in survivors:

@@ -8,7 +8,7 @@ from tenfold.errors import RefusedError, UnavailableError
 from tests.repair.scripts import restored
 from tests.repair.test_leaving import leave, publish, replaced_while_away, stored, until_left
 from tests.simulation.machines import outcome
-from tests.simulation.test_carried_shares import carried, give_up, leave_room, saved_after_two_waves, saved_meanwhile
+from tests.simulation.test_carried_shares import carried, give_up, lose_room, saved_after_two_waves, saved_meanwhile
 from tests.simulation.test_eras import empty, unrecorded
 from tests.simulation.test_long_substitutions import assert_all_read, on_substitutes
 from tests.simulation.test_membership_schedules import stored_everywhere
@@ -26,13 +26,14 @@ async def read_unrecorded(world, file, near):
     return await outcome(device.run(device.grid.file(file.cap).read()))
 
 
-@known("a share whose copy fails after it was admitted is acknowledged, and stays in the substitute folder")
+@known("an edit whose copy fails is not confirmed, but its header reaches the real disks, and its shares do not")
 @simulated(converges=False)
-async def test_a_save_outlasts_the_return_of_eight_disks_if_the_key_folders_filled_up_under_it(world):
-    leave_room(world, 100_000)
+async def test_a_file_outlasts_the_return_of_eight_disks_if_the_key_folders_filled_up_under_an_edit(world):
     _, new, content, disks = await saved_meanwhile(world, 8)
+    lose_room(world, 100_000)
+    await unrecorded(world, new, "append", b"?")
     await put_back(world, disks)
-    assert await unrecorded(world, new, "read") == content
+    assert await unrecorded(world, new, "read") in (content, content + b"?")
 
 
 @known("former holders that have left are not asked back, so no seven reach back")

@@ -22,6 +22,7 @@ from tenfold.peers.diff import difference
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, Copy, FileState
 from tenfold.protocol.wire.message import Message
+from tenfold.protocol.wire.messages import Stored
 from tenfold.server.limits.reserve import reserved_bytes
 from tenfold.server.membership.carried import PREFIX, Carried, Head, runs_of
 from tenfold.server.membership.rollback_guard import RollbackGuard
@@ -49,6 +50,10 @@ _PROMISE_S = 60.0
 
 class _NoRoomError(OSError):
     pass
+
+
+def _no_room() -> Refusal:
+    return Refusal(Reason.DISK_FULL, "there is no room beside this server's keys to keep it for a missing disk")
 
 
 class Carrier:
@@ -97,7 +102,7 @@ class Carrier:
         needed = self._bytes - own_bytes + sum(size for size, _ in self._promised.values()) + share_bytes
         grows = all(entry.chunks < header.chunks for one in own for entry in one.entries[-1:])
         if needed + added_chunks * RECORD_BYTES > limit or (grows and needed > limit // 2):
-            raise Refusal(Reason.DISK_FULL, "there is no room beside this server's keys to keep it for a missing disk")
+            raise _no_room()
         self._promised[index] = max(0, share_bytes - own_bytes), now
 
     def keeping(self, handler: Handler, signed: str) -> Handler:
@@ -112,9 +117,16 @@ class Carrier:
             if self._running and self._guard.logs(index, self._store.head(index)):
                 await self._carry(index)
                 await self._guard.flush()
+                if isinstance(reply, Stored) and reply.acknowledged:
+                    self._check_carried(self._shares.header(getattr(request, signed)))
             return reply
 
         return lambda peer, request: (keep if self._guard.is_logging else handler)(peer, request)
+
+    def _check_carried(self, header: Header) -> None:
+        """The room may have gone since the version was admitted. The log alone is enough for a deletion."""
+        if header.index in self.left_behind and not header.deleted:
+            raise _no_room()
 
     async def take_in(self) -> None:
         """Store the copies that the data folder lacks, if they fit. Call it at a start, before the server answers."""
@@ -202,7 +214,7 @@ class Carrier:
         return True
 
     async def _add_all(self, index: bytes, copies: Sequence[Copy]) -> None:
-        """What they replace goes once they are durable, or if they need its room."""
+        """What they replace goes only once they are durable. The other half of the disk has room for that moment."""
         if last := next(reversed(self._files.get(index, ())), None):
             share_bytes = max(copy.header.chunks for copy in copies) * RECORD_BYTES
             if last.size <= 2 * share_bytes + SLACK_BYTES:
@@ -212,15 +224,16 @@ class Carrier:
         self._files.setdefault(index, []).append(fresh)
         try:
             await self._add_to(fresh, copies)
-        except _NoRoomError:
-            await self._remove(index, keeping=1)
-            await self._add_to(fresh, copies)
+        except OSError:
+            await self._discard(fresh)
+            raise
 
     async def _add_to(self, carried: Carried, copies: Sequence[Copy]) -> None:
         for copy in copies:
             if not carried.has(copy.header.id, copy.share):
                 head = await self._head(carried, copy)
-                if self._bytes + head.size > self._limit_bytes():
+                replaced = sum(one.size for one in self._files[carried.index] if one is not carried)
+                if self._bytes - replaced + head.size > self._limit_bytes():
                     raise _NoRoomError("there is too little room")
                 await carried.append(head, self._records(copy, head.spans))
                 self._bytes += head.size
@@ -244,13 +257,16 @@ class Carrier:
             yield (await self._shares.records(copy, first, count))[0]
 
     async def _remove(self, index: bytes, *, keeping: int) -> None:
-        kept = self._files.get(index, [])
-        while len(kept) > keeping:
-            with suppress(FileNotFoundError):
-                await self._disk.run(partial(self._disk.remove, kept[0].name))
-            self._bytes -= kept.pop(0).size
-        if not kept:
-            self._files.pop(index, None)
+        while len(self._files.get(index, ())) > keeping:
+            await self._discard(self._files[index][0])
+
+    async def _discard(self, carried: Carried) -> None:
+        with suppress(FileNotFoundError):
+            await self._disk.run(partial(self._disk.remove, carried.name))
+        self._bytes -= carried.size
+        self._files[carried.index].remove(carried)
+        if not self._files[carried.index]:
+            del self._files[carried.index]
 
     # ---- In ----
 
