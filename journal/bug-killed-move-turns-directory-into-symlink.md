@@ -12,5 +12,6 @@ Confirming the token before the name is given was ruled out: after a kill in bet
 
 **Cost.** The first look at such a directory reads every directory that the member can reach. If the move is still running, that ends when the move does.
 A name that the search cannot reach, such as one in a colleague's own tree, counts as none, and `rm -r` then takes the files to the trash as if the move had not begun.
+See `bug-mount-misses-second-name.md`.
 
 **Test.** `tests/mount/test_mistaken_names.py`. The tester's script, when it finds no symlink, goes on with its last try, whose move may have finished. It was run with the last unfinished one.

@@ -8,7 +8,9 @@ import pytest
 
 from tenfold.client.directory import moving
 from tenfold.client.directory.register import Register
-from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.errors import BygoneError, TenfoldError, UnavailableError
+from tenfold.frontends.mount.namesakes import Namesakes
+from tests.members.household import Household
 from tests.mount.mounting import at_once, needs_fuse, sh
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 
@@ -141,3 +143,24 @@ def test_removing_the_old_name_spares_the_files_if_the_new_one_is_out_of_reach(h
         photos.rename(elsewhere)
     sh("rm -r live/photos", here.path)
     assert (elsewhere / "picture").open().read() == b"x"
+
+
+@pytest.mark.parametrize("failure", [UnavailableError, BygoneError])
+async def test_a_search_that_too_few_servers_answer_does_not_pass_for_one_that_found_no_name(monkeypatch, failure):
+    async def fail(_):
+        raise failure
+
+    home = await Household.make("mkdir live/photos", "mkdir archive", "alias top .")
+    monkeypatch.setattr(moving, "_drop", cut_off)
+    await home.run("mv live/photos archive/photos")
+    grid, live, entry = home.session(), await home.cap("live"), (await home.entries())["live/photos"]
+    namesakes = Namesakes(grid)
+    with monkeypatch.context() as patch:
+        patch.setattr(grid.file(await home.cap("archive")), "look", fail)
+        if failure is BygoneError:  # That may never end, and must not make the directory above unavailable.
+            assert not await namesakes.has_any(live, entry)
+            return
+        with pytest.raises(UnavailableError):
+            await namesakes.has_any(live, entry)
+    assert await namesakes.has_any(live, entry)
+    await grid.chores.close()

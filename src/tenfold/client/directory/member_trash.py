@@ -234,11 +234,16 @@ class MemberTrash:
         missing = tokens - {one.token for one in found if one.counted}
         return not (missing and missing & await Register(session, entry).unconfirmed())  # They may have gone meanwhile.
 
-    async def rows_of(self, entry: Entry) -> list[Edge]:
-        """The file's hidden rows, and its names that are not in the trash, as far as the member can reach."""
+    async def row_of(self, entry: Entry, token: int) -> Edge | None:
+        """The file's hidden row or name with this token, if it is within the member's reach and not in the trash."""
         reach = await self._reach()
         edges = [*reach.hidden, *(item.edge for item in reach.items if not item.removed_us)]
-        return [edge for edge in edges if edge.entry.cap == entry.cap and edge.entry.counted]
+        for edge in edges:
+            if (edge.entry.cap, edge.entry.token) == (entry.cap, token) and edge.entry.counted:
+                return edge
+        if reach.outage:
+            raise reach.outage
+        return None
 
     async def doubt_removed(self) -> None:
         """Has no hard link that lies in the trash pass for one that is in use."""
@@ -262,7 +267,7 @@ class MemberTrash:
         aliases: list[Entry] = []
         listed: list[Entry] = []
         reach = _Reach(session, links=True, skipping=TenfoldError)
-        with suppress(TenfoldError):
+        with suppress(TenfoldError), reach.noting_outage():
             if self._list:
                 aliases = (await listing(session, self._aliases_cap)).entries
             reach.aliases = {entry.cap.index for entry in aliases if entry.cap}

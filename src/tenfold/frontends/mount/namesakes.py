@@ -26,6 +26,8 @@ class Namesakes:
         self._grid = grid
         self._seen: OrderedDict[tuple[Cap | None, int], Edge | None] = OrderedDict()
         """For a directory and a token, its row as this mount last saw it. None if a search did not find one."""
+        self._failures: dict[tuple[Cap | None, int], TenfoldError] = {}
+        """Of each last search that could not tell."""
         self._searches: Tasks[tuple[Cap | None, int]] = Tasks()
 
     async def close(self) -> None:
@@ -50,6 +52,8 @@ class Namesakes:
             return False
         self._searches.start(key, self._search(entry, token))
         await self._searches.wait(key)
+        if failure := self._failures.get(key):
+            raise failure
         return await self._is_where_seen(entry, token)
 
     async def _is_where_seen(self, entry: Entry, token: int) -> bool:
@@ -66,15 +70,17 @@ class Namesakes:
         """A move that is still running soon takes its spare token out, which ends the search."""
 
         async def walk() -> None:
-            rows = await self._grid.trash.rows_of(entry)
-            self._note(entry, token, next((edge for edge in rows if edge.entry.token == token), None))
+            self._note(entry, token, await self._grid.trash.row_of(entry, token))
 
         async def watch() -> None:
             while {entry.token, token} <= {*await Register(self._grid, entry).tokens()}:
                 await asyncio.sleep(_POLL_S)
 
-        with suppress(TenfoldError):
+        try:
             await until_one_ends(walk(), watch())
+            self._failures.pop((entry.cap, token), None)
+        except TenfoldError as error:
+            self._failures[entry.cap, token] = error
 
     def _note(self, entry: Entry, token: int, edge: Edge | None) -> None:
         self._seen[entry.cap, token] = edge
