@@ -108,6 +108,9 @@ class MemoryFile:
         self.grid, self.cap, self.last_seen = grid, cap, None
         self._versions, self._own = grid.world.versions, 0
 
+    def own_through(self, seen):
+        return seen.sequence
+
     def is_all_own(self, stat):
         return stat.sequence == self._own
 

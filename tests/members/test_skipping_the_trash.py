@@ -2,10 +2,12 @@
 
 import asyncio
 import itertools
+from functools import partial
 
 import pytest
 
 import tenfold
+from tenfold.client.directory.asides import Aside
 from tenfold.client.directory.register import Register
 from tests.members.household import Household, cut_off
 
@@ -76,6 +78,36 @@ async def test_a_save_by_setting_aside_keeps_the_cap_for_as_long_as_the_new_file
     cap = await home.cap("note")
     await one_program(home, "mv note note~", f"fill note {size}", pause_s, "rm note~")
     assert (await home.trash(), len(await home.shown(cap))) == ([], size)
+
+
+@pytest.mark.parametrize("has_pointer", [False, True], ids=["first save", "later save"])
+@pytest.mark.parametrize("is_late", [False, True], ids=["before the new file", "after it"])
+@pytest.mark.parametrize("editors", ["S", "P", "SP", "PS"])
+async def test_what_another_device_saves_to_a_file_that_is_set_aside_is_kept(
+    shared_grid, monkeypatch, has_pointer, is_late, editors
+):
+    """S is Sam's device, and P is the program that saves."""
+
+    async def edit():
+        for editor in editors:
+            await (sam if editor == "S" else grid).file(cap).append(editor.encode())
+
+    monkeypatch.setattr(Aside, "is_within_a_save", lambda *_: True)
+    async with tenfold.connect(shared_grid.home) as sam:
+        top = sam.path((await sam.create(directory=True)).cap)
+        cap = (await (top / "note").create(b"old")).cap
+        if has_pointer:
+            await (top / "draft").create(b"old")
+            await (top / "draft").rename(top / "note")
+        async with tenfold.connect(shared_grid.home) as grid:
+            root = grid.path(await top.cap())
+            await (root / "note").rename(root / "note~")
+            for step in (edit, partial((root / "note").create, b"new"))[:: -1 if is_late else 1]:
+                await step()
+            await (root / "note~").remove()
+        files = {entry.name: await sam.file(entry.cap).read() for entry in await top.entries()}
+        assert files.pop("note") == await sam.file(cap).read() == b"new"
+    assert [*files.values()] == [b"old" + editors.encode()] * ("S" in editors)
 
 
 async def test_a_final_removal_of_what_was_set_aside_ends_its_cap():

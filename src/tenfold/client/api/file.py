@@ -77,6 +77,14 @@ class File(Reader):
         """Whether every version up to this one, since the file was last empty, was saved through this object."""
         return not stat.size or stat.version == self._finder.all_own.hex()
 
+    def own_through(self, seen: Stat) -> int:
+        """The highest number up to which every version after this one was saved through this object."""
+        if run := self._finder.own_run:
+            first, last = run
+            if first.sequence <= seen.sequence or first.parent.hex() == seen.version:
+                return max(seen.sequence, last.sequence)
+        return seen.sequence
+
     def expect_edit(self) -> None:
         """Prepare in the background for an edit, which then takes one round trip less."""
         self._saver.claim_ahead()

@@ -3,6 +3,8 @@
 vim saves `note` by moving it aside, making a new `note`, and removing the old one. When one program does both the
 move and the removal within the time that a save takes, and its session has given the name to another file, that file
 has replaced the old one. Otherwise, as with `mv` and a later `rm`, the removal is only that.
+
+The program replaces the version that it moved. What another device has saved to that file since is kept.
 """
 
 from collections import OrderedDict
@@ -10,6 +12,7 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 
 from tenfold.client.directory.names import fold
+from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap
 
 _REMEMBERED = 64
@@ -26,6 +29,8 @@ Place = tuple[Hashable, Cap | None, Cap]
 class Aside:
     name: str
     moved_us: int
+    seen: Stat | None
+    """The version that was moved, if the file could be asked."""
     heir: Cap | None = None
     """The file that this session last gave that name."""
 
@@ -40,9 +45,9 @@ class Asides:
     def get(self, place: Place) -> Aside | None:
         return self._asides.get(place)
 
-    def note_move(self, place: Place, name: str, now_us: int) -> None:
+    def note_move(self, place: Place, name: str, now_us: int, seen: Stat | None) -> None:
         self._asides.pop(place, None)
-        self._asides[place] = Aside(fold(name), now_us)
+        self._asides[place] = Aside(fold(name), now_us, seen)
         if len(self._asides) > _REMEMBERED:
             self._asides.popitem(last=False)
 

@@ -12,6 +12,7 @@ from functools import partial
 from typing import NamedTuple
 
 from tenfold.client.directory import moving, nesting
+from tenfold.client.directory.asides import Aside
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import DEFAULT_MODES, MODE_BITS, Entry, Kind, State, check_time
@@ -292,7 +293,8 @@ class Directory(Upkeep):
                 return await moving.Move(self, name, target, new_name).run(terms, trail, freeing)
             moved = await self.edit(lambda rows: moving.move_within(rows, name, new_name, terms), freeing=freeing)
             if moved.entry.kind is Kind.FILE:
-                self._chores.asides.note_move((program, moved.entry.cap, self.cap), name, self._now_ns() // 1000)
+                seen = await self._last_seen(moved.entry)
+                self._chores.asides.note_move((program, moved.entry.cap, self.cap), name, self._now_ns() // 1000, seen)
             await moving.await_pointers(self, moved.entry)
             return moved
 
@@ -346,9 +348,11 @@ class Directory(Upkeep):
                 await moving.stop_closing(self.session, entry)
             await rows.set(entry.name, None)
             rest: Entry | None = entry
-            heir, ends = None if final else await self._heir_of(rows, entry, program), final
-            if heir:
-                heir, entry, rest, ends = await hand_over(rows, entry, heir)
+            aside = self._chores.asides.get((program, entry.cap, self.cap))
+            heir, ends = await self._heir_of(rows, aside) if aside and not final else None, final
+            if aside and heir:
+                known = self.session.file(entry.cap).own_through(aside.seen) if entry.cap and aside.seen else 1
+                heir, entry, rest, ends = await hand_over(rows, entry, heir, copied=known)
                 await rows.set(heir.name, heir := heir.but(mover=0) if heir.turning else heir)
             if rest and not ends and await self._is_worth_keeping(entry):
                 await rows.trash(entry if rest is entry else entry.without_caps())
@@ -423,11 +427,16 @@ class Directory(Upkeep):
         """Whether the entry's file would outlive it. Nothing may be removed from such a directory through this name."""
         return await has_other_names(self.session, entry)
 
-    async def _heir_of(self, rows: Rows, entry: Entry, program: Hashable) -> Entry | None:
-        """The file that has taken this one's place, if its removal ends a save. See `asides.py`."""
-        aside, now_us = self._chores.asides.get((program, entry.cap, self.cap)), self._now_ns() // 1000
-        heir = await rows.get(aside.name) if aside and aside.heir else None
-        if aside and aside.heir and heir and heir.cap == aside.heir:
+    async def _last_seen(self, entry: Entry) -> Stat | None:
+        with suppress(TenfoldError):
+            if entry.counted:
+                return (file := self.session.file(entry.write_cap)).last_seen or await file.stat()
+        return None
+
+    async def _heir_of(self, rows: Rows, aside: Aside) -> Entry | None:
+        """The file that has taken the moved one's place, if its removal ends a save. See `asides.py`."""
+        now_us, heir = self._now_ns() // 1000, await rows.get(aside.name) if aside.heir else None
+        if aside.heir and heir and heir.cap == aside.heir:
             with suppress(NotFoundError):
                 if aside.is_within_a_save(now_us, 0):
                     return heir

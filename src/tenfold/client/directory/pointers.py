@@ -45,7 +45,7 @@ class Unsettled(Exception):
 async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "", copied: int = 0) -> Handover:
     """Has the caps of an entry that is losing its place lead to another. The caller writes the heir's row.
 
-    If the trash has a copy of the version with the number `copied`, any later one is kept too.
+    If the version with the number `copied` is the one that the trash has, or was set aside, any later one is kept.
     """
     if not (old.kind is heir.kind is Kind.FILE and old.counted and heir.counted):
         return Handover(heir, old, old, False)

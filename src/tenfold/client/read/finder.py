@@ -68,6 +68,8 @@ class Finder:
         """The newest version found or saved here."""
         self.all_own = NO_ID
         """The id of the last version saved here, as long as all before it were too."""
+        self.own_run: tuple[Header, Header] | None = None
+        """The first and the last of the latest versions that were saved here with no other between them."""
         self.deletion: Header | None = None
         """The last deletion that was seen to be saved."""
         self.let_down: set[tuple[bytes, bytes]] = set()
@@ -97,6 +99,8 @@ class Finder:
         self.latest = saved
         if saved.header.parent == self.all_own:
             self.all_own = saved.header.id
+        run = self.own_run
+        self.own_run = run[0] if run and run[1].id == saved.header.parent else saved.header, saved.header
         self._note_current(saved, saved.header.version)
 
     def links(self) -> tuple[Link, ...]:
