@@ -219,3 +219,20 @@ import os; os._exit(0)
 """
     run(BEGIN + program, place := f"{top}/all.zip")
     assert members(place) == [["a"]]
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_a_forked_child_that_ends_does_not_spoil_its_parents_archive(run, archive, top, mode):  # noqa: F811
+    program = """
+import os
+held = begin()
+held.pipe('a', bytes(4 << 20))
+waiting, go_on = os.pipe()
+if not os.fork():
+    os.read(waiting, 1)
+    sys.exit()
+held.pipe('b', bytes(4 << 20))
+os.write(go_on, b'.'), os.wait(), held.close()
+"""
+    assert not run(BEGIN + program, place := f"{top}/all.zip", mode)
+    assert archive(place, "r").cat(["a", "b"]) == dict.fromkeys("ab", bytes(4 << 20))

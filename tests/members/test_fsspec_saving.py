@@ -194,3 +194,19 @@ def test_an_interrupted_call_does_not_save_later(fs, top, path, tmp_path, monkey
     fs.pipe(path, b"confirmed")
     fs.grid.thread.run(release)
     assert fs.cat(path) == b"confirmed"
+
+
+def test_a_forked_child_that_ends_does_not_spoil_its_parents_file(fs, path, shared_grid):
+    program = """
+import fsspec, os, sys
+with fsspec.open('tenfold://' + sys.argv[2], 'wb', home=sys.argv[1]).open() as file:
+    file.write(b'a' * (4 << 20)), file.write(b'b')
+    waiting, go_on = os.pipe()
+    if not os.fork():
+        os.read(waiting, 1)
+        sys.exit(1)
+    file.write(b'c' * (1 << 20))
+    os.write(go_on, b'.'), os.wait()
+"""
+    subprocess.run([sys.executable, "-c", program, shared_grid.home, path], check=True)
+    assert fs.cat(path)[4 << 20 :].rstrip(b"c") == b"b"

@@ -7,6 +7,7 @@ import io
 import os
 import threading
 import weakref
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import IO, Any, cast
 
@@ -36,21 +37,28 @@ class DiskFile:
         """Windows has no pread or pwrite."""
         self.close = weakref.finalize(self, self._file.close)
         self.close.atexit = False
+        self._pid = os.getpid()
+
+    def _turn(self) -> AbstractContextManager[bool]:
+        """A forked child shares the file and its position, and flushes its copies of buffers as it ends."""
+        if self._pid != os.getpid():
+            raise OSError("an open file does not survive a fork; open it again in the new process")
+        return self._position
 
     def read(self, offset: int, length: int) -> bytes:
-        with self._position:
+        with self._turn():
             self._file.seek(offset)
             return self._file.read(length)
 
     def write(self, offset: int, data: bytes | memoryview) -> None:
         left = memoryview(data)
-        with self._position:
+        with self._turn():
             self._file.seek(offset)
             while left:
                 left = left[self._file.write(left) :]
 
     def truncate(self, size: int) -> None:
-        with self._position:
+        with self._turn():
             self._file.truncate(size)
 
 
