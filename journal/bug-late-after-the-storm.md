@@ -22,7 +22,8 @@ Replacing such a holder needs a new reason for endorsers to unseat one that answ
 1. A server doubled its polls' timeout while nobody answered in time. The simulator renewed with round trips of 4.4 and 7 s, and not with 12. A server that is cut off would have waited up to 32 s in each poll.
 2. Only a fourth answer that came too late lengthened the next poll's timeout, to at most 12 s. The simulator renewed within two minutes with round trips of 4.4, 7 and 9 s.
    But on eleven real servers, one of them behind a line of 4.6 s, only 3 of 32 groups had renewed after 330 s, and none in the last 210. Without it none did. Saves and reads went on in both runs.
-   What else stops a real server was not found. That gain did not justify a change to every server's polls.
+   In a second run its polls still timed out, 81 times before a bid and 27 times in publishing one, which also ends its standing as a witness. Why was not found.
+   That gain did not justify a change to every server's polls.
 
 **What did not show it.** With every server's own work cut to its minimum, 27 servers renewed in 115 s. On 20, repair at 1 kB/s did not delay the renewal, with 0.4.0 either, and four holders that were 1.5 s late delayed it to 80 s.
 Late repair was not reproduced, nor were the stalls of busy files: no save during the renewal took over a second.
