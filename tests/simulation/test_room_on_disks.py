@@ -94,6 +94,23 @@ async def test_a_name_can_be_removed_while_another_program_has_filled_disks(worl
     assert not await device.run(path.find())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="claims and notices use the ballast up")
+@simulated(converges=False)
+async def test_a_server_restarts_after_many_edits_on_a_disk_that_another_program_has_filled(world):
+    files = [await created(world, world.random.randbytes(20_000)) for _ in range(40)]
+    await asyncio.sleep(70)
+    server = world.servers[0]
+    server.drive.fill()
+    for _ in range(12):
+        for file in files:
+            await file.write(0, b"x")
+        await asyncio.sleep(10)
+    server.kill()
+    server.start()
+    await asyncio.sleep(30)
+    assert server.server and server.server.store.free_bytes == 0
+
+
 @pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edit from any other")
 @simulated(converges=False)
 async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world):

@@ -1,0 +1,13 @@
+# On a disk that another program has filled, members' edits use up the ballast (open)
+
+**Found by** an independent tester of the operator's tools.
+
+**How it shows.** After 200 to 1,000 small edits the server cannot start ("No space left"), and deleting files frees nothing on it. Nothing is lost. It needs room from outside the data folder.
+
+**Cause.** Edits' records stop at five eighths of the ballast, but their claims and notices do not. Each writes the file's row again at the next checkpoint, and a full disk has no room to renew the catalog.
+
+**A failed attempt.** Below half of the ballast the store refused every change but a deletion or one that dropped chunks. On real processes, a server that kept running then freed all that was deleted.
+One that was restarted did start, but never caught up, since it could not adopt the headers that it had refused. It freed nothing, and its ballast still fell to 6 kB.
+A deletion also begins with a claim, which looks like any other. With four such disks, deletions would have ended at half of the ballast, where they now go on. The attempt was undone.
+
+**Test.** An expected failure in `tests/simulation/test_room_on_disks.py`: `test_a_server_restarts_after_many_edits_on_a_disk_that_another_program_has_filled`.
