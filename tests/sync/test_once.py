@@ -190,6 +190,15 @@ def test_names_that_cannot_be_held_or_told_apart_are_reported_and_the_rest_is_sy
     assert len(a.files()) == 5 and len(a.status()["problems"]) == 2
 
 
+def test_a_file_that_is_renamed_to_the_other_form_of_a_synced_name_is_not_deleted(a, on_grid):
+    a.write(files := {"é": b"1", "draft": b"2"}), a.once()
+    (a / "draft").rename(a / (apart := unicodedata.normalize("NFD", "é")))
+    for _ in range(2):
+        assert "may have been moved" in a.once(code=1) and on_grid() == files
+    (a / apart).rename(a / "final"), a.once()
+    assert on_grid() == {"é": b"1", "final": b"2"}
+
+
 def test_a_link_to_someone_elses_directory_is_not_entered(a, root, live):
     with tenfold.connect_blocking(live.home) as grid:
         (root / "theirs").link(grid.path(grid.create(directory=True).cap))

@@ -94,7 +94,9 @@ class Displaced:
             places |= {one: at for one, hideout in lost.items() if (at := self._successor(hideout))}
         self._not_found, held = sought - places.keys(), {gone[one] for one in places}
         places = {one: at for one, at in places.items() if not is_within(parent_of(gone[one]), held)}
-        for one, at in places.items():
+        for one, place in places.items():
+            is_twin = place in self._synced and place in nodes and nodes[place].skip == TWINS
+            at = f"{place} (its other form)" if is_twin else place  # The planner sees no move to a synced path.
             if at in nodes:
                 self._covered.setdefault(at, nodes[at])
             else:
