@@ -1,5 +1,6 @@
 """While a file is open and its name is removed, replaced or changed, saves are sent or fail, and names are current."""
 
+import asyncio
 import contextlib
 import errno
 import mmap
@@ -13,6 +14,7 @@ from tenfold.frontends.mount.handles import OpenFile
 from tenfold.frontends.mount.names import Names
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.pages import Pages
+from tenfold.frontends.mount.view import View
 from tests.live_grid import wait_for
 from tests.mount.mounting import needs_fuse, sh
 
@@ -39,6 +41,59 @@ def test_writes_to_a_file_that_was_replaced_here_go_with_it(here, root):
         assert (here / "note").read_text() == text
     assert here.stop() == 0
     assert [entry.name for entry in root.entries()] == ["note"]
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["writes", "appends"])
+def test_so_do_those_to_one_that_was_replaced_before_its_first_save(here, root, flags):
+    sh("printf first > one; printf second > two", here.path)
+    log = os.open(here / "log", os.O_WRONLY | os.O_CREAT | flags)
+    try:
+        for name in "one", "two":
+            os.rename(here / name, here / "log")
+            os.write(log, b"stray")
+            os.fsync(log)
+    finally:
+        os.close(log)
+    assert here.stop() == 0
+    assert [(entry.name, (root / entry.name).open().read()) for entry in root.entries()] == [("log", b"second")]
+
+
+@pytest.mark.parametrize("how", ["removed", "replaced"])
+def test_a_file_does_not_come_back_if_it_goes_during_this_mounts_own_save(grid, root, monkeypatch, how):
+    async def late(*arguments):
+        sending.set()
+        await asyncio.wait([going], timeout=1)  # A sound mount waits for this save.
+        return await send(*arguments)
+
+    async def save_and_go():
+        nonlocal going
+        nodes = Nodes(grid.twin, await root.twin.cap())
+        names = Names(nodes, files := Files(nodes, Pages(None)))
+        monkeypatch.setattr(grid.twin.chores.births, "is_recent", lambda *_: True)
+        try:
+            handle = await files.open_new((await names.create(nodes.root, "log", 0o644, exclusive=True))[0], os.O_RDWR)
+            await files.change(handle, None, memoryview(b"saved"))
+            await files.save(handle)
+            await files.change(handle, None, memoryview(b" and on its way"))
+            monkeypatch.setattr(View, "_send", late)
+            going = asyncio.create_task(go(names, nodes.root))
+            await asyncio.gather(files.save(handle), going)
+            await files.close(handle)
+            await grid.twin.chores.finished()
+        finally:
+            await nodes.close()
+
+    async def go(names, top):
+        await sending.wait()
+        await (
+            names.remove(top, "log", 1) if how == "removed" else names.rename(top, "new", top, "log", 1, replace=True)
+        )
+
+    sending, going, send = asyncio.Event(), None, View._send
+    (root / "new").create(b"new")
+    grid.thread.run(save_and_go)
+    files = {entry.name: (root / entry.name).open().read() for entry in root.entries()}
+    assert files == {"new" if how == "removed" else "log": b"new"}
 
 
 @pytest.mark.parametrize("script", ["printf third > new; mv new log", "rm log"])

@@ -76,18 +76,19 @@ class Names:
         if link and await self._nodes.kind_shown(parent, link) is Kind.DIRECTORY:
             parent.children.pop(fold(name), None)
             raise os_error(errno.ESTALE)  # It is no longer a link, and so must not go with all that is in it.
-        async with self._changing((parent, name)):
-            entry = await directory.remove(
-                name,
-                recursive=bool(link),
-                seen=node.entry if node and node.entry.kind is Kind.DIRECTORY else None,
-                in_use=self._files.opened.is_open,
-                program=caller,
-                wait=bool(node and node.entry.register),  # Its other names must show the new count.
-            )
-            self._drop(parent, name)
-        self._nodes.note_changed(entry)
-        await self._files.opened.free(entry)
+        async with self._files.opened.ending(node, is_replaced=False):
+            async with self._changing((parent, name)):
+                entry = await directory.remove(
+                    name,
+                    recursive=bool(link),
+                    seen=node.entry if node and node.entry.kind is Kind.DIRECTORY else None,
+                    in_use=self._files.opened.is_open,
+                    program=caller,
+                    wait=bool(node and node.entry.register),  # Its other names must show the new count.
+                )
+                self._drop(parent, name)
+            self._nodes.note_changed(entry)
+            await self._files.opened.free(entry)
 
     async def rename(
         self, parent: Node, name: str, new_parent: Node, new_name: str, caller: int, *, replace: bool
@@ -100,6 +101,13 @@ class Names:
             await self._files.save_all_of(node)
             if node.incomplete and replace and old:
                 raise os_error(errno.EIO)
+        async with self._files.opened.ending(old if replace else None, is_replaced=True):
+            await self._move(parent, name, new_parent, new_name, caller, replace=replace)
+
+    async def _move(
+        self, parent: Node, name: str, new_parent: Node, new_name: str, caller: int, *, replace: bool
+    ) -> None:
+        node, old = parent.children.get(fold(name)), new_parent.children.get(fold(new_name))
         async with self._changing((parent, name), (new_parent, new_name)):
             displaced = await self._nodes.directory(parent).rename(
                 name,

@@ -41,6 +41,18 @@ class OpenFiles:
         finally:
             self.leave(shared)
 
+    @contextlib.asynccontextmanager
+    async def ending(self, node: Node | None, *, is_replaced: bool) -> AsyncIterator[None]:
+        """While a file loses its name. A save that landed meanwhile would pass for another device's, and be kept."""
+        async with contextlib.AsyncExitStack() as stack:
+            if node and node.entry.counted and node.cap.index in self._open:
+                shared = await stack.enter_async_context(self.using(node))
+                await stack.enter_async_context(shared.turn)
+                if is_replaced and shared.make:  # Only a file that has been made can become a pointer.
+                    with contextlib.suppress(TenfoldError):
+                        await shared.make(b"")
+            yield
+
     def leave(self, shared: OpenFile) -> None:
         shared.users -= 1
         if not shared.users:

@@ -1,0 +1,11 @@
+# A file that was removed during the mount's own save came back as a conflict copy
+
+Found by an independent tester of the clients, in 7 of 90 tries, with no fault.
+
+**Cause.** The removal notes the file's number, and any later version is kept, since it may be another device's. A save of the mount's own that was on its way landed after that.
+
+**Fix.** Removing or replacing an open file waits for its save, and keeps further ones out until the file is known to have ended.
+
+**Cost.** Such a removal takes as long as a save that is under way.
+
+**Test.** `tests/mount/test_open_files.py`: `test_a_file_does_not_come_back_if_it_goes_during_this_mounts_own_save`.
