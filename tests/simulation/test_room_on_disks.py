@@ -111,6 +111,21 @@ async def test_a_server_restarts_after_many_edits_on_a_disk_that_another_program
     assert server.server and server.server.store.free_bytes == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the four cannot record the version that six hold")
+@simulated(converges=False)
+async def test_files_are_read_after_their_edits_have_failed_on_four_filled_disks(world):
+    device = world.device()
+    files = [await device.run(device.grid.create(world.random.randbytes(20_000))) for _ in range(120)]
+    await asyncio.sleep(70)
+    for server in world.servers[:4]:
+        server.drive.fill()
+    for _ in range(3):
+        await asyncio.gather(*(outcome(device.run(file.write(0, b"x"))) for file in files))
+    await asyncio.sleep(60)
+    reads = await asyncio.gather(*(outcome(device.run(file.read())) for file in files))
+    assert not {str(read) for read in reads if isinstance(read, TenfoldError)}
+
+
 @pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edit from any other")
 @simulated(converges=False)
 async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world):
