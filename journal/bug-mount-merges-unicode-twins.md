@@ -5,8 +5,11 @@ Found by an independent tester of the clients, in three ways. Each time the prog
 | How it showed | Cause | Fix |
 |---|---|---|
 | The ohm sign and omega, or a compatibility ideograph and its usual form | The guard watched only names that some normalization changes. Omega is changed by none | It watches every name that is not ASCII, and those with `K`, `;` or a backtick, which are the normal forms of other characters |
-| A thread pool, or rclone | It went by thread | Lookups go by thread, and changes by process. A thread that has looked nothing up has its process's latest form |
+| A thread pool, or rclone | It went by thread | Changes to a name go by process |
 | `rsync --inplace` | It checked an open only if that truncated | It checks every open for writing, and `truncate` |
+
+**A first fix did harm,** as a second tester found. It also counted changes under a directory by process, and a thread that had looked nothing up as using the stored form.
+That failed a plain `rclone copy` into a directory that the source spells otherwise. Changes under a directory that the program has not made go by thread again, and an unknown form is none.
 
 **Cost.** The kernel does not cache directories with such names, so each path through one asks the mount's process. That takes no round trip.
 

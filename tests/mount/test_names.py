@@ -7,6 +7,7 @@ import sqlite3
 import sys
 import time
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -92,6 +93,21 @@ def test_so_are_two_forms_that_different_threads_write(here):
     with pytest.raises(FileExistsError):
         (here / DECOMPOSED).write_text("decomposed")
     assert (here / COMPOSED).read_text() == "composed"
+
+
+def test_and_a_directory_that_one_thread_has_made_and_another_fills_by_its_other_form(here):
+    at_once(os.mkdir, here / COMPOSED)
+    with pytest.raises(FileExistsError):
+        (here / DECOMPOSED / "file").touch()
+
+
+def test_threads_can_fill_an_older_directory_each_by_its_own_form(here, root):
+    """rclone updates files by the target's form, and adds them by the source's."""
+    (root / DECOMPOSED).mkdir()
+    at_once(Path.touch, here / DECOMPOSED / "a")
+    (here / COMPOSED / "b").touch()
+    sh(f'cd {COMPOSED}; echo text | tee -a c "$PWD/d"', here.path)
+    assert sorted(os.listdir(here / COMPOSED)) == list("abcd")
 
 
 def test_threads_can_fill_a_directory_that_one_of_them_has_opened_by_its_other_form(here, root):

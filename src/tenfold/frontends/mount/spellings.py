@@ -3,6 +3,8 @@
 A directory has one entry for both forms. A program that copies in a tree with both would overwrite one file with the
 other, or merge two directories, and report success. The kernel does not say what a lookup is for, so this remembers the
 form in which each thread last looked a name up, and refuses a change in another form than its program's earlier ones.
+
+Changes under a directory that the program has not made go by the thread, since rclone rightly uses both its forms.
 """
 
 import errno
@@ -27,10 +29,14 @@ def may_have_two_forms(name: str) -> bool:
 
 
 @dataclass(slots=True)
+class _Thread:
+    looked_up: str
+    changed_under: str = ""
+
+
+@dataclass(slots=True)
 class _Use:
-    latest: str
-    """It also stands for a thread that has looked nothing up, and works in a directory that another has opened."""
-    looked_up: dict[int, str] = field(default_factory=dict)
+    threads: dict[int, _Thread] = field(default_factory=dict)
     changed: str = ""
 
 
@@ -41,19 +47,21 @@ class Spellings:
 
     def note_lookup(self, caller: int, folder: Node, name: str) -> None:
         if use := self._use(caller, folder, name):
-            use.looked_up.pop(caller, None)
-            use.latest = use.looked_up[caller] = name
-            if len(use.looked_up) > _THREADS:
-                del use.looked_up[next(iter(use.looked_up))]
+            thread = use.threads[caller] = use.threads.pop(caller, _Thread(name))
+            thread.looked_up = name
+            if len(use.threads) > _THREADS:
+                del use.threads[next(iter(use.threads))]
 
     def check_change(self, caller: int, folder: Node | None, name: str) -> None:
         """For a change to what has this name, which is also a change under each directory above it."""
-        for above in folder.upwards() if folder else ():
-            if use := self._use(caller, above, name):
-                form = use.looked_up.get(caller, use.latest)
-                if use.changed not in ("", form):
+        for height, above in enumerate(folder.upwards() if folder else ()):
+            if (use := self._use(caller, above, name)) and (thread := use.threads.get(caller)):
+                if (use.changed or thread.changed_under) not in ("", thread.looked_up):
                     raise os_error(errno.EEXIST)
-                use.changed = form
+                if height:
+                    thread.changed_under = thread.looked_up
+                else:
+                    use.changed = thread.looked_up
             name = above.entry.name
 
     def forget(self, folder: Node, name: str) -> None:
@@ -68,7 +76,7 @@ class Spellings:
         if len(self._uses) > _NAMES:
             self._uses.popitem(last=False)
         process = process_of(caller) or caller
-        use = uses[process] = uses.pop(process, _Use(name))
+        use = uses[process] = uses.pop(process, _Use())
         if len(uses) > _PROCESSES:
             del uses[next(iter(uses))]
         return use
