@@ -102,3 +102,15 @@ async def test_counts_pass_to_a_file_that_replaces_one_whose_unsharing_has_stopp
         assert (await new.append(b"a", once="till:1")).repeated
         with pytest.raises(tenfold.NotFoundError):
             await ledger.read()
+
+
+async def test_and_to_one_that_replaces_a_hard_link(shared_grid):
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        ledger, new = [await (root / name).create(b"-") for name in ("ledger", "new")]
+        await ledger.append(b"a", once="till:1")
+        await (root / "twin").link(root / "ledger")
+        await (root / "new").rename(root / "ledger")
+        assert (await new.append(b"a", once="till:1")).repeated
+        for file in ledger, new:  # They are two files from here on.
+            assert not (await file.append(b"b", once="till:2")).repeated

@@ -51,6 +51,8 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "", c
         return Handover(heir, old, old, False)
     # A file with another name lives on, and its own cap stays with it.
     ends = not old.names_same(heir) and not await has_other_names(rows.session, old)
+    if not (ends or old.names_same(heir)):  # Edits that are repeated by its name will reach the heir.
+        await _take_leave(rows.session, old.write_cap, heir, "", lives_on=True)
     if old.next_cap:  # Its caps are being taken back, so they lead to no heir.
         if not ends:
             return Handover(heir, old, old, False)
@@ -147,14 +149,15 @@ def _replaced_at(entry: Entry) -> dict[Cap, int]:
     return dict(zip(entry.pointers, entry.replaced_at[1:], strict=False))
 
 
-async def _take_leave(session: Session, old: Cap, heir: Entry, if_version: str) -> int:
+async def _take_leave(session: Session, old: Cap, heir: Entry, if_version: str, *, lives_on: bool = False) -> int:
     """Returns the old file's number. If programs count their edits of it, an heir that has no such record gets it.
 
     A file that cannot be asked is taken to be at its first version, so that all it has is kept.
+    The later counts of one that `lives_on` under another name are its own.
     """
 
     async def inherit(draft: Draft) -> None:
-        if not once.inherit(draft, Header.parse(stat.header), old.read_cap().read_key, is_ending=False):
+        if not once.inherit(draft, Header.parse(stat.header), old.read_cap().read_key, is_ending=lives_on):
             raise _NeedlessError
         draft.modified_us = max(0, heir.modified_ns(draft.base) // 1000)
 
