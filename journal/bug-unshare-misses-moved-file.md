@@ -1,4 +1,4 @@
-# `unshare` missed a file that was moved meanwhile
+# `unshare` missed a file that was moved meanwhile (partly fixed)
 
 **Found by:** an independent tester of the core.
 
@@ -6,12 +6,17 @@
 
 **Cause:** Each directory was listed once, as it got its fresh key.
 
-**Fix:** The tree is then searched for names that may have come from under an old key, and those are unshared, until two searches in a row find none.
-A move leaves its token in the entry. Release 0.4.0 clears that, so what was in the tree at the start counts too. Links that were moved are mended by the same search.
+**Fix:** The tree is then searched for files and pointers that were in it at the start, and those are unshared, until two searches in a row find none.
+Links that were moved are mended by the same search.
+
+**A first fix did harm,** as an independent tester of it found. It also took every new file that had been moved or saved by renaming. A program that delivered mail
+in a finished directory then made `unshare` exit with 5, and lost its open files.
+
+**Still open:** A file that is made under an old key after the command has begun, and is then moved to a finished directory, keeps its caps. Its entry looks like that mail's.
 
 **Weighed in vain:** Unsharing every file without a fresh key would end the caps of files that were made safely meanwhile, and never finish in a busy tree.
 Nor would waiting until no directory has changed.
 
 **Cost:** Two more reads of each directory and its trash. No save spans two directories, so a file that is moved up again during each of three passes could still slip through.
 
-**Test:** `tests/members/test_unfinished_unsharing.py`, `test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too` and the next two.
+**Test:** `tests/members/test_unfinished_unsharing.py`, `test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too` and the next two. Its cases in which a young file moves by itself are expected to fail.

@@ -103,6 +103,7 @@ async def test_links_in_a_directory_that_was_left_are_mended_once_it_can_be_unsh
     assert not await home.session().directory(home.session().trash.lists[1]).entries()
 
 
+YOUNG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one made under a fresh key")
 LINKED = ["mkdir d/sub", "put d/f text", "alias f d/f", "ln f: d/sub/link", "ln d d/sub/up"]
 
 
@@ -136,7 +137,9 @@ async def test_and_one_that_a_colleague_finishes():
     ],
 )
 @pytest.mark.parametrize("is_young", [False, True])
-async def test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too(moves, path, is_young):
+async def test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too(moves, path, is_young, request):
+    if is_young and path != "d/b/f":  # There its directory is found.
+        request.applymarker(YOUNG)
     for steps in itertools.count(0, 3):
         home = await Household.make("mkdir d/a/b", *["put d/a/b/f text"] * (not is_young), seed=steps)
         shared = home.session().directory((await home.cap("d/a/b")).read_cap())
@@ -161,7 +164,8 @@ async def test_a_link_that_is_moved_up_meanwhile_is_mended():
 async def test_a_file_that_is_made_under_a_fresh_key_meanwhile_keeps_its_cap():
     async def make(home):
         if await home.shown(await home.cap("outside")) is None:
-            await home.do("mkdir d/new", "put d/new/f text")
+            await home.do("mkdir d/new", "put d/g draft", "mv d/g d/new/f", "put d/h 1", "save d/h 2")
+            await home.do("save d/new/f text")
             return await home.cap("d/new/f")
 
     first = ["mkdir d/a/b", "put d/f text", "alias f d/f", "ln f: outside"]

@@ -134,7 +134,7 @@ class Unsharing:
         with preparing():
             walk = await Walk(self._session).through([Place.of(cap)] * cap.directory)
             await self._links.prepare(walk)
-        self._shared = {*walk.places, *(item.entry.cap for item in walk.items)}
+        self._shared = {*walk.places, *(cap for item in walk.items if item.entry.counted for cap in item.entry.caps)}
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
                 left = await self._move_tree(top)
@@ -166,6 +166,7 @@ class Unsharing:
         if not await self._are_all(top):
             return [top[0].entry]
         left = await self._move_each(await self._move(top, inside=False))
+        self._shared.update(entry.cap for entry in left)
         new, clean = self._links.moved.get(top[0].entry.write_cap.index), 0
         for _ in range(_ATTEMPTS):
             if self._refusal or not (new and new.directory) or clean == _CLEAN_SEARCHES:
@@ -189,7 +190,7 @@ class Unsharing:
         return [names[0].entry for names in waiting.values()]
 
     async def _missed(self, top: WriteCap) -> list[Name]:
-        """The names under a fresh key whose files may have come from under an old one. One made in place has not."""
+        """The names under a fresh key that still have caps from before. What has been made since is left in peace."""
 
         async def names_in(cap: WriteCap) -> list[Name]:
             with suppress(NotFoundError):
@@ -197,10 +198,8 @@ class Unsharing:
             return []
 
         def is_missed(entry: Entry) -> bool:
-            was_elsewhere = entry.cap in self._shared or entry.token or entry.register
-            return not fresh.issuperset(entry.caps if was_elsewhere else entry.pointers)
+            return not self._shared.isdisjoint(entry.caps)
 
-        fresh = {*self._links.moved.values()}
         missed, level, entered = list[Name](), [top], {top}
         while level:
             found = [name for names in await each(level, names_in) for name in names]
