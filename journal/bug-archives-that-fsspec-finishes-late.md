@@ -29,10 +29,20 @@ fails in a way that cannot be seen now saves the members so far, as it does with
 - A plain condition on the opened version refuses the second of two archives in a loop, since the first is saved after the second has opened. A program's own archives are therefore ordered by their last members.
 - An exception that comes from the event loop, or is raised again from a variable, is in a cycle with its callers' frames. That put off the archive's collection, and so its save. Looking for a missing file raised one.
 
+**Four regressions**, which an independent tester of this fix found:
+
+| How it showed | Fix |
+|---|---|
+| A program that built an archive twice, with `w` and then `a`, got both runs mixed. Its own earlier addition passed for a later save | An addition moves on the version of archives that the program has begun since |
+| A whole member that a handler closed, as at `EOFError`, was left out | Only a `with` block marks a member as failed |
+| Members for an archive that had been moved made a new file at the old name | An addition goes by the cap of the file that it opened |
+| An archive at a bare cap was saved nowhere if the file had changed | It is saved there, as before |
+
 **Still open.** These cannot be told from correct programs:
 
 - An archive that is dropped after a failure between two members, or held at `sys.exit(1)`, replaces the old one. An exit handler cannot see the exit code. Saving only at a `close` made clean programs lose their archives, and was undone.
 - One that is dropped in an unrelated handler looks like one that the handler gives up, so it does not get the name.
+- A member that is closed by a call during a failure, as by pandas, is kept as far as it got.
 - A save at collection cannot raise its failure.
 
 **Test.** `tests/members/test_fsspec_known_limits.py`, where the open cases are expected to fail.

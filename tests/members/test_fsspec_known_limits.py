@@ -236,3 +236,40 @@ os.write(go_on, b'.'), os.wait(), held.close()
 """
     assert not run(BEGIN + program, place := f"{top}/all.zip", mode)
     assert archive(place, "r").cat(["a", "b"]) == dict.fromkeys("ab", bytes(4 << 20))
+
+
+@pytest.mark.parametrize("first", ["w", "a"])
+def test_an_archive_that_one_program_builds_twice_has_the_second_members(members, top, zipped, first):  # noqa: F811
+    for name, mode in zip("abcd", (first, "a", "w", "a") if first == "w" else "awaa", strict=True):
+        opener = fsspec.open(f"zip://{name}::tenfold://{top}/all.zip", "wb", **zipped(mode))
+        with opener as file:
+            file.write(b"new")
+    opener.fs.close()
+    assert members(f"{top}/all.zip") == [list("cd" if first == "w" else "bcd")]
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_a_member_that_a_handler_closes_is_kept(archive, top, mode):  # noqa: F811
+    system = archive(f"{top}/all.zip", mode)
+    (file := system.open("a", "w")).write("all")
+    try:
+        raise EOFError
+    except EOFError:
+        file.close()
+    system.close()
+    assert archive(f"{top}/all.zip", "r").cat("a") == b"all"
+
+
+def test_members_are_added_to_an_archive_that_has_been_moved(archive, members, fs, top):  # noqa: F811
+    archive(f"{top}/all.zip", "a").pipe("old", b"x")
+    (held := archive(f"{top}/all.zip", "a")).pipe("new", b"x")
+    fs.mv(f"{top}/all.zip", f"{top}/moved.zip")
+    held.close()
+    assert (members(f"{top}/moved.zip"), fs.exists(f"{top}/all.zip")) == ([["new", "old"]], False)
+
+
+def test_an_archive_at_a_bare_cap_is_saved_although_the_file_has_changed(archive, members, fs, path):  # noqa: F811
+    (held := archive(fs.grid.path(path).cap(), "w")).pipe("a", b"x")
+    fs.pipe(path, b"theirs")
+    del held
+    assert members(path) == [["a"]]

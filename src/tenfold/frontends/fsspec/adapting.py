@@ -6,14 +6,13 @@ They are not a file system's to override. Each does for other file systems what 
 import functools
 import sys
 from collections.abc import Callable
-from contextlib import ExitStack
 from typing import Any, NamedTuple
 
 from fsspec.compression import compr, register_compression
 from fsspec.core import OpenFile
 from fsspec.mapping import FSMap
 
-from tenfold.frontends.fsspec.archives import adapt_archives, is_on_grid, open_for
+from tenfold.frontends.fsspec.archives import adapt_archives, is_on_grid, note_end_of_block, open_for
 from tenfold.frontends.fsspec.caches import adapt_caches, is_cached_replacement, layers, leads_to_grid
 from tenfold.frontends.fsspec.closing import closed_at_exit, finish_archives_at, is_ours, note_opener
 from tenfold.frontends.fsspec.writing import Compressing
@@ -71,27 +70,14 @@ def adapt_classes() -> None:
         if any(is_ours(file) or is_cached_replacement(file) for file in opener.fobjects):
             close_after(failure, opener.close)
             return
-        archives = [archive for archive in filter(is_on_grid, layers(opener.fs)) if archive.mode != "r"]
-        if not (archives and failure) or is_orderly(failure):
-            plain_exit(opener, *raised)
-            return
-        with ExitStack() as closing:
-            for archive in archives:
+        for file in opener.fobjects:
+            note_end_of_block(file, failure)
+        plain_exit(opener, *raised)
+        if failure and not is_orderly(failure):
+            for archive in filter(is_on_grid, layers(opener.fs)):
                 if archive.mode == "w":
-                    closing.callback(_close_during, failure, archive.close)
-            _close_during(failure, opener.close)
+                    close_after(failure, archive.close)
 
     FSMap.clear, OpenFile.__enter__, OpenFile.__exit__ = clear, enter, leave
     adapt_archives()
     adapt_caches()
-
-
-def _close_during(failure: BaseException, close: Callable[[], object]) -> None:
-    """Leaves the failure's traceback as it was. These frames would make a cycle that keeps the archive alive."""
-    traceback = failure.__traceback__
-    try:
-        close_after(failure, close)
-    except BaseException as error:
-        if error is not failure:
-            raise
-    failure.__traceback__ = traceback

@@ -44,6 +44,8 @@ class ArchiveFile(Replacement):
 
     def __init__(self, place: GridPath, put: Callable[[Data, str], None], after_save: Callable[[], None]) -> None:
         self._place, self._put, self._after_save = place, put, after_save
+        self._name = place if place.twin.names else None
+        """What a conflict copy goes beside. A bare cap has no room for one."""
         self._turn = 0
         """Where its last member comes among those of all this program's archives."""
         self._is_late = self._is_suspect = False
@@ -133,11 +135,11 @@ class ArchiveFile(Replacement):
         try:
             self._send_content(content)
         except ConflictError as conflict:
-            if not self._is_late:
+            if not (self._is_late and self._name):
                 raise
             self._failure = conflict
             if self._turn and not self._is_superseded(self._current()[1]):
-                self._keep_copy(content)
+                self._keep_copy(content, self._name)
         finally:
             self._after_save()
 
@@ -147,7 +149,8 @@ class ArchiveFile(Replacement):
             if self._is_suspect:
                 raise ConflictError("the archive was never closed, and its writer may have failed")
             is_as_opened = self._base and current.is_as_at(self._base.version)
-            if not (is_as_opened or _turn_of.get(current.last_change, sys.maxsize) <= self._turn):
+            others_turn = sys.maxsize if self._name else 0
+            if not (is_as_opened or _turn_of.get(current.last_change, others_turn) <= self._turn):
                 raise ConflictError(_CHANGED)
             file.replace(content, if_version=current.version)
         else:
@@ -161,10 +164,10 @@ class ArchiveFile(Replacement):
         """Whether this program has written the whole archive anew since, as a retry does."""
         return bool(current and _turn_of.get(current.last_change, 0) > self._turn)
 
-    def _keep_copy(self, content: IO[bytes]) -> None:
-        name = conflict_name(self._place.name, os.urandom(4))
+    def _keep_copy(self, content: IO[bytes], beside: GridPath) -> None:
+        name = conflict_name(beside.name, os.urandom(4))
         content.seek(0)
-        (self._place.parent / name).create(content)
+        (beside.parent / name).create(content)
         message = f"{self._failure}, so it was saved as {name!r}"
         warnings.warn(message, RuntimeWarning, stacklevel=1)
 
@@ -181,6 +184,7 @@ class Addition(ArchiveFile):
             (file := self._place.open()).cap.write_cap()
             self._old = reader_at(self._place, Reader, file)
             self._start = self._end = self._old.size
+            self._place = GridPath(file.thread, self._place.twin.grid.path(file.cap))  # It may be moved meanwhile.
         return self._old.stat if self._old else None
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
@@ -249,9 +253,11 @@ class Addition(ArchiveFile):
                     if self._is_superseded(again._base) or (again._end and not is_zipfile(again)):
                         raise ConflictError(_CHANGED)
                     with ZipFile(again, "a") as newer:
-                        if any(one.filename in names and _identity(one) not in known for one in newer.infolist()):
+                        clashes = [one for one in newer.infolist() if one.filename in names]
+                        if (self._name or not self._is_late) and not known.issuperset(map(_identity, clashes)):
                             raise ConflictError("another program has added a member of the same name to the archive")
                         self._copy_members(own, newer)
+                    again._turn = self._turn
                     if not again._is_changed or again._add(again._content):
                         return
 
@@ -262,15 +268,29 @@ class Addition(ArchiveFile):
         try:
             if not (self._base or file):
                 self._put(content, "create")
+                saved = self._current()[1] if len(_unsaved) > 1 else None
             elif self._base and file and current and current.is_as_at(self._base.version):
-                file.splice(self._start, current.size - self._start, content, if_version=current.version)
+                saved = file.splice(self._start, current.size - self._start, content, if_version=current.version)
             else:
                 return False
         except (ConflictError, EntryExistsError):
             if self._current()[1] == current:
                 raise
             return False
+        self._move_on_successors(current, saved)
         return True
+
+    def _move_on_successors(self, old: Stat | None, new: Stat | None) -> None:
+        """To an archive that this program has begun anew meanwhile, these members are no later save."""
+        for other in list(_unsaved):
+            if isinstance(other, Addition) or 0 < other._turn < self._turn:
+                continue
+            if old and other._base:
+                is_same = old.is_as_at(other._base.version)
+            else:
+                is_same = old is other._base and other._place.twin.names == self._place.twin.names
+            if is_same:
+                other._base = new
 
     def _members(self, own: ZipFile) -> list[ZipInfo]:
         return [member for member in own.infolist() if member.header_offset >= self._start]
@@ -280,12 +300,12 @@ class Addition(ArchiveFile):
             with own.open(member) as data, target.open(copy.copy(member), "w") as out:
                 shutil.copyfileobj(data, out)
 
-    def _keep_copy(self, content: IO[bytes]) -> None:
+    def _keep_copy(self, content: IO[bytes], beside: GridPath) -> None:
         """It has only the new members."""
         with scratch_file(self._place.twin.grid.folder) as part:
             with ZipFile(self) as own, ZipFile(part, "w") as target:
                 self._copy_members(own, target)
-            super()._keep_copy(part)
+            super()._keep_copy(part, beside)
 
 
 class _Retry(Addition):

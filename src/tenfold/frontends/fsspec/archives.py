@@ -6,7 +6,6 @@ the archive for a `zip://name::tenfold://...` address by itself and nothing says
 
 import functools
 import io
-import sys
 import threading
 from contextlib import suppress
 from types import FrameType
@@ -17,7 +16,7 @@ from fsspec.implementations.zip import ZipFileSystem
 
 from tenfold.frontends.fsspec.archive_files import ArchiveFile
 from tenfold.frontends.fsspec.caches import bypass, leads_to_grid
-from tenfold.frontends.streams import is_new_failure
+from tenfold.frontends.streams import is_orderly
 
 _savers: list[threading.Thread] = []
 
@@ -27,7 +26,7 @@ class Member(io.BufferedIOBase):
 
     def __init__(self, file: IO[bytes], archive: ZipFileSystem) -> None:
         self._file, self.archive = file, archive
-        self._earlier, self._is_dropped = sys.exception(), False
+        self._has_failed = False
 
     def writable(self) -> bool:
         return True
@@ -36,29 +35,27 @@ class Member(io.BufferedIOBase):
         return self._file.write(data)
 
     def close(self) -> None:
-        """As `Replacement`'s, but one that is only collected is added, as on any file system."""
-        if self._end(None if self._is_dropped else sys.exception()):
-            raise  # With no variable for it, whose cycle would put off the archive's collection.
-
-    def _end(self, failure: BaseException | None) -> bool:
-        """Whether it was left out."""
         archive, self.archive = self.archive, None
         super().close()
         self._file.close()
-        if archive is None or not (isinstance(archive.fo, ArchiveFile) and is_new_failure(failure, self._earlier)):
-            return False
-        archive.fo.take_back(archive.zip)
-        return True
-
-    def _dealloc_warn(self, _: object = None) -> None:
-        self._is_dropped = True
-
-    def __del__(self) -> None:
-        self._dealloc_warn()
-        self.close()
+        if archive is not None and self._has_failed and isinstance(archive.fo, ArchiveFile):
+            archive.fo.take_back(archive.zip)
 
     def __exit__(self, kind: object, failure: BaseException | None, traceback: object) -> None:
-        self._end(failure)
+        note_end_of_block(self, failure)
+        self.close()
+
+
+class _Text(io.TextIOWrapper):
+    def __exit__(self, kind: object, failure: BaseException | None, traceback: object) -> None:
+        note_end_of_block(self.buffer, failure)
+        self.close()
+
+
+def note_end_of_block(file: object, failure: BaseException | None) -> None:
+    """Only a `with` block shows that a member has failed. A handler may close a whole one, as at the end of input."""
+    if type(file) is Member and failure and not is_orderly(failure):
+        file._has_failed = True
 
 
 def adapt_archives() -> None:
@@ -67,6 +64,13 @@ def adapt_archives() -> None:
     def open_member(archive: ZipFileSystem, *arguments: Any, **options: Any) -> Any:
         file = plain_open(archive, *arguments, **options)
         return Member(file, archive) if is_on_grid(archive) and file.writable() else file
+
+    @functools.wraps(open_any := ZipFileSystem.open)
+    def open_text(archive: ZipFileSystem, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+        if mode not in ("w", "wt") or not is_on_grid(archive):
+            return open_any(archive, path, mode, *arguments, **options)
+        text = {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
+        return _Text(open_any(archive, path, "wb", *arguments, **options), **text)
 
     @functools.wraps(plain_close)
     def close(archive: ZipFileSystem) -> None:
@@ -84,6 +88,7 @@ def adapt_archives() -> None:
             plain_collect(archive)
 
     ZipFileSystem._open, ZipFileSystem.close, ZipFileSystem.__del__ = open_member, close, collect
+    ZipFileSystem.open = open_text
 
 
 def open_for(caller: FrameType, opener: OpenFile) -> io.BufferedIOBase | None:
