@@ -10,4 +10,7 @@ It went on showing the unsaved bytes, and an unrelated reader's `close` failed w
 **Fix.** Such a page fails the whole view, as a refused save does. No part is saved, each later `fsync` or `close` of a writer fails, and the next open gets the saved version.
 If no program can be told, the command names the file and exits with 1.
 
-**Test.** `tests/mount/test_faults.py`: `test_a_mapping_that_outgrows_the_scratch_file_fails_its_sync_and_saves_no_part` and the one after it. Both failed without the fix.
+**A first fix did harm,** as a second tester found. It logged nothing, and counted a failed `close` as telling the program. Python's `mmap` and `numpy.memmap` ignore that,
+so their changes went without a sign. The command now logs the failure at once, and only a sync counts as telling.
+
+**Test.** `tests/mount/test_faults.py`: `test_a_mapping_that_outgrows_the_scratch_file_fails_its_sync_and_saves_no_part` and the two after it. Each failed without its fix.

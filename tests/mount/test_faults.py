@@ -186,3 +186,12 @@ def test_and_the_mount_reports_the_loss_if_its_descriptor_is_closed(here, crowde
     libc.munmap(ctypes.c_void_p(address), size)
     assert crowded.read() == sh("cat file", here.path).encode() == bytes(2 * HALF)
     assert here.stop() == 1 and "changes to 'file' are lost" in here.log
+
+
+def test_also_if_only_the_mappings_own_descriptor_is_told(here, crowded):
+    """Python keeps one for each mapping, and ignores what closing it returns."""
+    with open(here / "file", "r+b") as file:
+        mapping = mmap.mmap(file.fileno(), 0)
+    mapping[:] = b"x" * len(mapping)
+    mapping.close()
+    assert here.stop() == 1 and f"cannot save 'file': {os.strerror(errno.EFBIG)}" in here.log

@@ -221,11 +221,13 @@ class Files:
         self, handle: Handle, offset: int | None, data: memoryview | None, *, mapped: bool = False
     ) -> None:
         """Writes at an offset, appends without one, and truncates without data."""
-        first = not handle.view.changed_ns
+        first, was_lost = not handle.view.changed_ns, handle.view.lost_mapping
         if data is None:
             await self.pages.truncate(handle, offset or 0)
         else:
             await self.pages.write(handle, offset, data, mapped=mapped)
+        if handle.view.lost_mapping and not was_lost and (failure := handle.view.failure):
+            log.warning("cannot save %r: %s", self._name(handle.node), os.strerror(errno_of(failure)))
         if first or not handle.shared.timer:
             self._save_later(handle.shared, APPEND_SAVE_S)
 
@@ -236,7 +238,8 @@ class Files:
             except FAILURES:
                 handle.unheard = closing and (handle.unheard or handle.view.unreported)
                 asyncio.get_running_loop().call_later(_RELEASE_S, self.note_still_open, handle)
-                handle.view.reported_ns = handle.view.changed_ns
+                if not (closing and handle.view.lost_mapping):
+                    handle.view.reported_ns = handle.view.changed_ns
                 raise
 
     def note_still_open(self, handle: Handle) -> None:

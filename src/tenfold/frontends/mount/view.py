@@ -85,6 +85,8 @@ class View:
         self._make = make
         self.failure: Exception | None = None
         """Why the unsaved changes are lost. From then on the view can only be read."""
+        self.lost_mapping = False
+        """The failure is a mapping's. Its libraries ignore what `close` returns."""
         self.unreadable = False
         """While it is locked, and may not match the files that are read with it."""
         self._grid = grid
@@ -205,7 +207,7 @@ class View:
     def lose(self, error: OSError) -> None:
         """A change that its program takes for made cannot be kept. The others must not be saved without it."""
         if not self.failure:
-            self.failure = error
+            self.failure, self.lost_mapping = error, True
             self._note_change(appended=False)
 
     def truncate(self, size: int) -> None:
