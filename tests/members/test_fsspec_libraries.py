@@ -321,6 +321,14 @@ def test_appending_behind_a_cache_keeps_what_others_have_appended(fs, cached, pa
     assert fs.cat(path) == cached.cat(path) == b"old theirs ours"
 
 
+@pytest.mark.parametrize("ending", ["", ".new"])
+def test_two_cached_files_append_at_once_through_their_descriptors(fs, cached, path, ending):  # noqa: F811
+    with cached.open(path + ending, "ab") as first, cached.open(path + ending, "ab") as second:
+        numpy.array([ord("1")], "u1").tofile(first)
+        numpy.array([ord("2")], "u1").tofile(second)
+    assert fs.cat(path + ending) == (b"21" if ending else b"old21")
+
+
 @pytest.mark.parametrize("mode", ["wt", "wb"])
 def test_a_cached_file_that_is_closed_during_a_failure_is_not_saved(fs, cached, path, mode):  # noqa: F811
     with pytest.raises(KeyError), contextlib.closing(cached.open(path, mode)) as file:

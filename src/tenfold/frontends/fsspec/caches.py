@@ -134,6 +134,34 @@ def _edit_grid(openers: OpenFiles) -> bool:
     return leads_to_grid(openers.fs) and ("a" in openers.mode or {"r", "+"} <= set(openers.mode))
 
 
+class _Appended(LocalTempFile):  # type: ignore[misc]
+    """A fresh local copy of its own, since callers expect a real file. Closing it appends what has been added."""
+
+    def __init__(self, cache: CachingFileSystem, path: str, mode: str, way: Bypass) -> None:
+        name = os.path.join(cache.storage[-1], os.urandom(16).hex())
+        self._existed = way.system.exists(way.path)
+        if self._existed:
+            way.system.get_file(way.path, name)
+        super().__init__(cache, path, name, mode)
+        self._way, self._old_size = way, os.path.getsize(name)
+
+    def commit(self) -> None:
+        system, path = self._way.system, self._way.path
+        try:
+            with open(self.fn, "rb") as content:
+                if os.path.getsize(self.fn) < self._old_size:
+                    system.pipe_file(path, content)
+                    return
+                if not self._existed:
+                    with suppress(FileExistsError):
+                        system.pipe_file(path, b"", "create")
+                content.seek(self._old_size)
+                system._blocking_at(path).open().append(content)
+        finally:
+            os.remove(self.fn)
+            self._way.drop_copies()
+
+
 def _appending_past_cache(plain_open: Callable[..., Any]) -> Callable[..., Any]:
     """A cache would add to its copy, which may be old, and send that in place of what others have appended."""
 
@@ -141,8 +169,7 @@ def _appending_past_cache(plain_open: Callable[..., Any]) -> Callable[..., Any]:
     def open_file(cache: CachingFileSystem, path: str, mode: str = "rb", **options: Any) -> Any:
         if "a" not in mode or not (way := bypass(cache, path)):
             return plain_open(cache, path, mode, **options)
-        file = way.system._open(way.path, mode)
-        file.after_flush = way.drop_copies
-        return file
+        cache._mkcache()
+        return _Appended(cache, path, mode, way)
 
     return open_file

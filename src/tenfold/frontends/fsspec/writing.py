@@ -41,15 +41,9 @@ def open_stream(place: GridPath, mode: str, autocommit: bool, save: Callable[[Da
 class _Flushing(io.BufferedIOBase):
     """`io`'s buffers do not pass `flush` on, and after a failed write they may have nothing left to offer."""
 
-    after_flush: Callable[[], None] | None = None
-
     def flush(self) -> None:
-        try:
-            super().flush()
-            self.raw.flush()  # type: ignore[attr-defined]
-        finally:
-            if self.after_flush:
-                self.after_flush()
+        super().flush()
+        self.raw.flush()  # type: ignore[attr-defined]
 
 
 class _Appender(_Flushing, io.BufferedWriter):
