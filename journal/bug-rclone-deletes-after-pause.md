@@ -9,4 +9,6 @@
 **Fix.** The first `DELETE` during an upload is refused too. Only the first, so that a stalled client cannot keep a file from being deleted.
 The check is repeated after the file has been looked up, in case both requests were waiting and the `DELETE` was begun first.
 
+A second tester paused it for longer. rclone repeated its `DELETE`, and the refusal went to the dead connection. A `DELETE` that rclone has hung up on now does nothing, and does not count as the first.
+
 **Test.** `test_the_first_delete_during_an_upload_is_refused`.

@@ -7,6 +7,7 @@ import os
 import random
 import re
 import select
+import signal
 import socket
 import ssl
 import subprocess
@@ -199,6 +200,19 @@ def test_a_broken_off_upload_changes_nothing(dav, root, name, framing):
     assert stored.read() == b"good"
     # rclone deletes once after a failed upload. A member who means it asks again.
     assert [dav("DELETE", name).status for _ in range(2)] == [409, 204 if name == "old" else 404]
+
+
+def test_a_delete_that_rclone_has_given_up_on_does_not_use_up_the_refusal(dav, root):
+    stored, rclone = (root / "old").create(b"good"), {"User_Agent": "rclone/v1"}
+    assert dav("PUT", "old", b"x", X_OC_Mtime="soon").status == 400
+    dav.process.send_signal(signal.SIGSTOP)
+    try:
+        os.waitpid(dav.process.pid, os.WUNTRACED)
+        (connection := dav.begin("DELETE", "old", **rclone)).sock.shutdown(socket.SHUT_WR)
+    finally:
+        dav.process.send_signal(signal.SIGCONT)
+    assert [finish(connection).status, dav("DELETE", "old", **rclone).status] == [409, 409]
+    assert (root / "old").cap() == stored.cap
 
 
 def test_the_first_delete_during_an_upload_is_refused(dav, root):

@@ -81,6 +81,8 @@ class Uploads:
 
     def check_deletable(self, environ: WSGIEnvironment) -> None:
         key, is_file = key_of(environ["PATH_INFO"]), not environ["PATH_INFO"].endswith("/")
+        if is_rclone(environ) and environ[HAS_HUNG_UP]():  # It will ask again, and must then still be refused.
+            raise failure(HTTPStatus.CONFLICT, "the client has stopped waiting for this deletion")
         with self._changed:
             if key in self._saving:
                 raise failure(HTTPStatus.CONFLICT, "an upload to this file is being saved")
