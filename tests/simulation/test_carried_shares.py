@@ -122,6 +122,23 @@ async def test_the_copy_of_the_last_save_stays_if_that_of_the_next_edit_does_not
     assert all(before.values()) and {server: carried(server) for server in disks} == before
 
 
+@pytest.mark.parametrize("edit", [("append", b"?"), ("truncate", 1000)])
+@simulated(converges=False)
+async def test_an_edit_is_refused_if_its_copy_would_not_fit_beside_the_one_that_it_replaces(world, edit):
+    _, _, _, disks = await saved_meanwhile(world, 8)
+    device, content = world.device(timeout_s=30), world.random.randbytes(6_000_000)
+    file = await device.run(device.grid.create(content))
+    for _ in range(4):
+        content = world.random.randbytes(1_000_000) + content[1_000_000:]
+        await device.run(file.write(0, content[:1_000_000]))
+    await asyncio.sleep(10)
+    for server in disks:
+        server.key_drive.fill(1_500_000)
+    assert isinstance(await unrecorded(world, file, *edit), TenfoldError)
+    await put_back(world, disks)
+    assert await unrecorded(world, file, "read") == content
+
+
 async def give_up(disks):
     for server in disks:
         server.kill()

@@ -99,11 +99,22 @@ class Carrier:
         }
         own, limit = self._files.get(index, []), self._limit_bytes()
         own_bytes, share_bytes = sum(one.size for one in own), header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
-        needed = self._bytes - own_bytes + sum(size for size, _ in self._promised.values()) + share_bytes
+        others = self._bytes - own_bytes + sum(size for size, _ in self._promised.values())
         grows = all(entry.chunks < header.chunks for one in own for entry in one.entries[-1:])
-        if needed + added_chunks * RECORD_BYTES > limit or (grows and needed > limit // 2):
+        # The file's present copy gives its room up only once a fresh one is durable.
+        room = min(limit - others, self._disk.free_bytes())
+        if self._fresh_bytes(header, added_chunks) > room or (grows and others + share_bytes > limit // 2):
             raise _no_room()
         self._promised[index] = max(0, share_bytes - own_bytes), now
+
+    def _fresh_bytes(self, header: Header, added_chunks: int) -> int:
+        """Of a fresh copy with this version, and those before it that the file would keep."""
+        index, least = header.index, self._guard.logged_from(header.index)
+        copies = self._store.head(index).copies
+        kept = [copy for copy in copies if copy.header.sequence >= least and copy.header.version >= header.saved]
+        first = kept[0].header if kept else header
+        chunks = max(first.chunks, header.chunks) + sum(copy.added_chunks for copy in kept[1:]) + added_chunks
+        return chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
 
     def keeping(self, handler: Handler, signed: str) -> Handler:
         """Holds a reply back until the real disk would get all that it tells of, even after a power cut.
@@ -214,7 +225,7 @@ class Carrier:
         return True
 
     async def _add_all(self, index: bytes, copies: Sequence[Copy]) -> None:
-        """What they replace goes only once they are durable. The other half of the disk has room for that moment."""
+        """What they replace goes only once they are durable. `admit` has seen to the room for that moment."""
         if last := next(reversed(self._files.get(index, ())), None):
             share_bytes = max(copy.header.chunks for copy in copies) * RECORD_BYTES
             if last.size <= 2 * share_bytes + SLACK_BYTES:
