@@ -87,6 +87,21 @@ def test_releasing_one_file_ends_its_line_and_no_other(a, root, on_grid):
     assert on_grid().keys() == {LIST, "x", "first.key", "second.key"}
 
 
+@pytest.mark.parametrize("lines", [b"*.key\nreports/*\n", b"reports/*\n*.key\n"])
+def test_the_other_line_still_holds_for_a_name_that_both_match(a, root, on_grid, lines):
+    a.write({LIST: lines}), a.shell("mkdir reports"), a.once()
+    share(a, root, "reports/q1")
+    a.write({"reports/bank.key": SECRET, "reports/q2": b"2"})
+    a.once()
+    assert on_grid().keys() == {LIST, "x", "reports/q1", "reports/q2"}
+
+
+def test_releasing_such_a_name_ends_both(a, root, on_grid):
+    a.write({LIST: b"*.key\nreports/*\n"}), a.shell("mkdir reports"), a.once()
+    share(a, root, "reports/team.key")
+    assert a.files() == on_grid()
+
+
 @pytest.mark.parametrize("command", [f"echo /private > {LIST}", f"rm {LIST}", f"echo '!new.key' >> {LIST}"])
 @pytest.mark.parametrize("theirs", [b"*.log\n", b"!keep.log\n"])
 def test_a_line_that_the_member_removes_ends_at_once(a, root, on_grid, command, theirs):

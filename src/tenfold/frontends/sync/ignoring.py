@@ -9,12 +9,12 @@ import functools
 import os
 import re
 import stat
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from contextlib import suppress
 from pathlib import Path
 
 from tenfold.frontends.sync.content import open_file
-from tenfold.frontends.sync.patterns import Patterns
+from tenfold.frontends.sync.patterns import SHOWN, Patterns
 from tenfold.frontends.sync.trees import child_of, name_of, parent_of
 
 OWN_FOLDER = ".tenfold-sync"
@@ -92,13 +92,13 @@ def read_lists(top: Path) -> Lists:
 class Rules:
     """It never changes, so whoever has the same object as before needs no new answers."""
 
-    def __init__(self, lists: Lists | None = None) -> None:
+    def __init__(self, lists: Lists | None = None, ended: Container[str] = ()) -> None:
         self.lists = lists or {}
         self.kept: frozenset[str] = frozenset()
         """The paths that stay out though no list says so any more. See `exclusions.py`."""
         self.withdrawn: Callable[[str, bool], str] = lambda path, is_directory: ""
         """As `rule_for`, for the lines that others have taken out. See `withdrawn.py`."""
-        self._patterns = {name: Patterns(data) for name, data in self.lists.items() if isinstance(data, bytes)}
+        self._patterns = {name: Patterns(data, ended) for name, data in self.lists.items() if isinstance(data, bytes)}
         self.warnings = [f"{name}: {fault}" for name, patterns in self._patterns.items() for fault in patterns.faults]
         self.fault = (
             f"{why}; until it is mended, nothing new is sent"
@@ -139,7 +139,7 @@ class Rules:
         taken_in = False
         for name, patterns in self._patterns.items():
             if (rule := patterns.match(path, is_directory)) and rule.leaves_out:
-                return f"{name}, line {rule.number}: {rule.line[:200]}"
+                return f"{name}, line {rule.number}: {rule.line[:SHOWN]}"
             taken_in |= bool(rule)
         if not (taken_in or is_directory) and (written := BY_RSYNC.fullmatch(name_of(path))):
             names = (child_of(parent_of(path), name) for name in (written[1], f".{written[1]}"))

@@ -7,10 +7,13 @@ between two `**`. As in git, `?` and `[...]` stand for one byte.
 import codecs
 import re
 import string
+from collections.abc import Container
 from typing import NamedTuple
 
 from tenfold.client.directory.names import fold
 
+SHOWN = 200
+"""So many characters of a line stand for it."""
 _CLASSES = {
     b"alnum": string.ascii_letters + string.digits,
     b"alpha": string.ascii_letters,
@@ -40,9 +43,9 @@ class Rule(NamedTuple):
 
 
 class Patterns:
-    """A line that makes no sense matches nothing, as in git, and `faults` says so."""
+    """A line that makes no sense matches nothing, as in git, and `faults` says so. The `ended` leave nothing out."""
 
-    def __init__(self, data: bytes) -> None:
+    def __init__(self, data: bytes, ended: Container[str] = ()) -> None:
         self.faults: list[str] = []
         self.lines: list[str] = []
         """Without comments."""
@@ -52,6 +55,8 @@ class Patterns:
             if not line or line.startswith("#"):
                 continue
             self.lines.append(line)
+            if not line.startswith("!") and (line in ended or line[:SHOWN] in ended):
+                continue
             whole = line.removeprefix("!").encode()
             pattern = whole.removesuffix(b"/")
             try:

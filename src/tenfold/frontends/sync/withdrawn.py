@@ -42,7 +42,8 @@ class Withdrawn:
     """
 
     def __init__(self, lists: Iterable[EarlierList]) -> None:
-        self._keep({one: _rules_of(one) for one in lists})
+        self._rules: dict[EarlierList, Rules] = {}
+        self._keep(lists)
 
     @property
     def lists(self) -> list[EarlierList]:
@@ -61,18 +62,20 @@ class Withdrawn:
                 self._add(EarlierList(os.fsencode(name), data))
 
     def release(self, path: str, is_directory: bool) -> None:
-        self._end(set(map(_line_of, _matches(self._rules, path, is_directory))))
+        while lines := set(map(_line_of, _matches(self._rules, path, is_directory))):  # One may hide another.
+            self._end(lines)
 
     def _end(self, lines: set[str]) -> None:
-        self._keep({replace(one, released=one.released | lines): rules for one, rules in self._rules.items()})
+        self._keep([replace(one, released=one.released | lines) for one in self._rules])
 
     def _add(self, new: EarlierList) -> None:
         lists = [one for one in self._rules if not _covers(new.data, one.data)] + [new]
         del lists[MOST_LISTS // 2 : -MOST_LISTS // 2]
-        self._keep({one: self._rules.get(one) or _rules_of(one) for one in lists})
+        self._keep(lists)
 
-    def _keep(self, lists: Mapping[EarlierList, Rules]) -> None:
-        self._rules, self.rule_for = lists, lru_cache(1 << 19)(partial(_rule_for, lists))
+    def _keep(self, lists: Iterable[EarlierList]) -> None:
+        self._rules = {one: self._rules.get(one) or _rules_of(one) for one in lists}
+        self.rule_for = lru_cache(1 << 19)(partial(_rule_for, self._rules))
 
 
 def _rule_for(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) -> str:
@@ -89,7 +92,7 @@ def _matches(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) 
 
 
 def _rules_of(one: EarlierList) -> Rules:
-    return Rules({os.fsdecode(one.name): one.data})
+    return Rules({os.fsdecode(one.name): one.data}, one.released)
 
 
 def _line_of(rule: str) -> str:
