@@ -10,13 +10,17 @@ old `-wal`. If it renamed a directory above it, SQLite skipped its checkpoint, a
 **Fix:** It asks the grid for the side files just before the step. Before a directory's rename it reads all directories under that, and
 asks for the lease of each database that has a side file.
 
-That left a race of a round trip or two, so the folder also holds the lease while it renames or deletes a database. For a directory it
-holds the leases of the databases under it that are in WAL mode. Its own copies tell which those are, so no file on the grid is read.
+That left a race of a round trip or two, so the folder also holds the lease while it renames or deletes a database.
 
-**Still open:** It holds at most 64, since each must be saved every 3 s, and none of a database that it has not fetched yet, or if its member is far over quota. A log that is begun there in that moment moves with its
+**Failed attempt:** For a directory it held the leases of up to 64 WAL databases under it. An independent tester of the synced folder found that a Ctrl-C or a kill then abandoned them all.
+Taking a lease over saves the database, which other folders count as an edit, so a colleague's unsent deletions were undone: 11 to 16 of 20. Giving the leases back would not cover a kill.
+That was worse than the race, and was taken back.
+
+**Still open:** It holds no lease while it renames a directory. A log that is begun there in that moment moves with its
 database, so nothing is lost, but folders lack its commits until a program on a mount opens the database again.
 
 **Cost:** One more read of the directory for each rename or deletion of a file, shared between steps, and one of the file if its size is a multiple
-of 512. For a database, two small saves of the lease. One read for each directory under a renamed one, and two saves for each WAL database there.
+of 512. For a database, two small saves of the lease. One read for each directory under a renamed one.
 
-**Test:** `tests/sync/test_databases.py`, `test_one_that_is_opened_there_after_the_plan_keeps_its_log` and the two on `nobody_there_can_begin_a_log`. The case with too many databases is expected to fail.
+**Test:** `tests/sync/test_databases.py`, `test_one_that_is_opened_there_after_the_plan_keeps_its_log` and the two on `nobody_there_can_begin_a_log`. That for a directory is expected to fail.
+`test_a_killed_rename_of_their_directory_undoes_no_deletion` shows what the failed attempt broke.

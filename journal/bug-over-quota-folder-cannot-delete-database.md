@@ -9,10 +9,14 @@
 **Fix:** At first the folder then only checked that nobody had the lease or a log, just before the change. A program on a mount that opened the database
 after that check could be parted from its log, and lose commits.
 
-So without the lease it now only deletes a database that is not in WAL mode, where a commit changes the file itself and beats the deletion as any edit does.
-Everything else is refused, with the ways out: `tenfold rm`, `mv` and `put`. A save of such a database is refused too, since a journal that is begun meanwhile would be played into it.
+So without the lease it now only deletes a database. A save or a rename is refused, with the ways out: `tenfold put` and `mv`. A journal that is begun during a save would be played into it.
 
-**Cost:** Such a member cannot make room by shrinking a database in the folder, or by deleting one in WAL mode there.
+**Failed attempt:** Deleting one in WAL mode was refused too. An independent tester of the synced folder then deleted 256 small ones at a quota that was merely full. Their own leases, which stay
+while they are in the trash, used the overdraft up, and the last 48 to 130 were refused for good. A lease cannot go before its file, which may be restored. So that refusal was taken back.
 
-**Test:** `tests/sync/test_databases.py`, `test_a_member_whose_quota_was_lowered_far_only_deletes_those_that_have_no_wal` and
-`test_a_commit_during_a_rename_is_kept_whatever_the_members_quota`.
+**Still open:** A program on a mount that opens a WAL database between such a member's check and their deletion loses its commit with the database. In other modes a commit changes the file, and beats the deletion.
+
+**Cost:** Such a member cannot make room by shrinking a database in the folder.
+
+**Test:** `tests/sync/test_databases.py`, `test_a_member_whose_quota_was_lowered_far_only_deletes_them` and
+`test_a_commit_during_a_rename_is_kept_whatever_the_members_quota`. `test_so_is_one_during_a_deletion_far_over_quota` is expected to fail.

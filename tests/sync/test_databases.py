@@ -13,7 +13,7 @@ from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory
 from tenfold.errors import OutcomeUnknownError
 from tenfold.frontends import lease
-from tenfold.frontends.sync import checks, databases, steps
+from tenfold.frontends.sync import databases, steps
 from tenfold.frontends.sync.planner import Do
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
@@ -23,7 +23,6 @@ from tests.operations.test_cooperative import Member, coop, publish
 from tests.sync.test_races import Killed, planned
 
 ROWS = [(bytes([1]) * 3000,)] * 100
-TOO_MANY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only so many leases can be kept up")
 
 
 def connect(path, mode):
@@ -149,7 +148,7 @@ async def test_a_lease_that_a_killed_mount_has_left_does_not_undo_a_deletion(a, 
     assert a.files() == on_grid() == {"other": b""}
 
 
-def test_a_member_whose_quota_was_lowered_far_only_deletes_those_that_have_no_wal(live, tmp_path):
+def test_a_member_whose_quota_was_lowered_far_only_deletes_them(live, tmp_path):
     member, top = Member(live, "keeper of databases"), tmp_path / "folder"
     member("alias", "create", "work"), top.mkdir()
     for name, mode in {"deleted": "DELETE", "shrunk": "DELETE", "renamed": "DELETE", "logged": "WAL"}.items():
@@ -162,10 +161,10 @@ def test_a_member_whose_quota_was_lowered_far_only_deletes_those_that_have_no_wa
     with connect(top / "shrunk", "DELETE") as database:
         database.executescript("DELETE FROM t; VACUUM")
     (top / "deleted").unlink(), (top / "logged").unlink(), (top / "renamed").rename(top / "new")
-    assert member("sync", "work:", top, "--once", code=4).stderr.decode().count("too far over quota") == 3
-    assert member("ls", "work:").text.split() == ["logged", "renamed", "shrunk"]
+    assert member("sync", "work:", top, "--once", code=4).stderr.decode().count("too far over quota") == 2
+    assert member("ls", "work:").text.split() == ["renamed", "shrunk"]
     assert member("get", "work:shrunk").stdout == before
-    member("rm", "work:logged"), member("mv", "work:renamed", "work:new"), member("put", top / "shrunk", "work:shrunk")
+    member("mv", "work:renamed", "work:new"), member("put", top / "shrunk", "work:shrunk")
     member("sync", "work:", top, "--once")
     assert member("ls", "work:").text.split() == ["new", "shrunk"]
     assert member("get", "work:shrunk").stdout == (top / "shrunk").read_bytes()
@@ -176,6 +175,21 @@ def test_a_directory_that_has_one_under_two_names_is_renamed(a, root, on_grid):
     run("ln", f"{a.cap}/d/db", f"{a.cap}/d/again", "--home", a.home)
     a.once(), a.shell("mv d e"), a.once()
     assert on_grid().keys() == {"e/db", "e/again"}
+
+
+async def test_a_killed_rename_of_their_directory_undoes_no_deletion(a, b, on_grid, monkeypatch):
+    async def interrupted(*arguments, **options):
+        raise OutcomeUnknownError("cut off")
+
+    a.write({"other": b"", "d/kept": b"kept"}), make(a, "WAL"), a.shell("mv db d"), a.once(), b.once()
+    a.shell("mv d e"), b.shell("rm d/db")
+    with monkeypatch.context() as patch:
+        patch.setattr(Directory, "rename", interrupted)
+        await a.once_in_process()
+    monkeypatch.setattr(lease, "TERM_S", 0), monkeypatch.setattr(lease, "_TRUSTED_S", -1)
+    await a.once_in_process()
+    b.once()
+    assert on_grid().keys() == b.files().keys() == {"other", "e/kept"}
 
 
 @needs_fuse
@@ -358,10 +372,29 @@ class TestWithAMount:
         mount.stop(), a.once(code=None)
         assert rows(a / ("db" if quota == "1 MB" else "new")) == committed
 
-    @pytest.mark.parametrize("most", [checks.MOST_LEASES, pytest.param(0, marks=TOO_MANY)], ids=["few", "too many"])
-    async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(
-        self, a, on_grid, mount, monkeypatch, most
-    ):
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="far over quota, no lease can be held")
+    async def test_so_is_one_during_a_deletion_far_over_quota(self, a, b, on_grid, live, mount, monkeypatch):
+        async def open_and_remove(*arguments, **options):
+            bob = stack.enter_context(closing(sqlite3.connect(mount / "db", isolation_level=None, timeout=0)))
+            with suppress(sqlite3.OperationalError):
+                bob.execute("INSERT INTO t VALUES ('bob')")
+                committed.append("bob")
+            return await remove(*arguments, **options)
+
+        member = Member(live, name := "deleter far over quota")
+        member("put", "-", stdin=os.urandom(3_000_000))
+        b.home = member.home
+        a.write({"other": b""}), make(a, "WAL"), b.once(), b.shell("rm db")
+        coop(live, "quota", name, "1 MB"), publish(live)
+        wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
+        committed, remove = [], steps.remove_unless_changed
+        monkeypatch.setattr(steps, "remove_unless_changed", open_and_remove)
+        with ExitStack() as stack:
+            await b.once_in_process()
+        assert not committed or "db" in on_grid()
+
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="renaming a directory holds no database's lease")
+    async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(self, a, on_grid, mount, monkeypatch):
         async def open_and_rename(*arguments, **options):
             bob = stack.enter_context(closing(sqlite3.connect(mount / "d/deep/db", isolation_level=None, timeout=0)))
             with suppress(sqlite3.OperationalError):  # The lease keeps it out.
@@ -369,7 +402,6 @@ class TestWithAMount:
             return await rename(*arguments, **options)
 
         make(a, "WAL"), a.shell("mkdir -p d/deep && mv db d/deep"), a.once(), a.shell("mv d e")
-        monkeypatch.setattr(checks, "MOST_LEASES", most)
         rename = Directory.rename
         monkeypatch.setattr(Directory, "rename", open_and_rename)
         with ExitStack() as stack:

@@ -3,16 +3,14 @@
 import asyncio
 import os
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager
 
 from msgspec.structs import replace
 
-from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import NotFoundError, RefusedError
-from tenfold.format.caps import WriteCap
+from tenfold.errors import RefusedError
 from tenfold.frontends.lease import Lease
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError
@@ -25,8 +23,6 @@ from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import MOUNTED, Synced, above, parent_of
 from tenfold.frontends.sync.workers import paths_of
 
-MOST_LEASES = 64
-"""So many databases are leased while their directory is renamed. Each lease has to be saved every few seconds."""
 _HOLDS_DATABASE = "it holds an SQLite database in use, and waits until the program has finished with it"
 
 
@@ -94,26 +90,21 @@ class Checks:
     async def kept_idle(self, step: Step, entry: Entry) -> AsyncIterator[Lease | None]:
         """Around a change to a database on the grid. Gives the lease that keeps programs on mounts from it.
 
-        A member who is far over quota cannot hold the lease. They can only delete one that is not in WAL mode, where
-        a commit changes the file itself, and so beats the deletion as any edit does.
+        A member who is far over quota cannot hold the lease. They can only delete it, since they must be able to make
+        room, and the leases of deleted databases use the overdraft up.
         """
         await self._remote.check_shared(step.path, entry)
-        async with self._leased(step.path, entry) as lease:
+        async with databases.leased(self._grid, self._grid.file(entry.write_cap)) as lease:
+            if lease.fenced:
+                self._note_fence(step.path, identity_of(entry.write_cap), *lease.fenced)
+                raise OutdatedError
             if not lease.held:
                 await self.idle_on_grid(step.path, entry)
-                if step.do is not Do.REMOVE_REMOTE or await databases.is_in_wal_mode_on_grid(self._grid, entry):
+                if step.do is not Do.REMOVE_REMOTE:
                     raise RefusedError(databases.NO_LEASE)
             elif await databases.live_log_on_grid(self._grid, self._remote.holder(step.path), entry.name):
                 raise ChangedError(databases.IN_USE_ELSEWHERE)
             yield lease if lease.held else None
-
-    @asynccontextmanager
-    async def _leased(self, path: str, entry: Entry) -> AsyncIterator[Lease]:
-        async with databases.leased(self._grid, self._grid.file(entry.write_cap)) as lease:
-            if lease.fenced:
-                self._note_fence(path, identity_of(entry.write_cap), *lease.fenced)
-                raise OutdatedError
-            yield lease
 
     def _note_fence(self, path: str, identity: str, before: Stat, after: Stat) -> None:
         """Taking over a lease saves the file as it is, which must not pass for a colleague's edit."""
@@ -149,30 +140,9 @@ class Checks:
                 size = step.synced.local.size if step.synced else 0
                 if await databases.is_leasable(self._grid, entry, size):
                     lease = await stack.enter_async_context(self.kept_idle(step, entry))
-            elif entry.kind is Kind.DIRECTORY and step.to:
-                await self._lease_all_under(step, entry, stack)
+            elif entry.kind is Kind.DIRECTORY and step.to and await databases.is_any_leased(self._grid, entry):
+                raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
             yield lease
-
-    async def _lease_all_under(self, step: Step, directory: Entry, stack: AsyncExitStack) -> None:
-        """Before a directory is renamed, as `movable` does for the folder. The folder's copies tell which to lease."""
-
-        def in_wal_mode() -> list[str]:
-            places = {at: self._local.on_disk(step.to + at[len(step.path) :]) for at in paths.values()}
-            return [at for at, place in places.items() if databases.is_in_wal_mode(place)][:MOST_LEASES]
-
-        async def hold(path: str) -> None:
-            await self._remote.check_shared(path, entries[path])
-            with suppress(NotFoundError):
-                await stack.enter_async_context(self._leased(path, entries[path]))
-
-        if await databases.is_any_leased(self._grid, directory):
-            raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
-        entries, nodes, top = self._remote.entries, self._remote.nodes, f"{step.path}/"
-        synced = self._folder.record.synced.items()
-        paged = (at for at, was in synced if at.startswith(top) and databases.has_pages(was.local.size))
-        files = (at for at in paged if at in entries and nodes[at].kind is Kind.FILE and not nodes[at].skip)
-        paths = {entries[at].cap: at for at in files if entries[at].counted and isinstance(entries[at].cap, WriteCap)}
-        await each(await asyncio.to_thread(in_wal_mode), hold)
 
     async def no_log_to_meet(self, path: str) -> None:
         """Before the folder's file at this path is put there on the grid, where a log may be left under its name."""

@@ -31,7 +31,7 @@ IN_USE_ELSEWHERE = f"{IN_USE}, on another device"
 IN_LOG = "it is an SQLite database in use, or left open: its last commits wait in its -wal until a program closes it"
 NO_LEASE = (
     "it is an SQLite database, and you are too far over quota to keep programs on mounts from it meanwhile. "
-    "Make room, or close those programs and use 'tenfold rm', 'mv' or 'put'"
+    "Make room, or close those programs and use 'tenfold mv' or 'put'"
 )
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
@@ -67,10 +67,6 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
 
 def may_be_database(start: bytes | None) -> bool:
     return start == _MAGIC or _is_blank(start)
-
-
-def has_pages(size: int) -> bool:
-    return size > 0 and size % _SMALLEST_PAGE_BYTES == 0
 
 
 def _is_blank(start: bytes | None) -> bool:
@@ -146,13 +142,9 @@ async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
     return None
 
 
-async def is_in_wal_mode_on_grid(grid: Grid, entry: Entry) -> bool:
-    return await grid.file(entry.write_cap).read(_MODE_AT, 1) == _WAL_MODE
-
-
 async def is_leasable(grid: Grid, entry: Entry, size: int) -> bool:
     """Whether it is a database that this device can write. The `size` that was synced spares most files a read."""
-    if not (has_pages(size) and isinstance(entry.cap, WriteCap)):
+    if not (size and size % _SMALLEST_PAGE_BYTES == 0 and isinstance(entry.cap, WriteCap)):
         return False
     return await start_on_grid(grid, entry) == _MAGIC
 
