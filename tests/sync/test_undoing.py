@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import signal
 from contextlib import closing
 
 import pytest
@@ -457,6 +458,19 @@ def test_a_restore_that_was_killed_and_run_again_keeps_the_whole_of_a_deleted_fi
     a.once()
     assert a.files() == on_grid() and on_grid()["plan"] == half
     assert [on_grid()[copy] for copy in a.status()["conflicts"]] == [b"Monday's"]
+
+
+def test_a_log_that_is_rotated_once_a_restored_folder_is_synced_leaves_no_copy(a, root, on_grid, tmp_path):
+    a.write({"other": b"other", "log": b"Monday's"})
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    restore(tmp_path / "backup", a.top, "by renaming")
+    (root / "news").create(b"news")
+    a.start(), a.wait_until_it_has(on_grid())
+    a.process.send_signal(signal.SIGSTOP)
+    (root / "log").remove(), (root / "log").create(b"")
+    a.process.send_signal(signal.SIGCONT)
+    a.wait_until_it_has({"other": b"other", "news": b"news", "log": b""})
 
 
 def test_but_a_file_that_was_made_anew_since_the_backup_replaces_the_restored_one(a, root, tmp_path):

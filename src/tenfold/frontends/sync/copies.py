@@ -30,7 +30,7 @@ from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.recent import PAUSE_S, Recent
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.system import identity_of, write_in_place
-from tenfold.frontends.sync.trees import TOP, UNKNOWN, Local, Synced
+from tenfold.frontends.sync.trees import TOP, UNKNOWN, Local, Remote, Synced
 from tenfold.frontends.sync.unfinished import Unfinished
 
 MISSING_S, OLDER_S = 10.0, 600.0
@@ -96,6 +96,8 @@ class Origin:
         self._turn = max(self._turn, mark.turn) if is_behind else self._turn
         self._backed_up: dict[str, bytes] = {}
         """What a restored record had, by its identity on the grid. The content is forgotten once it is edited here."""
+        self._unseen: set[str] = set()
+        """Those of its identities that have not been found on the grid since."""
         self._made_since: set[str] = set()
         """The paths that the folder had then, and the record did not."""
         self._added: set[str] = set()
@@ -124,9 +126,15 @@ class Origin:
         self._made_since.discard(path)
         self._added.update([identity] if self._is_copy else [])
 
-    def is_backed_up(self, was: Synced) -> bool:
-        """Whether the record was restored, and had just that."""
-        return self._backed_up.get(was.remote.identity) == was.local.content
+    def note_grid(self, remote: Mapping[str, Remote]) -> None:
+        """Call this whenever the grid has been read."""
+        if self._unseen:
+            self._unseen &= {was.remote.identity for was in self._record.synced.values()}
+            self._unseen -= {node.identity for node in remote.values()}
+
+    def is_only_backed_up(self, was: Synced) -> bool:
+        """Whether the record was restored with just that, and the grid has not had the file since."""
+        return was.remote.identity in self._unseen and self._backed_up[was.remote.identity] == was.local.content
 
     def check(self) -> None:
         """Raises if the record has gone or been replaced since it was opened."""
@@ -152,6 +160,7 @@ class Origin:
         if self._last_sign_at is None:
             self._last_sign_at = system.now() if synced else -math.inf
             self._backed_up = {was.remote.identity: was.local.content for was in synced.values()}
+            self._unseen = set(self._backed_up)
             self._made_since = local.keys() - synced.keys()
             if synced:
                 self.recent.note_restored(self._restored_turn, synced)

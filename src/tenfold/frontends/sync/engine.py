@@ -159,6 +159,7 @@ class Engine:
         missing = self._record.synced.keys() - self.local.nodes.keys() - self._workers.ended
         self._patience.note_scan(missing, len(self.local.nodes), began_at, system.now())
         await self.remote.refresh(self.local.rules)
+        self._folder.origin.note_grid(self.remote.nodes)
         if needs_lists(steps := self._steps()):
             nodes = self.remote.nodes
             await self.remote.check_lists()

@@ -495,7 +495,7 @@ class Steps:
         An earlier try at that restore may have left it, or someone may have made it so. Both are kept.
         """
         mine, was = step.local, step.synced
-        if not (mine and was and self._folder.origin.is_backed_up(was)) or was.remote.identity == remote.identity:
+        if not (mine and was and self._folder.origin.is_only_backed_up(was)) or was.remote.identity == remote.identity:
             return False
         return theirs.size < mine.size and await asyncio.to_thread(digest_of, place, theirs.size) == theirs.content
 
