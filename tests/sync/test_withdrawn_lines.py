@@ -161,6 +161,20 @@ def test_nor_does_one_who_renames_a_directory_so_that_the_line_names_a_file_in_i
     assert SECRET not in on_grid().values()
 
 
+@pytest.mark.parametrize("theirs", [False, True], ids=["alone", "a colleague removes the rest"])
+def test_a_restore_does_not_withdraw_a_line_that_the_member_has_removed(a, root, on_grid, tmp_path, theirs):
+    shutil.copytree(a.top, tmp_path / "backup")
+    a.write({LIST: b"/private\n"}), a.once()
+    a.write({"mine.key": b"mine"}), a.once()
+    if theirs:
+        (root / LIST).put(b""), a.once()
+    shutil.rmtree(a.top), shutil.copytree(tmp_path / "backup", a.top)
+    a.once()
+    a.write({"private/diary": SECRET})
+    a.once()
+    assert a.files()["mine.key"] == b"mine" and SECRET not in on_grid().values()
+
+
 def test_a_restore_does_not_bring_back_a_line_that_was_ended(a, root, on_grid, tmp_path):
     (root / LIST).put(b""), a.once()
     shutil.copytree(a.top, tmp_path / "backup")

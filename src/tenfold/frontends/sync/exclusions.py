@@ -115,11 +115,14 @@ class Exclusions:
         self.rules = Rules({os.fsdecode(name): data for name, data in stored.lists.items()} if stored else {})
         self._noted = {os.fsdecode(path): one for path, one in stored.exclusions.items()} if stored else {}
         earlier = stored.earlier_lists if stored else []
+        before_restore: dict[str, bytes] = {}
         if is_merged := bool(spare and (spare.is_needed or not stored)):
             second = self._read_spare()
             self._noted |= {os.fsdecode(path): one for path, one in second.exclusions.items()}
             earlier = merged(earlier, second.earlier_lists)
-        self._withdrawn = Withdrawn(earlier)
+            if stored and stored.inode and stored.inode == second.inode:  # It is a backup of this very folder.
+                before_restore = {os.fsdecode(name): data for name, data in second.lists.items()}
+        self._withdrawn = Withdrawn(earlier, before_restore)
         self._marked: dict[str, tuple[str, int]] = {}
         """By path, the identity and time of change with which a file's marks were read."""
         self._by_identity = {one.identity: path for path, one in self._noted.items() if one.identity}

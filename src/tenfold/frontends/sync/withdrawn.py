@@ -41,7 +41,9 @@ class Withdrawn:
     It never changes its answers, and is replaced when the lines change.
     """
 
-    def __init__(self, lists: Iterable[EarlierList]) -> None:
+    def __init__(self, lists: Iterable[EarlierList], before_restore: Lists) -> None:
+        self._before_restore = dict(before_restore)
+        """To fetch one of these again withdraws nothing. What others had taken out by then is known already."""
         self._rules: dict[EarlierList, Rules] = {}
         self._keep(lists)
 
@@ -54,11 +56,12 @@ class Withdrawn:
         for name, data in old.items():
             if not isinstance(data, bytes) or data == new.get(name):
                 continue
+            is_back = self._before_restore.pop(name, None) == new.get(name, "")
             if _is_own(new.get(name), synced.get(name)):
                 before, after = set(Patterns(data).lines), {line for text in texts for line in Patterns(text).lines}
                 removed, added = before - after, after - before
                 self._end({line for line in removed | added if line.startswith("!") == (line in added)})
-            elif not any(_covers(text, data) for text in texts):
+            elif not (is_back or any(_covers(text, data) for text in texts)):
                 self._add(EarlierList(os.fsencode(name), data))
 
     def release(self, path: str, is_directory: bool) -> None:
