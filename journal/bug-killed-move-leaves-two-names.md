@@ -10,14 +10,13 @@ The directory then had two names for good, and every deletion inside it was refu
 **Fix:** If a directory whose move was begun has a second name, the move is finished to there. Both sides have then moved it, so the grid's name holds,
 and the folder's directory is kept as a copy.
 
-If the old name went to the trash instead, as when the colleague moved the directory back beside it or removed it, it still counted, and deletions stayed refused.
+**Still open:** If the colleague has moved it back beside its old name, that goes to the trash, where it still counts, so deletions inside stay refused.
 Renaming one name onto the other failed: within one directory a rename takes no stamp, so the name counts as taken. A final removal was
-rejected, since it would delete the directory if the other name went meanwhile. So the folder now searches the trashes of its tree, and a name that it finds there does not count.
+rejected, since it would delete the directory if the other name went meanwhile. Nor does a folder finish a move that another device was killed in.
 
-**Cost:** Before it refuses such a deletion it reads every directory and trash, at most every ten minutes. While both names are in the trash, `trash list` does not show what was
-removed inside, though `trash restore` finds it by its path.
+**Failed attempt:** The folder searched the trashes of its tree, and a name that it found there did not count. An independent tester of the synced folder found that this missed a name inside
+a removed parent. Worse, the trash does not look into a directory that has two names. So one that a folder had deleted file by file was listed with size 0, and `trash restore` brought it back empty, with exit 0.
+A refusal is better than that, so the search was taken back. `tenfold trash empty` ends the refusal.
 
-**Still open:** A folder does not finish a move that another device was killed in. The two names are then in use, and a deletion would show under both, so it is refused until one is removed.
-It also stays refused if that name's trash is outside the synced directory.
-
-**Test:** `tests/sync/test_races.py`, `test_a_killed_move_leaves_one_name_although_the_new_one_is_renamed` and the next two, of which the last is expected to fail.
+**Test:** `tests/sync/test_races.py`, `test_a_killed_move_leaves_one_name_although_the_new_one_is_renamed`. Its last case is expected to fail.
+`test_a_deleted_directory_whose_old_name_is_in_the_trash_can_be_had_whole` shows what the failed attempt broke.

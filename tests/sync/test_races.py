@@ -313,7 +313,10 @@ async def test_a_move_that_was_killed_with_both_names_is_finished(a, root, on_gr
     assert on_grid() == a.files()
 
 
-@pytest.mark.parametrize("theirs", ["e/renamed", "g/renamed", "renamed"])
+IN_TRASH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old name still counts in the trash")
+
+
+@pytest.mark.parametrize("theirs", ["e/renamed", "g/renamed", pytest.param("renamed", marks=IN_TRASH)])
 async def test_a_killed_move_leaves_one_name_although_the_new_one_is_renamed(a, root, on_grid, monkeypatch, theirs):
     change(a, "mkdir d e g && echo 1 > d/f && echo 2 > d/kept")
     a.once()
@@ -327,28 +330,24 @@ async def test_a_killed_move_leaves_one_name_although_the_new_one_is_renamed(a, 
     assert on_grid() == a.files() and on_grid()[f"{theirs}/kept"] == b"theirs" and f"{theirs}/f" not in on_grid()
 
 
-async def test_deletions_wait_only_while_a_killed_moves_old_name_is_in_use(a, b, root, on_grid, monkeypatch):
-    change(a, "mkdir d e && echo 1 > d/f && echo 2 > d/g && echo 3 > d/kept")
+async def test_a_deleted_directory_whose_old_name_is_in_the_trash_can_be_had_whole(a, b, on_grid, monkeypatch):
+    change(a, "mkdir d e && echo 1 > d/f && echo 2 > e/kept")
     a.once()
     change(a, "mv d e/new")
     await die_with_both_names(a, monkeypatch)
+    run("rm", "-r", f"{b.cap}/d", "--home", b.home)
+    b.once(), change(b, "rm -r e/new"), b.once(code=None)
+    run("trash", "restore", f"{b.cap}/e/new", "--home", b.home, code=None)
+    assert "e/new/f" in on_grid()
+
+
+async def test_emptying_the_trash_lets_deletions_in_such_a_directory_through(a, b, on_grid, monkeypatch):
+    change(a, "mkdir -p x/d e && echo 1 > x/d/f && echo 2 > x/d/kept")
+    a.once()
+    change(a, "mv x/d e/new")
+    await die_with_both_names(a, monkeypatch)
+    run("rm", "-r", f"{b.cap}/x", "--home", b.home)
     b.once(), change(b, "rm e/new/f")
-    assert "has another name" in b.once(code=1) and "d/f" in on_grid()
-    run("rm", "-r", f"{b.cap}/d", "--home", b.home)
-    b.once()
-    assert on_grid().keys() - FILES.keys() == {"e/new/g", "e/new/kept"}
-    run("trash", "restore", f"{b.cap}/d", "--home", b.home)
-    b.once(), change(b, "rm e/new/g")
-    assert "has another name" in b.once(code=1) and "d/g" in on_grid()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records where a killed move's other name is")
-async def test_nor_do_they_wait_if_that_name_is_in_a_trash_outside_the_directory(a, b, root, monkeypatch):
-    change(a, "mkdir d e && echo 1 > d/f && echo 2 > d/g && echo 3 > d/kept")
-    a.once()
-    change(a, "mv d e/new")
-    await die_with_both_names(a, monkeypatch)
-    run("rm", "-r", f"{b.cap}/d", "--home", b.home)
-    b.cap += "/e"
-    b.once(), change(b, "rm new/f")
-    assert "has another name" not in b.once(code=None)
+    assert "has another name" in b.once(code=1)
+    run("trash", "empty", b.cap, "--home", b.home), b.once()
+    assert on_grid().keys() - FILES.keys() == {"e/new/kept"}

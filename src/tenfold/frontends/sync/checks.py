@@ -16,7 +16,6 @@ from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.ignoring import read_lists
-from tenfold.frontends.sync.old_names import OldNames
 from tenfold.frontends.sync.planner import Do, Step
 from tenfold.frontends.sync.remote import OutdatedError, RemoteTree, identity_of
 from tenfold.frontends.sync.scanning import LocalTree
@@ -29,7 +28,7 @@ _HOLDS_DATABASE = "it holds an SQLite database in use, and waits until the progr
 class Checks:
     def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
         self._folder, self._local, self._remote = folder, local, remote
-        self._grid, self._old_names = remote.grid, OldNames(remote.grid, remote.top)
+        self._grid = remote.grid
 
     def place(self, step: Step) -> None:
         """Nothing is read or written through a symlink that has taken a directory's place, or after an unmount."""
@@ -79,7 +78,7 @@ class Checks:
                 entry = await holder.get(entry.name) or entry
             if not entry:
                 raise ChangedError
-            if await holder.has_other_names(entry) and not await self._old_names.are_all_in_trash(entry):
+            if await holder.has_other_names(entry):
                 raise PathError(f"the directory {entry.name!r} has another name, under which this would go too")
 
     async def idle_on_grid(self, path: str, entry: Entry) -> None:
