@@ -228,15 +228,16 @@ def test_a_move_to_the_desktops_trash_is_a_deletion(a, on_grid):
 
 
 class Scanned:
-    """A folder with no grid. Its record makes each change of the list the member's own."""
+    """A folder with no grid. Its record makes each change of the list the member's own, or else a colleague's."""
 
-    def __init__(self, top):
+    def __init__(self, top, whose="own"):
         self.top = top
+        self._synced = {LIST: Synced(Local(Kind.FILE, b"other"), Remote(Kind.FILE))} if whose == "own" else {}
         (top / ".tenfold-sync").mkdir()
         self.restart()
 
     def restart(self):
-        self.tree = LocalTree(self.top, {LIST: Synced(Local(Kind.FILE, b"other"), Remote(Kind.FILE))})
+        self.tree = LocalTree(self.top, dict(self._synced))
 
     def offered(self, *paths):
         """The contents that would be sent."""
@@ -246,8 +247,9 @@ class Scanned:
 
 
 @pytest.mark.parametrize("change", ["list", "rename"])
-def test_what_was_made_just_before_a_change_and_never_scanned_stays_out(tmp_path, change):
-    folder = Scanned(tmp_path)
+@pytest.mark.parametrize("whose", ["own", "a colleague's"])
+def test_what_was_made_just_before_a_change_and_never_scanned_stays_out(tmp_path, change, whose):
+    folder = Scanned(tmp_path, whose)
     (tmp_path / "project").mkdir(), (tmp_path / LIST).write_text("/project/**/key")
     folder.offered()
     (tmp_path / "project/new").mkdir(), (tmp_path / "project/new/key").write_bytes(SECRET)
@@ -257,9 +259,13 @@ def test_what_was_made_just_before_a_change_and_never_scanned_stays_out(tmp_path
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_in_random_histories_only_a_release_lets_in_what_was_left_out(tmp_path, seed):
-    """Each content is written once. What no list has ever named must be offered, and nothing else."""
-    rng, folder, secret = random.Random(seed), Scanned(tmp_path), set()
+@pytest.mark.parametrize("whose", ["own", "a colleague's"])
+def test_in_random_histories_only_a_release_lets_in_what_was_left_out(tmp_path, seed, whose):
+    """Each content is written once. What no list has ever named must be offered, and nothing else.
+
+    A line that a colleague has withdrawn may keep more out.
+    """
+    rng, folder, secret = random.Random(seed), Scanned(tmp_path, whose), set()
     ever_out, names = set(), (f"n{number}" for number in range(10**6))
 
     def everything():
@@ -295,4 +301,5 @@ def test_in_random_histories_only_a_release_lets_in_what_was_left_out(tmp_path, 
         else:
             folder.restart()
         secret = {content for at in ever_out for content in contents(at)}
-        assert folder.offered() == {content for at in everything() for content in contents(at)} - secret
+        allowed = {content for at in everything() for content in contents(at)} - secret
+        assert folder.offered() == allowed if whose == "own" else folder.offered() <= allowed

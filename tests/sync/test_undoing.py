@@ -460,6 +460,18 @@ def test_a_restore_that_was_killed_and_run_again_keeps_the_whole_of_a_deleted_fi
     assert [on_grid()[copy] for copy in a.status()["conflicts"]] == [b"Monday's"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a half that was closed looks like the member's new file")
+def test_a_restore_that_was_killed_and_run_again_leaves_no_deleted_file_cut_short(a, on_grid, tmp_path):
+    a.write({"other": b"other", "plan": b"Monday's"})
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    (a / "plan").unlink(), a.once()
+    a.write({"plan": b"Mon"}), a.once()
+    restore(tmp_path / "backup", a.top, "by renaming")
+    a.once()
+    assert on_grid()["plan"] == b"Monday's"
+
+
 def test_a_log_that_is_rotated_once_a_restored_folder_is_synced_leaves_no_copy(a, root, on_grid, tmp_path):
     a.write({"other": b"other", "log": b"Monday's"})
     a.once()
