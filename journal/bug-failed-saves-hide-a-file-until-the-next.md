@@ -1,14 +1,25 @@
-# Open: after minutes of failed saves in two splits, a file was unreadable until its next save
+# Open: two failed saves and a new holder can hide a file until its next save
 
 **Found by** simulated schedule 9301326, one of 2,304 fresh ones. It was not tried on real processes.
 
 **How it shows.** On 14 servers, four and then six holders are cut off and replaced, while several devices try to save for eight minutes. With all ten back in their slots, reads still say that a save is unfinished,
 440 s after the faults. An append then works at once, and so does the next read. The checker found no wrong answer and no loss.
 
-**What is known.** Two holders have dozens of failed versions, and two more have several. All ten have ruled out one failed version that they all hold. A lower one is on four holders, and three more have it only as a doubt.
+**Cause.** Of 52 failed versions, two matter. All ten hold the later one, and readers pass it over, since seven got it late. The earlier one is denied by only four, so it may have been saved.
+Only one holder knew it in time. Five were replaced meanwhile and are unsure, so it can be shown only behind eight fences.
 
-**Likely cause,** which was not confirmed. Holders refuse that lower version, since they have held a higher one. So it never reaches seven, and the doubts keep seven from denying it.
+But `reading._is_fenced` counts no fence of a holder that has a later version, unless that is the next in line. A writer may still build on the later one, and would drop the earlier if it is a rival's.
+So `fences.needed_for` finds that fences would not help, none is put up, and nothing changes until a writer chooses. Here the later version was no rival, but a descendant three steps on.
 
-**No fix was tried.**
+Neither the minutes nor the dozens of versions are needed. Two failed saves, each overtaken by a claim, and one emptied holder will do.
 
-**Test.** `tests/simulation/test_schedules.py`: `test_a_schedule_with_minutes_of_failed_saves_and_replaced_holders_keeps_the_promises`, an expected failure. It replays the seed, and has yet to become a script.
+**A wrong guess** was that holders refuse the earlier version, so that it never reaches seven. Seven do know it, and a fence needs no more shares than it has.
+
+**Failed attempt.** `_is_fenced` followed parents through all known headers, so that no descendant counted as a rival. The script's `grandchild` case then passes, but the schedule still fails, with five fences 150 s after the faults.
+Three holders have never heard of the earlier version, since servers tell each other only of their newest. Two more have stopped asking, since their own newest is on only two servers.
+
+The `rival` case fails too, and no fence can mend it. A fence refuses new writes under old claims, while any new claim may build on the rival's version. Only a save can end that, and holders have no key.
+
+The attempt was left out. It changes what readers trust, and mends only part of the cases.
+
+**Test.** `tests/simulation/test_open_limits.py`: `test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file`. Its `grandchild` and `rival` cases are expected failures, and `child` passes.

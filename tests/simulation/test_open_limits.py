@@ -15,6 +15,7 @@ from tests.protocol.test_reading import V2, answers
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
+from tests.simulation.test_fences import empty
 from tests.simulation.test_heavy_load import spread_out
 from tests.simulation.test_staying import unfinished
 from tests.simulation.test_twins import pair, split
@@ -54,6 +55,35 @@ async def test_a_write_that_five_got_after_a_rivals_claim_does_not_hide_its_file
         server.kill()
     starved.release()
     await asyncio.sleep(30)
+    assert await read_afresh(world, file.cap) is not None
+
+
+UNFENCED = known("no fence counts against a later version that holders have, unless that is the next in line")
+
+
+@pytest.mark.parametrize(
+    "later", ["child", pytest.param("grandchild", marks=UNFENCED), pytest.param("rival", marks=UNFENCED)]
+)
+@simulated(converges=False)
+async def test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file(world, later):
+    """Three know the first in time and six late, so the emptied one would decide. Seven get the second late."""
+    file, hand, first, starved = await unfinished(world, 3)
+    base = (await hand.look(hand.holders[9])).head
+    for server in hand.holders:
+        await hand.claim(server, 1000)
+        await hand.send(first, server)
+    parent = base if later == "rival" else first.header
+    if later == "grandchild":
+        between = hand.sign(parent, b"between", 1000)
+        await hand.send(between, hand.holders[0])
+        parent = between.header
+    second = hand.sign(parent, b"second", 1001, saved=base.version)
+    for server in hand.holders:
+        await hand.claim(server, 2000)
+        await hand.send(second, server)
+    await empty(world, hand.holders[9])
+    starved.release()
+    await asyncio.sleep(2 * CALM_S)
     assert await read_afresh(world, file.cap) is not None
 
 
