@@ -10,12 +10,12 @@ import msgspec
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api import health
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.belongings import Part, visit_parts
+from tenfold.client.directory.belongings import REMOVED, Part, visit_parts
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.path import GridPath
-from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.reading import WRITE_QUORUM
@@ -98,8 +98,17 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
         if not part.role:
             return part.label in sound
         found = await health.check(grid.peers, part.cap.index)
-        if not found.servers or found.deleted:
+        if found.deleted or not (found.servers or part.role == REMOVED):
             return False
+        if found.shares < NEEDED_SHARES:
+            try:
+                await grid.file(part.cap).own_header()
+            except NotFoundError:  # Its first save failed, or it has just been deleted.
+                return False
+            except TenfoldError:
+                pass
+            else:  # Its first save may have been on its way.
+                found = await health.check(grid.peers, part.cap.index)
         if found.shares < TOTAL_SHARES and action is not health.check:
             with suppress(TenfoldError):
                 found = await action(grid.peers, part.cap.index)
@@ -125,6 +134,8 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
         print(f"{whole} of {len(rows)} files and directories have all {TOTAL_SHARES} shares")
     if errors:
         raise next(iter(errors.values()))
+    if fewest < NEEDED_SHARES:
+        raise UnavailableError("too few shares are reachable to read all that the tree depends on")
 
 
 def _print_json(value: object) -> None:

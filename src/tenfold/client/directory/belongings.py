@@ -36,7 +36,7 @@ class Part(NamedTuple):
 
 
 TRASH, STRAYS, LEASE, CHANGE_LOG = "its trash", "its list of earlier files", "its lock", "its change log"
-_REMOVED, _NAMES = "in the trash", "its list of names"
+REMOVED, _NAMES = "in the trash", "its list of names"
 
 
 async def visit_parts(
@@ -99,7 +99,7 @@ async def _under(session: Session, part: Part) -> list[Part]:
     _, entries, hidden = await Table(session, cap).listing()
     for entry in entries:
         if part.role == TRASH and (split := Label.split(entry.name)):
-            found.append(Part((*part.names, split[1]), entry, TRASH if split[0].closed else _REMOVED))
+            found.append(Part((*part.names, split[1]), entry, TRASH if split[0].closed else REMOVED))
         elif part.role == STRAYS:
             found.append(Part(part.names, entry, "an earlier file"))
         else:
@@ -109,4 +109,4 @@ async def _under(session: Session, part: Part) -> list[Part]:
         name, _, ending = row.name.partition(HIDDEN)
         is_closed = (split := Label.split(ending)) and split[0].closed
         found.append(Part((*part.names, name), row, TRASH if is_closed else "without its name"))
-    return [one for one in found if one.entry.cap and (one.entry.counted or one.role != _REMOVED)]
+    return [one for one in found if one.entry.cap and (one.entry.counted or one.role != REMOVED)]
