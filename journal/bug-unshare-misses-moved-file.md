@@ -12,11 +12,17 @@ Links that were moved are mended by the same search.
 **A first fix did harm,** as an independent tester of it found. It also took every new file that had been moved or saved by renaming. A program that delivered mail
 in a finished directory then made `unshare` exit with 5, and lost its open files.
 
-**Still open:** A file that is made under an old key after the command has begun, and is then moved to a finished directory, keeps its caps. Its entry looks like that mail's.
+**A third fix:** A file that is made under an old key after the command has begun, and is then moved to a finished directory, has an entry like that mail's.
+But its first move made a register whose cap follows from the old directory, and servers remember a deleted file. The search asks for that register (`latecomers.py`).
+No file is made under an old key once all are closed, so a busy tree still comes to an end.
+
+**Still open:** Only the first move leaves such a trace, since later registers follow from a token that is gone. So a file that is moved into an unfinished directory
+from outside, and on to a finished one, keeps its caps. So may a new file that release 0.4.0 has moved.
 
 **Weighed in vain:** Unsharing every file without a fresh key would end the caps of files that were made safely meanwhile, and never finish in a busy tree.
 Nor would waiting until no directory has changed.
 
-**Cost:** Two more reads of each directory and its trash. No save spans two directories, so a file that is moved up again during each of three passes could still slip through.
+**Cost:** Two more reads of each directory and its trash, and one for each pair of a new file that was moved or replaced and a directory that changed before it was closed.
+No save spans two directories, so a file that is moved up again during each of three passes could still slip through.
 
-**Test:** `tests/members/test_unfinished_unsharing.py`, `test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too` and the next two. Its cases in which a young file moves by itself are expected to fail.
+**Test:** `tests/members/test_unfinished_unsharing.py`, `test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too` and the next four. The case of a file from outside is expected to fail.

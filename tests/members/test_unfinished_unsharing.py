@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from tenfold.client.directory import latecomers
 from tenfold.client.directory.aliases import Aliases
 from tenfold.errors import DeletedError, OutcomeUnknownError, RefusedError
 from tests.members.household import Household, at_each_step, cut_off
@@ -103,7 +104,6 @@ async def test_links_in_a_directory_that_was_left_are_mended_once_it_can_be_unsh
     assert not await home.session().directory(home.session().trash.lists[1]).entries()
 
 
-YOUNG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one made under a fresh key")
 LINKED = ["mkdir d/sub", "put d/f text", "alias f d/f", "ln f: d/sub/link", "ln d d/sub/up"]
 
 
@@ -137,9 +137,7 @@ async def test_and_one_that_a_colleague_finishes():
     ],
 )
 @pytest.mark.parametrize("is_young", [False, True])
-async def test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too(moves, path, is_young, request):
-    if is_young and path != "d/b/f":  # There its directory is found.
-        request.applymarker(YOUNG)
+async def test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too(moves, path, is_young):
     for steps in itertools.count(0, 3):
         home = await Household.make("mkdir d/a/b", *["put d/a/b/f text"] * (not is_young), seed=steps)
         shared = home.session().directory((await home.cap("d/a/b")).read_cap())
@@ -153,6 +151,43 @@ async def test_a_file_that_is_moved_up_meanwhile_loses_its_caps_too(moves, path,
         if not (unsharing.error or any(errors)):
             await home.run(f"restore {path}")
             assert (await home.shown(cap), (await home.files())[path]) == (None, "text")
+
+
+@pytest.mark.parametrize(
+    "arrival",
+    [
+        ["put d/a/b/g text", "mv d/a/b/g d/a/b/f"],
+        ["put d/a/g text", "mv d/a/g d/a/b/f"],
+        ["mkdir d/a/b/c", "put d/a/b/c/g text", "mv d/a/b/c/g d/a/b/f"],
+        pytest.param(
+            ["put g text", "mv g d/a/b/f"],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a first move leaves a trace"),
+        ),
+    ],
+)
+async def test_so_does_one_that_passes_through_an_old_directory(arrival):
+    for steps in itertools.count(0, 3):
+        home = await Household.make("mkdir d/a/b", seed=steps)
+        above = home.session().directory((await home.cap("d/a")).read_cap())
+        async with home.asleep("unshare d", steps) as unsharing:
+            try:
+                await home.do(*arrival)
+                cap = (await home.session().directory((await above.get("b")).cap).get("f")).cap
+            except DeletedError:
+                break
+            await home.do("mv d/a/b/f d/f")
+        assert unsharing.error or (await home.shown(cap), (await home.files())["d/f"]) == (None, "text")
+
+
+async def test_files_that_are_moved_meanwhile_are_not_traced_to_directories_that_have_not_changed(monkeypatch):
+    async def deliver(home):
+        if await home.shown(await home.cap("outside")) is None:
+            await home.do("mkdir d/new", "put d/g mail", "mv d/g d/new/g")
+
+    monkeypatch.setattr(latecomers, "Register", None)
+    first = ["mkdir d/a/b", "put d/f text", "alias f d/f", "ln f: outside", "put d/a/x old", "rm d/a/x"]
+    async for _, error, _ in at_each_step(first, "unshare d", deliver):
+        assert not error
 
 
 async def test_a_link_that_is_moved_up_meanwhile_is_mended():

@@ -32,6 +32,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
+from tenfold.client.directory.latecomers import Latecomers
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
@@ -124,7 +125,8 @@ class Unsharing:
         self._met: dict[tuple[Cap, str], Name] = {}
         """The links in the directories that have their fresh keys."""
         self._shared: set[Cap | None] = set()
-        """What was in the tree at the start."""
+        """What was in the tree at the start, or has been made under an old key since."""
+        self._latecomers = Latecomers(session, {})
         self._tried: set[Cap | None] = set()
         self._refusal: RefusedError | None = None
 
@@ -135,6 +137,7 @@ class Unsharing:
             walk = await Walk(self._session).through([Place.of(cap)] * cap.directory)
             await self._links.prepare(walk)
         self._shared = {*walk.places, *(cap for item in walk.items if item.entry.counted for cap in item.entry.caps)}
+        self._latecomers = Latecomers(self._session, walk.versions)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
                 left = await self._move_tree(top)
@@ -190,7 +193,7 @@ class Unsharing:
         return [names[0].entry for names in waiting.values()]
 
     async def _missed(self, top: WriteCap) -> list[Name]:
-        """The names under a fresh key that still have caps from before. What has been made since is left in peace."""
+        """The names under a fresh key that still have caps from before. What was made under one is left in peace."""
 
         async def names_in(cap: WriteCap) -> list[Name]:
             with suppress(NotFoundError):
@@ -200,9 +203,12 @@ class Unsharing:
         def is_missed(entry: Entry) -> bool:
             return not self._shared.isdisjoint(entry.caps)
 
+        fresh = {*self._links.moved.values()}
         missed, level, entered = list[Name](), [top], {top}
         while level:
             found = [name for names in await each(level, names_in) for name in names]
+            unknown = [entry for _, entry in found if not is_missed(entry)]
+            self._shared |= await self._latecomers.among(unknown, but=fresh)
             missed += [name for name in found if is_missed(name.entry) and name.entry.cap not in self._tried]
             caps = dict.fromkeys(name.entry.write_cap for name in found if not is_missed(name.entry))
             entered.update(level := [cap for cap in caps if cap.directory and cap not in entered])
@@ -244,6 +250,8 @@ class Unsharing:
             self._refusal = refusal  # Smaller files may fit.
             return []
         self._links.note_moved(former, new)
+        if new.directory:
+            self._latecomers.note_closed(entry.write_cap, times[0] if times else None)
         freeing: list[Chore] = []
         for holder, old in names:
             await holder.edit(partial(_rewrite, old, times), freeing=freeing)

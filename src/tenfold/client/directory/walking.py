@@ -22,7 +22,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Listing, Table
 from tenfold.client.directory.trashed import EARLIER, Label, entry_for, is_bound_for_trash, trash_cap
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError, UnavailableError, UnvouchedError
-from tenfold.format.caps import WriteCap
+from tenfold.format.caps import Cap, WriteCap
 
 
 class Place(NamedTuple):
@@ -109,6 +109,8 @@ class Walk:
         """What each place has, by its trash."""
         self.hidden: list[Edge] = []
         """The hidden rows that are no items."""
+        self.versions: dict[Cap, str] = {}
+        """Of each directory and trash, as it was read."""
         self.outage: UnavailableError | None = None
         """Why something was skipped that a later walk may be able to read."""
         self._session, self._links, self._skipping = session, links, skipping
@@ -155,7 +157,7 @@ class Walk:
         items: list[Item] = []
         unfiled: list[Item] = []
         if directory := place.directory:
-            _, entries, hidden = await listing(self._session, directory)
+            self.versions[directory], entries, hidden = await listing(self._session, directory)
             self.hidden += [Edge(directory, row) for row in hidden if not is_bound_for_trash(row)]
             items = [Item(place, directory, entry, entry.name) for entry in entries]
             rows = list(filter(is_bound_for_trash, hidden))
@@ -173,7 +175,7 @@ class Walk:
         items, trashes = [], list(dict.fromkeys([place.trash, *earlier]))
         for trash in trashes:
             owner = place.directory if trash == place.trash else None
-            _, entries, hidden = await listing(self._session, trash, trash_of=owner)
+            self.versions[trash], entries, hidden = await listing(self._session, trash, trash_of=owner)
             self.hidden += [Edge(trash, row) for row in hidden]
             for item in filter(None, (_item(place, trash, entry) for entry in entries)):
                 items.append(item)

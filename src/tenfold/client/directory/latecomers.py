@@ -1,0 +1,44 @@
+"""Telling a file that was made under an old key during an unsharing from one that was made under a fresh key.
+
+Once both have been moved, their entries look alike. But a file's first move or link makes a register whose cap follows
+from the directory that the file was made in, and servers remember that register after it is deleted.
+"""
+
+from collections.abc import Container, Iterable
+from contextlib import suppress
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.register import MustBegin, Register, Use, first_register
+from tenfold.client.directory.session import Session
+from tenfold.client.read.snapshot import Stat
+from tenfold.format.caps import Cap, WriteCap
+
+
+class Latecomers:
+    def __init__(self, session: Session, versions: dict[Cap, str]) -> None:
+        """`versions` are those of the tree's directories at the start."""
+        self._session, self._versions = session, versions
+        self._changed: list[WriteCap] = []
+        self._asked: dict[Cap, int] = {}
+        """For each file, how many of those directories it has been asked about."""
+
+    def note_closed(self, directory: WriteCap, last: Stat | None) -> None:
+        """Nothing was made in one that has not changed, so a quiet tree costs no read."""
+        if not last or last.version != self._versions.get(directory):
+            self._changed.append(directory)
+
+    async def among(self, entries: Iterable[Entry], *, but: Container[Cap]) -> set[Cap]:
+        """Those of their files and pointers that were made in a directory that has been closed since."""
+
+        async def has_left(pair: tuple[Cap, WriteCap]) -> bool:
+            born = Entry.for_cap("", pair[0])
+            with suppress(MustBegin):  # A move would have begun it.
+                return await Register(self._session, born.but(register=first_register(pair[1], born))).use() is Use.USED
+            return False
+
+        moved = (cap for one in entries for cap in (one.caps if one.token or one.register else one.pointers))
+        caps = dict.fromkeys(cap for cap in moved if cap not in but)
+        pairs = [(cap, directory) for cap in caps for directory in self._changed[self._asked.get(cap, 0) :]]
+        self._asked |= dict.fromkeys(caps, len(self._changed))
+        return {cap for (cap, _), is_late in zip(pairs, await each(pairs, has_left), strict=True) if is_late}
