@@ -6,9 +6,11 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.errors import NameTooLongError
+from tenfold.client.directory.moving import Terms, move_within
 from tenfold.client.directory.pointers import hand_over
+from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import trash_cap
-from tenfold.errors import UnavailableError
+from tenfold.errors import ConflictError, UnavailableError
 from tests.members.household import Household, cut_off
 
 
@@ -96,3 +98,14 @@ async def test_a_long_name_can_be_read_through_the_cap_of_its_trash():
     (entry,) = await trash.entries()
     assert await home.shown(entry.cap) == "text"
     await (trash / entry.name).open()
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="a file with no counts at the rename is not asked again")
+async def test_a_files_first_count_passes_on_at_once_if_it_lands_during_the_rename(shared_grid):
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        ledger, new = [await (root / name).create(b"-") for name in ("ledger", "new")]
+        terms = Terms(replace=True, keep_cap=True, in_use=lambda _: False)
+        await Table(grid, root.root).edit(lambda rows: move_within(rows, "new", "ledger", terms))  # And no more.
+        await ledger.append(b"a", once="till:1")
+        await new.append(b"b", once="till:2")
