@@ -68,6 +68,16 @@ def test_so_does_one_that_an_outdated_copy_has_shut_out_without_knowing_of_its_r
     assert own.server("mill").key in own.roster.barred
 
 
+def test_catching_up_names_a_recalled_server_that_it_shuts_out(keeper, tmp_path):  # noqa: F811
+    keeper.admit([offer("mill", 101)])
+    keeper.change_servers([replace(keeper.server("mill"), retired=True)], [keeper.server("mill").key])
+    keeper.set_quota("Ida", 1)
+    other = copy_of(keeper, tmp_path / "other")
+    keeper.recall("mill")
+    other.set_quota("Ida", 1)
+    assert "This shuts out mill" in tenfold("coop", "catch-up", keeper.path / "roster", "--dir", other.path).text
+
+
 def test_a_copy_that_has_lost_its_modes_goes_on_signing(keeper):  # noqa: F811
     for number in 101, 102:
         tenfold(

@@ -249,6 +249,9 @@ def _catch_up(arguments: argparse.Namespace) -> None:
             print(
                 f"A server is now listed as: {', '.join(filter(None, _server_row(roster, roster.by_key[server.key])))}."
             )
+    for server in grid.servers:
+        if server.key in roster.barred - grid.barred:
+            print(f"This shuts out {server.name}. If it should stay, run 'tenfold coop recall' before you publish.")
     for key in rekeyed:
         print(f"Both copies had rekeyed {names.get(key, key.hex())}. Send them the new key: 'tenfold coop code'.")
     print("Members who were invited from the other copy keep their keys; invite them by the same names to list them.")
