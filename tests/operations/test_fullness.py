@@ -2,10 +2,13 @@
 
 import asyncio
 import os
+import shutil
+from types import SimpleNamespace
 
 import pytest
 
 from tenfold import RefusedError
+from tenfold.admin.doctor import _data_folder
 from tenfold.admin.groups import what_is_full
 from tenfold.admin.overview import Overview
 from tenfold.admin.status_page.render import verdict
@@ -46,3 +49,12 @@ def test_doctor_names_the_servers_whose_disks_stop_new_files(make_grid):
     grid.restart(*range(4))
     assert "No new files fit, with 4 servers full" in grid.cli("status", code=3).text
     assert "no new files fit in the disk of server-0" in grid.cli("doctor", code=1).text
+    for command in "status", "doctor":
+        assert "No room at all is left for server-0" in grid.cli(command, code=None).text
+
+
+def test_doctor_says_that_the_data_disk_is_full_even_if_the_server_cannot_start(tmp_path, monkeypatch):
+    server = SimpleNamespace(settings=SimpleNamespace(data=tmp_path), check_mounted=lambda: None, never_started=True)
+    assert _data_folder(server).grade == "ok"
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+    assert "has another program filled it?" in _data_folder(server).text

@@ -94,7 +94,6 @@ async def test_a_name_can_be_removed_while_another_program_has_filled_disks(worl
     assert not await device.run(path.find())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="claims and notices use the ballast up")
 @simulated(converges=False)
 async def test_a_server_restarts_after_many_edits_on_a_disk_that_another_program_has_filled(world):
     files = [await created(world, world.random.randbytes(20_000)) for _ in range(40)]
@@ -109,6 +108,35 @@ async def test_a_server_restarts_after_many_edits_on_a_disk_that_another_program
     server.start()
     await asyncio.sleep(30)
     assert server.server and server.server.store.free_bytes == 0
+
+
+@pytest.mark.parametrize(
+    ("count", "size"),
+    [
+        (60, 100_000),
+        pytest.param(
+            150, 20_000, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows outgrow the ballast")
+        ),
+    ],
+)
+@simulated(converges=False)
+async def test_it_then_frees_deleted_files(world, count, size):
+    device = world.device()
+    files = [await device.run(device.grid.create(world.random.randbytes(size))) for _ in range(count)]
+    await asyncio.sleep(70)
+    server = world.servers[0]
+    server.drive.fill()
+    for _ in range(3):
+        for file in files:
+            await device.run(file.write(0, b"x"))
+        await asyncio.sleep(10)
+    server.kill()
+    server.start()
+    await asyncio.sleep(30)
+    for file in files:
+        await device.run(file.delete())
+    await asyncio.sleep(120)
+    assert server.server and server.server.store._parts.packs.size < count * size // 6
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the four cannot record the version that six hold")
@@ -126,9 +154,14 @@ async def test_files_are_read_after_their_edits_have_failed_on_four_filled_disks
     assert not {str(read) for read in reads if isinstance(read, TenfoldError)}
 
 
-@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edit from any other")
+_ANY_EDIT = pytest.mark.xfail(
+    strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edit from any other"
+)
+
+
+@pytest.mark.parametrize("failures", [1, pytest.param(8, marks=_ANY_EDIT)])
 @simulated(converges=False)
-async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world):
+async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world, failures):
     device = world.device()
     path = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "large"
     file = await device.run(path.create(world.random.randbytes(4 << 20)))
@@ -139,7 +172,8 @@ async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world
         server.start()
     await asyncio.sleep(20)
     for at in range(0, 4 << 20, 16 << 10):
-        if isinstance(await outcome(device.run(file.write(at, b"edit"))), TenfoldError):
+        failures -= isinstance(await outcome(device.run(file.write(at, b"edit"))), TenfoldError)
+        if not failures:
             break
     await device.run(path.remove(final=True))
 

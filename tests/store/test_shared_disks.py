@@ -1,16 +1,22 @@
 """A store shares its disk with other programs and users, and goes on as far as they let it."""
 
 import asyncio
+import errno
 import os
 import zlib
+from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from tenfold.protocol.file.state import Fence
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import StoreError
 from tenfold.store.store import Store
 from tests.simulation.disk import SimDisk
+from tests.simulation.loop import KilledError
 from tests.store.machine import simulate
 from tests.store.model import SHARE
 from tests.store.test_damage import saved_files
@@ -39,6 +45,88 @@ def test_it_restarts_several_times_while_another_program_takes_every_free_byte(m
 
     plain_write = SimDisk.write
     simulate(scenario)
+
+
+async def crowded(machine, count):
+    """Files whose rows take about as much as the ballast, at rest on a disk that another program has filled."""
+    files = await saved_files(machine, count, edits=1)
+    await asyncio.sleep(90)
+    machine.drive.fill()
+    return {file: await machine.run(machine.store.load(file.index)) for file in files}
+
+
+async def change_rows(store, durable, rounds):
+    """Each file's state gets another number, as it does with a claim."""
+    for number in range(1, rounds + 1):
+        for file, state in durable.items():
+            store.save(file.index, state := replace(state, fence=Fence(number)))
+            await store.durable(file.index)
+            durable[file] = state
+
+
+def test_changed_rows_do_not_use_up_the_ballast():
+    async def scenario(machine):
+        durable = await crowded(machine, 100)
+        await asyncio.wait_for(machine.run(change_rows(machine.store, durable, 10)), 600)
+        assert machine.sizes["ballast"] > 32 << 10
+        machine.cut_power()
+        store = await machine.start()
+        for file, state in durable.items():
+            assert await machine.run(store.load(file.index)) == state
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("ending", ["kill", "cut_power"])
+def test_a_crash_while_the_catalog_takes_its_own_room_loses_nothing(ending):
+    """After each disk change, with a second crash during recovery."""
+
+    async def scenario(machine, change):
+        def catalogs():
+            return {name for name in machine.sizes if name.startswith("catalog")}
+
+        durable, drive, end = await crowded(machine, 140), machine.drive, getattr(machine, ending)
+        old = catalogs()
+
+        def once_a_mirror_is_gone():
+            drive.tripwire = (0, once_a_mirror_is_gone) if old <= catalogs() else (drive.changes + change, end)
+
+        once_a_mirror_is_gone()
+        with suppress(KilledError):
+            await machine.run(change_rows(machine.store, durable, 10))
+        left = len(catalogs())
+        drive.tripwire = drive.changes + 1 + change % 7, end
+        with suppress(KilledError, StoreError):
+            await machine.start()
+        drive.tripwire = None
+        end()
+        store = await machine.start()
+        assert not (store.fresh or store.lost)
+        for file, state in durable.items():
+            found = await machine.run(store.load(file.index))
+            assert (
+                found.copies == state.copies
+                and (found.fence or Fence(0)).sequence >= (state.fence or Fence(0)).sequence
+            )
+        return left
+
+    assert 1 in {simulate(partial(scenario, change=change), change) for change in range(24)}
+
+
+def test_a_file_that_a_write_found_full_gives_its_room_back_when_it_is_removed(tmp_path, monkeypatch):
+    def fail(descriptor, *_):
+        descriptors.append(descriptor)
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    disk, descriptors = FolderDisk(tmp_path), []
+    monkeypatch.setattr(os, "pwrite", fail)
+    with pytest.raises(OSError, match="No space") as kept:
+        disk.write("pack", 0, b"records")
+    disk.remove("pack")
+    with pytest.raises(OSError, match="Bad file descriptor"):
+        os.fstat(descriptors[0])
+    del kept
+    disk.close()
 
 
 def test_the_ballast_holds_its_room_on_a_disk_that_compresses():

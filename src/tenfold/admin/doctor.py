@@ -9,7 +9,17 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.admin.census import Census, listed_servers
-from tenfold.admin.groups import GONE_DISK_ADVICE, Blockage, Losses, count_unrecoverable, counted, is_hung, what_is_full
+from tenfold.admin.groups import (
+    GONE_DISK_ADVICE,
+    Blockage,
+    Losses,
+    count_unrecoverable,
+    counted,
+    has_no_room,
+    is_hung,
+    no_room_advice,
+    what_is_full,
+)
 from tenfold.admin.overview import STALLED_MS
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
@@ -183,6 +193,10 @@ def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Ite
         if cause == "key folder":
             advice = f"put their missing disks back, or else on each, {GONE_DISK_ADVICE}"
         yield grade(f"no new files fit in the {cause} of {names}; {advice}")
+    if filled := [
+        one for one, status in statuses.items() if status and has_no_room(status.used_bytes, status.disk_bytes)
+    ]:
+        yield grade(no_room_advice(_names(filled, NAMED_SERVERS)))
 
 
 def _blockage(book: AddressBook, blockage: Blockage) -> Iterator[Finding]:
@@ -228,6 +242,11 @@ def _data_folder(server: ServerFolder) -> Finding:
         return _problem(f"the data folder {data} is empty or missing, though the server has run; is its disk mounted?")
     if not os.access(data, os.R_OK | os.W_OK | os.X_OK):
         return _problem(f"the data folder {data} cannot be written to; is its disk read-only, or another user's?")
+    if _is_full(data):
+        return _problem(
+            f"the disk of the data folder {data} is full; has another program filled it? Free some room outside that"
+            " folder, or the server may be unable to save, delete or start"
+        )
     return _ok(f"the data folder {data} is there")
 
 

@@ -109,6 +109,19 @@ def what_is_full(status: Status) -> str:
     return "memory" if status.list_bytes > status.list_limit_bytes else ""
 
 
+def has_no_room(used_bytes: int, disk_bytes: int) -> bool:
+    """Not even the part that growth leaves free, which members' files alone seldom bring about."""
+    return 0 < disk_bytes <= used_bytes
+
+
+def no_room_advice(names: str) -> str:
+    return (
+        f"No room at all is left for {names}, as when another program fills a disk or 'disk' is set too low."
+        " Edits, deletions and restarts there can fail, and a file whose edit failed can be unavailable,"
+        " until the volunteer makes room"
+    )
+
+
 class Blockage(NamedTuple):
     groups: int = 0
     servers: Sequence[bytes] = ()

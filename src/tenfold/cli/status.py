@@ -7,6 +7,7 @@ from contextlib import closing
 import msgspec
 
 from tenfold.admin.census import Census
+from tenfold.admin.groups import has_no_room, no_room_advice
 from tenfold.admin.overview import Overview, take_overview
 from tenfold.admin.status_page.render import verdict
 from tenfold.admin.status_page.serve import serve
@@ -65,6 +66,8 @@ def _print(grid: Overview) -> None:
     print(f"\n{verdict(grid)[1]}.")
     if advice := grid.losses.advice:
         print(advice)
+    if filled := [server.name for server in grid.servers if has_no_room(server.used_bytes, server.disk_bytes)]:
+        print(f"{no_room_advice(', '.join(filled))}.")
     print(f"Files:  {_describe_files(grid.files_by_shares)}")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
     having = Counter(feature for server in grid.servers for feature in set(server.features))

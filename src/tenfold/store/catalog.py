@@ -2,6 +2,9 @@
 
 To keep it short, a new *generation* of those files is begun now and then. Each checkpoint copies some unchanged rows
 into it as well, and once it has them all the older generation is removed.
+
+On a full disk a generation has every row in its first frame, and its mirrors take the room of the old ones in turn.
+One whole mirror is on disk at every moment.
 """
 
 import re
@@ -15,6 +18,7 @@ from tenfold.store.volume import READ_BYTES, Volume, unreadable
 CATALOG_NAME = re.compile(r"catalog-([0-9a-f]{12})-[ab]")
 SPARES = 1
 """A row may fill many cells, and costs its whole file. With a spare, no one cell can lose it, even in both mirrors."""
+LABEL_ENTRY_BYTES = 40
 _FIRST_LABEL_SPARES = 8
 """A young store has only its first label. Without spares, a few bad cells would cost it everything in the log."""
 
@@ -26,6 +30,13 @@ def _names(generation: int) -> tuple[str, str]:
 def _sector(generation: int, offset: int) -> int:
     """Frames are read in the order in which they lie, so a cell counts only in its own place. Generations lie apart."""
     return generation * 0x9E3779B1 + offset // cells.CELL_BYTES
+
+
+def generation_bytes(rows: int, row_bytes: int, meta: dict[bytes, bytes]) -> int:
+    """No less than one mirror takes, if these are all in its first frame."""
+    meta_bytes = sum(len(key) + len(value) for key, value in meta.items())
+    label_bytes = meta_bytes + LABEL_ENTRY_BYTES * (rows + len(meta) + 2)
+    return 2 * cells.encoded_bytes(label_bytes, _FIRST_LABEL_SPARES) + cells.encoded_bytes(row_bytes, SPARES)
 
 
 class Catalog:
@@ -117,6 +128,9 @@ class Catalog:
             if frame.whole:
                 items = [(index, item or b"") for index, item in frame.items(label)]
                 data = frames.encode(frame.number, label, items, _sector(generation, label.offset))
+                if name == _names(generation)[1] and not self.blocked and self._lacks(end - volume.size(name)):
+                    await volume.write(partial(volume.sync, None))
+                    await self.remove_old()
                 await volume.put(name, label.offset, data)
         await volume.write(partial(volume.sync, None))
         if self._oldest < generation:
@@ -135,12 +149,23 @@ class Catalog:
         label = Label(offset, change, meta, (log_start, oldest), spares=SPARES)
         label.own_spares = 0 if offset else _FIRST_LABEL_SPARES
         data = frames.encode(self.number + 1, label, rows, _sector(generation, offset))
-        for name in _names(generation):
+        # If even the old mirrors' room is too little, both stay while the write waits.
+        old_bytes = sum(size for at, size in self._sizes.items() if at < generation)
+        may_replace = not offset and self.copied is None and not self._lacks(2 * (len(data) - old_bytes))
+        for mirror, name in enumerate(_names(generation)):
+            if may_replace and self._lacks(len(data)):
+                # The old second mirror makes room for the new first one, and all that is old for the new second.
+                for old in [old for at in self._sizes if at < generation for old in _names(at)[1 - mirror :]]:
+                    await volume.write(partial(volume.remove, old))
+                await volume.write(partial(volume.sync, None))
             await volume.put(name, offset, data)
             if not offset:
                 await volume.write(partial(volume.sync, None))
         self._sizes[generation] += len(data)
         self.number, self.log_start, self._oldest = self.number + 1, log_start, oldest
+
+    def _lacks(self, size: int) -> bool:
+        return size > 0 and self._volume.room_bytes < size + 2 * cells.BLOCK_BYTES
 
     def check_sizes(self) -> None:
         """The rows are all in memory, so files that were removed or cut under a running server can be made again."""

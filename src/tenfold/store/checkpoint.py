@@ -4,6 +4,7 @@ Saves go on meanwhile, so a row may be newer than the point at which the log was
 and recovery skips what the row already has.
 """
 
+import math
 from collections.abc import Iterable
 from functools import partial
 
@@ -25,8 +26,8 @@ COPIED_BYTES = 8 << 20
 LAST_INDEX = b"\xff" * 33
 
 
-async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
-    """With `renew`, it begins a new generation of the catalog."""
+async def checkpoint(parts: Parts, *, renew: bool = False, at_once: bool = False) -> None:
+    """With `renew`, it begins a new generation of the catalog. With `at_once` too, that gets every row now."""
     files, packs, catalog, log = parts.files, parts.packs, parts.catalog, parts.log
     number, log_start = files.next_checkpoint, log.cut()
     files.next_checkpoint += 1
@@ -50,7 +51,7 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
     if not parts.volume.blocking:  # The log still has what went into a pack that is gone.
         await parts.volume.write(partial(_check_packs, parts, [pack for pack in packs.all.values() if pack.written]))
     await log.reach(log_start - 1)  # Recovery takes a log without that frame for a damaged one.
-    _copy_rows(parts, rows)
+    _copy_rows(parts, rows, math.inf if at_once else COPIED_BYTES)
     await catalog.append(log.change, log_start, meta, list(rows.items()))
     await log.reach(log.finish_checkpoint(number))
     if not parts.volume.blocking:
@@ -96,7 +97,7 @@ def write_row(parts: Parts, file: File, loose_nodes: int) -> bytes:
     return raw
 
 
-def _copy_rows(parts: Parts, rows: dict[bytes, bytes]) -> None:
+def _copy_rows(parts: Parts, rows: dict[bytes, bytes], most_bytes: float) -> None:
     catalog, heads = parts.catalog, parts.heads
     if catalog.copied is not None:
         indexes, size, catalog.copied = heads.between(catalog.copied, LAST_INDEX), 0, None
@@ -104,7 +105,7 @@ def _copy_rows(parts: Parts, rows: dict[bytes, bytes]) -> None:
             if row := heads.rows[index]:
                 rows[index] = row
                 size += len(row)
-            if size > COPIED_BYTES:
+            if size > most_bytes:
                 catalog.copied = index + b"\0"
                 break
 

@@ -179,10 +179,14 @@ class FolderDisk:
     def write(self, name: str, offset: int, *pieces: bytes | memoryview) -> None:
         descriptor, started = self._open.get(name) or self._descriptor(name, os.O_CREAT), time.monotonic()
         length, done = sum(map(len, pieces)), 0
-        if len(pieces) <= MAX_PIECES and length > len(pieces) * COPIED_PIECE_BYTES:
-            done = os.pwritev(descriptor.number, pieces, offset)
-        while done < length:
-            done += os.pwrite(descriptor.number, b"".join(pieces)[done:], offset + done)
+        try:
+            if len(pieces) <= MAX_PIECES and length > len(pieces) * COPIED_PIECE_BYTES:
+                done = os.pwritev(descriptor.number, pieces, offset)
+            while done < length:
+                done += os.pwrite(descriptor.number, b"".join(pieces)[done:], offset + done)
+        except OSError:
+            del descriptor  # The traceback would keep the file open, and so its room taken once it is removed.
+            raise
         # Otherwise the disk idles while an upload arrives, and the upload waits while the disk syncs.
         if length >= BULK_BYTES and threading.get_ident() != self._owner:
             start, stop = (at - at % WRITEBACK_BYTES for at in (offset, offset + length))
