@@ -19,5 +19,8 @@ Files that were made on the old disks in between are carried over, as in any new
 | Log and copy in the first era too | The log says "era 0" to mean "nothing follows", so its format would change. Every replaced disk in every grid would then copy its refill beside the keys and [refuse files](bug-replaced-disks-pass-for-substitutes.md) |
 | Let the old disks count | Two current holders cannot outvote one liar, and no rule gets three shares from two |
 
+If the disks return in two quick waves, some groups catch up on them and others do not, as a second tester found. Going back then makes the first kind unavailable, since their substitutes are rightly old.
+A server has one folder for all its groups, so no one step serves both. Putting back three at a time from there restored every file, and the handbook says so.
+
 **Tests.** In `tests/simulation/test_carried_shares.py`: `test_servers_can_go_back_to_their_substitutes_if_too_many_disks_return_old`, and `test_a_substitute_is_old_once_the_disk_that_returned_has_served` for the other side.
 What is left is an expected failure in `tests/simulation/test_server_limits.py`.
