@@ -11,6 +11,10 @@ Found by an independent tester of the clients, in three ways. Each time the prog
 **A first fix did harm,** as a second tester found. It also counted changes under a directory by process, and a thread that had looked nothing up as using the stored form.
 That failed a plain `rclone copy` into a directory that the source spells otherwise. Changes under a directory that the program has not made go by thread again, and an unknown form is none.
 
+A third tester found that a thread pool's second try, when the directory exists, still overwrote files. So one name cannot be changed by both forms of its path either.
+
+**Still open.** A thread that changes an older directory by both forms is refused, though there may be no twins, so rclone often fails there. A copy of two such directories makes the same calls. It has an expected failure.
+
 **Cost.** The kernel does not cache directories with such names, so each path through one asks the mount's process. That takes no round trip, but a `stat` under one took about ten times as long in a single run.
 
 **Test.** `tests/mount/test_names.py`: the tests of two forms, whose new cases failed without the fix.

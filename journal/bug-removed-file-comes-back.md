@@ -6,6 +6,9 @@ Found by an independent tester of the clients, in 7 of 90 tries, with no fault.
 
 **Fix.** Removing or replacing an open file waits for its save, and keeps further ones out until the file is known to have ended.
 
-**Cost.** Such a removal takes as long as a save that is under way.
+**A first fix did harm,** as a second tester found. It waited for a save of any length, and the kernel locks the directory meanwhile, so `rm` of a large upload held up every other use of it.
+The wait now ends after 2 s.
+
+**Still open.** After a longer save the file can come back as before. If that save is the file's first and it is being replaced, later appends to it can reach its successor. The first has an expected failure.
 
 **Test.** `tests/mount/test_open_files.py`: `test_a_file_does_not_come_back_if_it_goes_during_this_mounts_own_save`.

@@ -101,6 +101,22 @@ def test_and_a_directory_that_one_thread_has_made_and_another_fills_by_its_other
         (here / DECOMPOSED / "file").touch()
 
 
+def test_and_one_file_that_two_threads_write_by_both_forms_of_an_older_directory(here, root):
+    (root / DECOMPOSED).mkdir()
+    at_once((here / COMPOSED / "menu").write_text, "first")
+    with pytest.raises(FileExistsError):
+        (here / DECOMPOSED / "menu").write_text("second")
+    assert (here / COMPOSED / "menu").read_text() == "first"
+
+
+@pytest.mark.xfail(strict=True, raises=FileExistsError, reason="a copy of two directories makes the same calls")
+def test_one_thread_can_fill_an_older_directory_by_both_forms(here, root):
+    (root / DECOMPOSED).mkdir()
+    (here / DECOMPOSED / "updated").touch()
+    (here / COMPOSED / "added").touch()
+    assert len(os.listdir(here / COMPOSED)) == 2
+
+
 def test_threads_can_fill_an_older_directory_each_by_its_own_form(here, root):
     """rclone updates files by the target's form, and adds them by the source's."""
     (root / DECOMPOSED).mkdir()

@@ -5,10 +5,12 @@ import contextlib
 import errno
 import mmap
 import os
+from functools import partial
 
 import pytest
 
 from tenfold.errors import DeletedError
+from tenfold.frontends.mount import open_files
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import OpenFile
 from tenfold.frontends.mount.names import Names
@@ -58,11 +60,34 @@ def test_so_do_those_to_one_that_was_replaced_before_its_first_save(here, root, 
     assert [(entry.name, (root / entry.name).open().read()) for entry in root.entries()] == [("log", b"second")]
 
 
+@pytest.fixture
+def go_during_save(grid, root, monkeypatch):
+    """Has `log` removed or replaced during a save, which waits for that if it `is_long`. Gives the files left."""
+    return partial(go_during_a_save, grid, root, monkeypatch)
+
+
 @pytest.mark.parametrize("how", ["removed", "replaced"])
-def test_a_file_does_not_come_back_if_it_goes_during_this_mounts_own_save(grid, root, monkeypatch, how):
+def test_a_file_does_not_come_back_if_it_goes_during_this_mounts_own_save(go_during_save, how):
+    assert go_during_save(how, is_long=False) == {"new" if how == "removed" else "log": b"new"}
+
+
+def test_a_removal_does_not_wait_for_the_end_of_a_long_save(go_during_save):
+    assert "log" not in go_during_save("removed", is_long=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting for it would hold up the whole directory")
+@pytest.mark.parametrize("how", ["removed", "replaced"])
+def test_nor_does_the_file_come_back_then(go_during_save, how):
+    assert go_during_save(how, is_long=True) == {"new" if how == "removed" else "log": b"new"}
+
+
+def go_during_a_save(grid, root, monkeypatch, how, *, is_long):
     async def late(*arguments):
         sending.set()
-        await asyncio.wait([going], timeout=1)  # A sound mount waits for this save.
+        if is_long:
+            await asyncio.wait_for(asyncio.shield(going), 60)
+        else:
+            await asyncio.wait([going], timeout=1)  # A sound mount waits for this save.
         return await send(*arguments)
 
     async def save_and_go():
@@ -90,10 +115,11 @@ def test_a_file_does_not_come_back_if_it_goes_during_this_mounts_own_save(grid, 
         )
 
     sending, going, send = asyncio.Event(), None, View._send
+    if not is_long:
+        monkeypatch.setattr(open_files, "_SAVE_WAIT_S", 60, raising=False)
     (root / "new").create(b"new")
     grid.thread.run(save_and_go)
-    files = {entry.name: (root / entry.name).open().read() for entry in root.entries()}
-    assert files == {"new" if how == "removed" else "log": b"new"}
+    return {entry.name: (root / entry.name).open().read() for entry in root.entries()}
 
 
 @pytest.mark.parametrize("script", ["printf third > new; mv new log", "rm log"])

@@ -1,5 +1,6 @@
 """Which files are open on this device, also after they have lost their names."""
 
+import asyncio
 import contextlib
 import errno
 from collections.abc import AsyncIterator
@@ -13,6 +14,9 @@ from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.handles import OpenFile
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
+
+_SAVE_WAIT_S = 2.0
+"""The kernel lets nobody use a directory while one of its names is being removed."""
 
 
 class OpenFiles:
@@ -47,9 +51,10 @@ class OpenFiles:
         async with contextlib.AsyncExitStack() as stack:
             if node and node.entry.counted and node.cap.index in self._open:
                 shared = await stack.enter_async_context(self.using(node))
-                await stack.enter_async_context(shared.turn)
-                if is_replaced and shared.make:  # Only a file that has been made can become a pointer.
-                    with contextlib.suppress(TenfoldError):
+                with contextlib.suppress(TimeoutError, TenfoldError):
+                    async with asyncio.timeout(_SAVE_WAIT_S):
+                        await stack.enter_async_context(shared.turn)
+                    if is_replaced and shared.make:  # Only a file that has been made can become a pointer.
                         await shared.make(b"")
             yield
 

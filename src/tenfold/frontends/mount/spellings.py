@@ -5,6 +5,7 @@ other, or merge two directories, and report success. The kernel does not say wha
 form in which each thread last looked a name up, and refuses a change in another form than its program's earlier ones.
 
 Changes under a directory that the program has not made go by the thread, since rclone rightly uses both its forms.
+But no program may change one name there by both.
 """
 
 import errno
@@ -38,6 +39,8 @@ class _Thread:
 class _Use:
     threads: dict[int, _Thread] = field(default_factory=dict)
     changed: str = ""
+    path: dict[Cap, str] = field(default_factory=dict)
+    """The forms of the directories above, when the name was changed."""
 
 
 class Spellings:
@@ -46,7 +49,8 @@ class Spellings:
         """By directory and name, and then by the process."""
 
     def note_lookup(self, caller: int, folder: Node, name: str) -> None:
-        if use := self._use(caller, folder, name):
+        if may_have_two_forms(name):
+            use = self._use(caller, folder, name)
             thread = use.threads[caller] = use.threads.pop(caller, _Thread(name))
             thread.looked_up = name
             if len(use.threads) > _THREADS:
@@ -54,23 +58,26 @@ class Spellings:
 
     def check_change(self, caller: int, folder: Node | None, name: str) -> None:
         """For a change to what has this name, which is also a change under each directory above it."""
+        path, step = dict[Cap, str](), name
         for height, above in enumerate(folder.upwards() if folder else ()):
-            if (use := self._use(caller, above, name)) and (thread := use.threads.get(caller)):
+            if may_have_two_forms(step) and (thread := (use := self._use(caller, above, step)).threads.get(caller)):
                 if (use.changed or thread.changed_under) not in ("", thread.looked_up):
                     raise os_error(errno.EEXIST)
                 if height:
-                    thread.changed_under = thread.looked_up
+                    thread.changed_under = path[above.cap] = thread.looked_up
                 else:
                     use.changed = thread.looked_up
-            name = above.entry.name
+            step = above.entry.name
+        if folder and path:
+            earlier = self._use(caller, folder, name).path
+            if any(earlier.setdefault(holder, form) != form for holder, form in path.items()):
+                raise os_error(errno.EEXIST)
 
     def forget(self, folder: Node, name: str) -> None:
         """The name is gone, and may come back in either form."""
         self._uses.pop((folder.cap, fold(name)), None)
 
-    def _use(self, caller: int, folder: Node, name: str) -> _Use | None:
-        if not may_have_two_forms(name):
-            return None
+    def _use(self, caller: int, folder: Node, name: str) -> _Use:
         uses = self._uses.setdefault(place := (folder.cap, fold(name)), {})
         self._uses.move_to_end(place)
         if len(self._uses) > _NAMES:
