@@ -46,3 +46,6 @@ fails in a way that cannot be seen now saves the members so far, as it does with
 - A save at collection cannot raise its failure.
 
 **Test.** `tests/members/test_fsspec_known_limits.py`, where the open cases are expected to fail.
+
+An independent tester found that adding at once dropped a comment that the program had set, which `test_a_new_comment_outlasts_adding_at_once` shows and the merge now keeps.
+Another found that a failed member is still kept if a compressor or an opener's text wrapper closes it. Those close it by a call, as pandas does, and have an expected failure.

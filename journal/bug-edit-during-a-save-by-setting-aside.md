@@ -10,5 +10,6 @@ or a colleague appended through its cap. There was no conflict copy, and nothing
 **Fix.** The move notes the version that the device has last seen, and any later one is kept as a conflict copy. The device's own saves since do not count, or a program that finishes a log which it has set aside would leave a copy of it.
 
 **Cost.** Renaming a file within a directory takes a round trip more if the process has not yet looked at that file.
+A second tester found that a program which drains a queue in this way gets a conflict copy of appends that it has read. That stays: a read does not show that the program has kept them.
 
 **Test.** `tests/members/test_skipping_the_trash.py`: `test_what_another_device_saves_to_a_file_that_is_set_aside_is_kept`. Twelve of its 16 cases failed without the fix. The others are the device's own saves.

@@ -8,6 +8,10 @@
 
 **Fix.** The blocking methods that change something cancel their task when the caller leaves, as the Python API's do. A call on many files cancels its files' tasks when it ends, which also covers `timeout` and async callers.
 
+A second tester found the same through `fsspec.generic` and its `rsync`, which await our coroutines under their own `sync`. Those calls are now cancelled too.
+
+**Still open.** A generic call that is the program's first use of a grid is already waiting when this package is loaded, so nothing of ours sees it end. `rsync` lists the target first, and so is covered. It has an expected failure.
+
 **Cost.** An interrupted call on many files can print that a coroutine was never awaited, since fsspec makes them all beforehand.
 
 **Test.** `test_an_interrupted_call_does_not_save_later`.

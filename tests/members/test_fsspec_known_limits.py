@@ -273,3 +273,53 @@ def test_an_archive_at_a_bare_cap_is_saved_although_the_file_has_changed(archive
     fs.pipe(path, b"theirs")
     del held
     assert members(path) == [["a"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare cap has no place for a conflict copy")
+def test_and_keeps_that_change_too(archive, fs, path):  # noqa: F811
+    (held := archive(fs.grid.path(path).cap(), "w")).pipe("a", b"x")
+    fs.pipe(path, b"theirs")
+    del held
+    assert fs.cat(path) == b"theirs"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handler may close a whole member in the same way")
+@pytest.mark.parametrize("by", ["a call", "a compressor", "an opener's text"])
+def test_a_member_that_is_closed_because_its_writer_has_failed_is_left_out(archive, members, top, by):  # noqa: F811
+    system = archive(place := f"{top}/all.zip", "a")
+    system.pipe("whole", b"x")
+    ways = {
+        "a call": lambda: contextlib.closing(system.open("half", "w")),
+        "a compressor": lambda: system.open("half", "w", compression="gzip"),
+        "an opener's text": fsspec.core.OpenFile(system, "half", "w").open,
+    }
+    with contextlib.suppress(KeyError), ways[by]() as file:
+        file.write("ha")
+        raise KeyError
+    system.close()
+    assert members(place) == [["whole"]]
+
+
+@pytest.mark.parametrize("who", ["this program", "the other"])
+def test_a_new_comment_outlasts_adding_at_once(run, archive, top, who):  # noqa: F811
+    (old := archive(place := f"{top}/all.zip", "w")).zip.comment = b"old"
+    old.close()
+    held = archive(place, "a")
+    held.pipe("a", b"x")
+    if who == "this program":
+        held.zip.comment = b"new"
+    comment = b"old" if who == "this program" else b"new"
+    assert not run(BEGIN + f"other = begin('b'); other.zip.comment = {comment}; other.close()", place, "a")
+    held.close()
+    assert archive(place, "r").zip.comment == b"new"
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("new", [b"no", b"new", b"newer"])
+def test_a_cached_file_in_append_mode_can_be_emptied_and_written_anew(fs, path, tmp_path, cache, new):  # noqa: F811
+    cached = fsspec.filesystem(cache, fs=fs, cache_storage=str(tmp_path))
+    with (opened := cached.open(path, "a+b", autocommit=False)) as file:
+        file.truncate(0)
+        file.write(new)
+    assert fs.cat(path) == new
+    opened.commit()

@@ -11,6 +11,7 @@ import threading
 import fsspec
 import pandas
 import pytest
+from fsspec.generic import GenericFileSystem
 
 import tenfold
 from tenfold.client.api import blocking
@@ -157,7 +158,7 @@ def test_nothing_is_sent_after_a_change_in_place_has_failed(fs, path, monkeypatc
     assert file.closed and fs.cat(path) == b"old"
 
 
-@pytest.mark.parametrize("call", ["pipe", "put", "copy", "close"])
+@pytest.mark.parametrize("call", ["pipe", "put", "copy", "close", "generic pipe", "generic copy"])
 def test_an_interrupted_call_does_not_save_later(fs, top, path, tmp_path, monkeypatch, call):  # noqa: F811
     waiting, go_on, plain_put = [], asyncio.Event(), GridPath.put
 
@@ -178,11 +179,14 @@ def test_an_interrupted_call_does_not_save_later(fs, top, path, tmp_path, monkey
 
     (local := tmp_path / "local").write_bytes(b"abandoned")
     fs.pipe(source := f"{top}/source", b"abandoned")
+    generic = GenericFileSystem("options", {"tenfold": fs.storage_options})
     calls = {
         "pipe": lambda: fs.pipe(path, b"abandoned"),
         "put": lambda: fs.put(str(local), path),
         "copy": lambda: fs.copy(source, path),
         "close": write,
+        "generic pipe": lambda: generic.pipe_file(f"tenfold://{path}", b"abandoned"),
+        "generic copy": lambda: generic.cp([f"file://{local}"], [f"tenfold://{path}"]),
     }
     earlier = signal.signal(signal.SIGUSR1, signal.default_int_handler)
     try:
@@ -194,6 +198,31 @@ def test_an_interrupted_call_does_not_save_later(fs, top, path, tmp_path, monkey
     fs.pipe(path, b"confirmed")
     fs.grid.thread.run(release)
     assert fs.cat(path) == b"confirmed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that call was waiting before this package was loaded")
+def test_nor_does_a_generic_call_that_is_the_programs_first(fs, path, shared_grid):
+    program = """
+import asyncio, contextlib, fsspec, signal, sys, threading
+from fsspec.generic import GenericFileSystem
+from tenfold.client.directory.path import GridPath
+waiting, go_on, plain_put = [], asyncio.Event(), GridPath.put
+async def put(*arguments, **options):
+    waiting.append(asyncio.current_task())
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+    await go_on.wait()
+    return await plain_put(*arguments, **options)
+async def release():
+    go_on.set()
+    await asyncio.wait(waiting)
+GridPath.put, generic = put, GenericFileSystem('options', {'tenfold': {'home': sys.argv[1]}})
+signal.signal(signal.SIGUSR1, signal.default_int_handler)
+with contextlib.suppress(KeyboardInterrupt):
+    generic.pipe_file('tenfold://' + sys.argv[2], b'abandoned')
+fsspec.filesystem('tenfold', home=sys.argv[1]).grid.thread.run(release)
+"""
+    subprocess.run([sys.executable, "-c", program, shared_grid.home, path], check=True)
+    assert fs.cat(path) == b"old"
 
 
 def test_a_forked_child_that_ends_does_not_spoil_its_parents_file(fs, path, shared_grid):

@@ -14,6 +14,7 @@ from fsspec.mapping import FSMap
 
 from tenfold.frontends.fsspec.archives import adapt_archives, is_on_grid, note_end_of_block, open_for
 from tenfold.frontends.fsspec.caches import adapt_caches, is_cached_replacement, layers, leads_to_grid
+from tenfold.frontends.fsspec.cancelling import adapt_generic
 from tenfold.frontends.fsspec.closing import closed_at_exit, finish_archives_at, is_ours, note_opener
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import close_after, is_orderly
@@ -81,3 +82,4 @@ def adapt_classes() -> None:
     FSMap.clear, OpenFile.__enter__, OpenFile.__exit__ = clear, enter, leave
     adapt_archives()
     adapt_caches()
+    adapt_generic()

@@ -257,6 +257,8 @@ class Addition(ArchiveFile):
                         if (self._name or not self._is_late) and not known.issuperset(map(_identity, clashes)):
                             raise ConflictError("another program has added a member of the same name to the archive")
                         self._copy_members(own, newer)
+                        if own.comment != self._old_comment():
+                            newer.comment = own.comment
                     again._turn = self._turn
                     if not again._is_changed or again._add(again._content):
                         return
@@ -291,6 +293,12 @@ class Addition(ArchiveFile):
                 is_same = old is other._base and other._place.twin.names == self._place.twin.names
             if is_same:
                 other._base = new
+
+    def _old_comment(self) -> bytes:
+        if not (self._old and is_zipfile(self._old)):
+            return b""
+        with ZipFile(self._old) as old:
+            return old.comment
 
     def _members(self, own: ZipFile) -> list[ZipInfo]:
         return [member for member in own.infolist() if member.header_offset >= self._start]

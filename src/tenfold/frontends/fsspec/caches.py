@@ -1,6 +1,7 @@
 """fsspec's caches in front of the grid. They collect a new content in a local file, and send it however that ends."""
 
 import functools
+import hashlib
 import os
 import sys
 from collections.abc import Callable, Iterator
@@ -17,6 +18,7 @@ from fsspec.implementations.cached import (
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.spec import AbstractFileSystem
 
+from tenfold.client.local.source import windows_of
 from tenfold.frontends.streams import close_after, is_new_failure, refuse_to_save
 
 
@@ -135,7 +137,10 @@ def _edit_grid(openers: OpenFiles) -> bool:
 
 
 class _Appended(LocalTempFile):  # type: ignore[misc]
-    """A fresh local copy of its own, since callers expect a real file. Closing it appends what has been added."""
+    """A fresh local copy of its own, since callers expect a real file. Closing it appends what has been added.
+
+    One that has been cut short, and perhaps written anew, replaces the content.
+    """
 
     def __init__(self, cache: CachingFileSystem, path: str, mode: str, way: Bypass) -> None:
         name = os.path.join(cache.storage[-1], os.urandom(16).hex())
@@ -144,19 +149,31 @@ class _Appended(LocalTempFile):  # type: ignore[misc]
             way.system.get_file(way.path, name)
         super().__init__(cache, path, name, mode)
         self._way, self._old_size = way, os.path.getsize(name)
+        self._old_digest, self._is_committed = self._digest(), False
+
+    def _digest(self) -> bytes:
+        """Of as many bytes as the file had."""
+        digest = hashlib.sha256()
+        with open(self.fn, "rb") as content:
+            for _, length in windows_of(0, self._old_size):
+                digest.update(content.read(length))
+        return digest.digest()
 
     def commit(self) -> None:
         system, path = self._way.system, self._way.path
+        if self._is_committed:
+            return
         try:
             with open(self.fn, "rb") as content:
-                if os.path.getsize(self.fn) < self._old_size:
+                if self._digest() != self._old_digest:
                     system.pipe_file(path, content)
-                    return
-                if not self._existed:
-                    with suppress(FileExistsError):
-                        system.pipe_file(path, b"", "create")
-                content.seek(self._old_size)
-                system._blocking_at(path).open().append(content)
+                else:
+                    if not self._existed:
+                        with suppress(FileExistsError):
+                            system.pipe_file(path, b"", "create")
+                    content.seek(self._old_size)
+                    system._blocking_at(path).open().append(content)
+            self._is_committed = True
         finally:
             os.remove(self.fn)
             self._way.drop_copies()

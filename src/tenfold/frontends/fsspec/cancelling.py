@@ -7,7 +7,9 @@ from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from typing import Any, TypeVar, cast
 
+import fsspec.asyn
 from fsspec.asyn import AsyncFileSystem, sync
+from fsspec.generic import GenericFileSystem
 
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 
@@ -53,6 +55,18 @@ def run_blocking(system: AsyncFileSystem, method: Callable[..., Any], /, *argume
         with suppress(RuntimeError):  # The loop is closed.
             loop.call_soon_threadsafe(call.end)
         raise
+
+
+def adapt_generic() -> None:
+    """`fsspec.generic`, with its `rsync`, awaits our coroutines under a `sync` of its own."""
+
+    @functools.wraps(sync)
+    def run(loop: asyncio.AbstractEventLoop, method: Any, *arguments: Any, **options: Any) -> Any:
+        if isinstance(system := getattr(method, "__self__", None), GenericFileSystem) and system.loop is loop:
+            return run_blocking(system, batch(method), *arguments, **options)
+        return sync(loop, method, *arguments, **options)
+
+    fsspec.asyn.sync = run
 
 
 def batch(method: Method) -> Method:
