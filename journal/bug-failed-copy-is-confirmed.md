@@ -15,3 +15,4 @@ Keeping the older copy was tried against that and does not help, since the log b
 
 **Tests.** In `tests/simulation/test_carried_shares.py`: `test_no_save_is_confirmed_if_the_key_folders_filled_up_under_it` and `test_the_copy_of_the_last_save_stays_if_that_of_the_next_edit_does_not_fit`.
 What is left is an expected failure in `tests/simulation/test_server_limits.py`.
+The tests of the advice and of repair from three substitutes run with this check too, on such an unconfirmed edit.

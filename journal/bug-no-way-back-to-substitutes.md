@@ -23,4 +23,4 @@ If the disks return in two quick waves, some groups catch up on them and others 
 A server has one folder for all its groups, so no one step serves both. Putting back three at a time from there restored every file, and the handbook says so.
 
 **Tests.** In `tests/simulation/test_carried_shares.py`: `test_servers_can_go_back_to_their_substitutes_if_too_many_disks_return_old`, and `test_a_substitute_is_old_once_the_disk_that_returned_has_served` for the other side.
-What is left is an expected failure in `tests/simulation/test_server_limits.py`.
+What is left is two expected failures in `tests/simulation/test_server_limits.py`.

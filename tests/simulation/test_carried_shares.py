@@ -384,19 +384,31 @@ async def test_a_small_edit_adds_little_to_what_is_carried(world):
     assert all(RECORD_BYTES < server.key_drive.used_bytes() - sizes[server] < 20_000 for server in disks)
 
 
+async def left_behind(world, missing, size, confirmed):
+    """Unless such saves are `confirmed`, the room goes under a later edit, which ends as unknown."""
+    if confirmed:
+        leave_room(world, size)
+        return await saved_meanwhile(world, missing)
+    old, new, content, disks = await saved_meanwhile(world, missing)
+    lose_room(world, size)
+    assert isinstance(await unrecorded(world, new, "append", b"?"), OutcomeUnknownError)
+    await asyncio.sleep(10)
+    return old, new, content + b"?", disks
+
+
+@pytest.mark.parametrize("confirmed", [False, True])
 @pytest.mark.parametrize("missing", [8, 10])
 @simulated(converges=False)
-async def test_the_advice_changes_when_the_shares_cannot_be_carried(world, missing):
-    leave_room(world, 100_000)
-    await saved_meanwhile(world, missing)
+async def test_the_advice_changes_when_the_shares_cannot_be_carried(world, missing, confirmed):
+    await left_behind(world, missing, 100_000, confirmed)
     statuses = [await server.run(server.server.reporter.status()) for server in world.servers]
     assert Losses.of(statuses).warning.endswith(STRANDED_ADVICE)
 
 
+@pytest.mark.parametrize("confirmed", [False, True])
 @simulated(converges=False)
-async def test_what_was_left_behind_is_repaired_from_three_substitutes(world):
-    leave_room(world, 0)
-    old, new, content, disks = await saved_meanwhile(world, 10)
+async def test_what_was_left_behind_is_repaired_from_three_substitutes(world, confirmed):
+    old, new, content, disks = await left_behind(world, 10, 0, confirmed)
     three = list(disks)[:3]
     for server in disks:
         server.kill()

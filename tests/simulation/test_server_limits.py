@@ -1,14 +1,26 @@
 """What servers still get wrong. The README lists each."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tenfold.errors import RefusedError, UnavailableError
+from tenfold.protocol.membership.placement import Group
+from tenfold.server.membership.adopting import Adoption
+from tenfold.server.membership.local import Setback
 from tests.repair.scripts import restored
 from tests.repair.test_leaving import leave, publish, replaced_while_away, stored, until_left
 from tests.simulation.machines import outcome
-from tests.simulation.test_carried_shares import carried, give_up, lose_room, saved_after_two_waves, saved_meanwhile
+from tests.simulation.test_carried_shares import (
+    carried,
+    fail_to_mount,
+    give_up,
+    lose_room,
+    saved_after_two_waves,
+    saved_meanwhile,
+    swap_folders,
+)
 from tests.simulation.test_eras import empty, unrecorded
 from tests.simulation.test_long_substitutions import assert_all_read, on_substitutes
 from tests.simulation.test_membership_schedules import stored_everywhere
@@ -34,6 +46,28 @@ async def test_a_file_outlasts_the_return_of_eight_disks_if_the_key_folders_fill
     await unrecorded(world, new, "append", b"?")
     await put_back(world, disks)
     assert await unrecorded(world, new, "read") in (content, content + b"?")
+
+
+@known("a group that has caught up on the disks counts the substitutes as old")
+@simulated(servers=11, converges=False)
+async def test_going_back_to_the_substitutes_serves_a_group_that_had_caught_up_on_the_disks(world):
+    async def only_in_its_group(adoption):
+        if adoption._seat.group != Group.of(file.cap.index, world.roster.placement.bits):
+            raise Setback("it has yet to get that far")
+        return await adopt(adoption)
+
+    (file, holders), adopt = await stored_everywhere(world, b"old"), Adoption.run
+    waves = [await fail_to_mount(world, wave) for wave in (holders[:4], holders[4:8])]
+    substitutes = {}
+    with mock.patch.object(Adoption, "run", only_in_its_group):
+        for disks in waves:
+            substitutes |= await swap_folders(world, disks)
+            await asyncio.sleep(30)
+    if await unrecorded(world, file, "read") != b"old":
+        pytest.fail("its group should have caught up")
+    await swap_folders(world, substitutes)
+    await asyncio.sleep(30)
+    assert await unrecorded(world, file, "read") == b"old"
 
 
 @known("former holders that have left are not asked back, so no seven reach back")
