@@ -11,6 +11,7 @@ even after the other name was removed and the repeat succeeded. `ls -r` and `rev
 The two commands took a link to a deleted file for something that they had failed to reach.
 
 **Fix:** The notes stay while a directory is left. `ls -r` and `revive -r` name a dead link and pass over it. `ls -r` names every other directory that it cannot read.
+A second tester found that `ls -l` still failed, and it now passes over one too. `check -r` and `repair -r` exit with 3, as the manual says for any file without shares.
 
 **Still open:** If one member's `unshare` is cut off and a colleague repeats it, links to the files that had already moved stay dead. No file is lost.
 The old file is deleted by then, and only the first member's notes say what it has become. Changing the links sooner would show fresh keys to the old caps, and notes that both

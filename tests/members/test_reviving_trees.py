@@ -412,7 +412,10 @@ def test_a_link_to_what_was_deleted_is_named_and_fails_no_listing_or_revival(sha
     listed = cli("ls", "-r", top)
     assert listed.text == "link" and b"link: the file has been deleted" in listed.stderr
     assert cli("revive", "-r", top).text == "link: the file has been deleted"
+    for flags in "-l", "-lr":
+        assert cli("ls", flags, top).text.endswith("link (the file has been deleted)")
     for command in "ls", "revive":
         cli(command, "-r", f"{top}/link", code=3)
     cli("rm", cli("mkdir", f"{top}/own").text)
     assert b"own: the file has been deleted" in cli("ls", "-r", top, code=3).stderr
+    cli("ls", "-l", top, code=3)

@@ -75,7 +75,8 @@ async def _ls(grid: Grid, arguments: argparse.Namespace) -> None:
                 row |= {"size": info.size, "mtime_ns": info.mtime_ns}
             except (UnavailableError, NoSuchEntryError) as error:
                 row["error"] = str(error)
-                errors.append(error)
+                if not (is_directory and _is_dead_link(entry, error)):
+                    errors.append(error)
         return row
 
     rows = await each(found, describe)
@@ -87,14 +88,18 @@ async def _ls(grid: Grid, arguments: argparse.Namespace) -> None:
         raise errors[0]
 
 
+def _is_dead_link(entry: Entry, error: Exception) -> bool:
+    """A link to what was deleted hides nothing, so it fails no listing."""
+    return isinstance(error, DeletedError) and not entry.counted
+
+
 async def _all_under(top: GridPath, errors: list[TenfoldError]) -> list[tuple[str, Entry]]:
-    """A link to a directory that was deleted hides nothing, so it is no error."""
     failed: dict[GridPath, TenfoldError] = {}
     found = {place: entry async for place, entry in top.walk(on_error=failed.__setitem__)}
     for place, error in failed.items():
         if place.names:
             error.args = (f"{shown('/'.join(place.names))}: {error}",)
-        if place.names and isinstance(error, DeletedError) and not found[place].counted:
+        if place.names and _is_dead_link(found[place], error):
             log.warning("%s", error)
         else:
             errors.append(error)
