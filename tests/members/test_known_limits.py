@@ -109,3 +109,16 @@ async def test_a_files_first_count_passes_on_at_once_if_it_lands_during_the_rena
         await Table(grid, root.root).edit(lambda rows: move_within(rows, "new", "ledger", terms))  # And no more.
         await ledger.append(b"a", once="till:1")
         await new.append(b"b", once="till:2")
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="an edit does not say by which name its file was opened")
+async def test_a_count_passes_on_if_it_lands_while_a_hard_link_is_replaced(shared_grid):
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        ledger, new = [await (root / name).create(b"-") for name in ("ledger", "new")]
+        await ledger.append(b"a", once="till:1")
+        await (root / "twin").link(root / "ledger")
+        opened = await (root / "ledger").open()
+        await (root / "new").rename(root / "ledger")
+        await opened.append(b"b", once="till:2")
+        await new.append(b"c", once="till:3")
