@@ -83,6 +83,8 @@ class Chores:
         """Files whose other names are taken to be real, for one edit. See `pointers.Unsettled`."""
         self.moved_out: dict[str, Callable[[], Awaitable[bool]]] = {}
         """By its row, a name that a move is giving up, and how to ask whether the other name has been removed."""
+        self.put_off: dict[str, float] = {}
+        """By its row, until when a file whose edits could not be kept is left alone. Each try shows the row again."""
         self._work: dict[Cap, _Work] = {}
         self._closing = False
 

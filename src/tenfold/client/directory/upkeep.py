@@ -374,8 +374,9 @@ class Upkeep:
         self._chores.renewal_s = now() - began_at
 
     def _watch_each(self, hidden: list[Entry]) -> None:
+        now = asyncio.get_running_loop().time()
         for row in hidden:
-            if self._chores.has(self.cap, row.name):
+            if self._chores.has(self.cap, row.name) or now < self._chores.put_off.get(row.name, now):
                 continue
             if is_bound_for_trash(row):
                 self._file_after(row, HOLD_S[State.DISCARDED])
@@ -436,8 +437,11 @@ class Upkeep:
                     return await self.edit(partial(_trash_instead, row))
                 await free()
         except TenfoldError:
+            if row.replaced_at:
+                self._chores.put_off[row.name] = asyncio.get_running_loop().time() + RETRY_S
             self._chores.start(self.cap, row.name, partial(self._retry, row))
             raise
+        self._chores.put_off.pop(row.name, None)
         self.later(row.name, lambda _: None)
 
     def _rescuer(self, row: Entry) -> Before:
