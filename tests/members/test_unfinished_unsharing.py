@@ -1,11 +1,14 @@
 """An unsharing that was refused or cut off blocks nothing, and a repeat finishes it."""
 
 import itertools
+from contextlib import AsyncExitStack
+from functools import partial
 
 import pytest
 
 from tenfold.client.directory import latecomers
 from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.rows import Rows
 from tenfold.errors import DeletedError, OutcomeUnknownError, RefusedError
 from tests.members.household import Household, at_each_step, cut_off
 
@@ -190,6 +193,41 @@ async def test_files_that_are_moved_meanwhile_are_not_traced_to_directories_that
         assert not error
 
 
+async def test_if_there_are_too_many_to_trace_the_rest_is_finished_and_a_repeat_is_asked_for(monkeypatch):
+    monkeypatch.setattr(latecomers, "_SPARE_READS", 3)
+    monkeypatch.setattr(latecomers, "_READS_PER_FILE", 0)
+    for steps in itertools.count(0, 3):
+        home = await Household.make("mkdir d/a/b", "put d/a/b/old text", seed=steps)
+        top, deep, old = [await home.cap(name) for name in ("d", "d/a/b", "d/a/b/old")]
+        async with home.asleep("unshare d", steps) as unsharing:
+            if await home.cap("d") == top:
+                continue
+            for name in "wxyz":
+                await home.do(f"put d/a/b/{name} mail", f"mv d/a/b/{name} d/{name}")
+            cap = await home.cap("d/w")
+            assert await home.cap("d/a/b") == deep
+        if unsharing.error:
+            break
+    assert "too many new files" in str(unsharing.error) and await home.shown(old) is None
+    await home.do("unshare d")
+    assert await home.shown(cap) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed directory takes the key of the trace with it")
+async def test_a_file_that_was_made_in_a_directory_that_is_gone_again_loses_its_caps():
+    for steps in itertools.count(0, 3):
+        home = await Household.make("mkdir d/a/b", seed=steps)
+        shared = home.session().path((await home.cap("d/a/b")).read_cap())
+        async with home.asleep("unshare d", steps) as unsharing:
+            try:
+                await home.do("mkdir d/a/b/stage", "put d/a/b/stage/f text")
+                cap = (await (shared / "stage/f").entry()).cap
+            except DeletedError:
+                break
+            await home.do("mv d/a/b/stage/f d/f", "rm d/a/b/stage")
+        assert unsharing.error or await home.shown(cap) is None
+
+
 async def test_a_link_that_is_moved_up_meanwhile_is_mended():
     first = ["mkdir d/a/b", "put d/f text", "alias f d/f", "ln f: d/a/b/link"]
     async for home, error, refused in at_each_step(first, "unshare d", lambda home: home.run("mv d/a/b/link d/link")):
@@ -223,3 +261,110 @@ async def test_an_edit_through_the_cap_after_a_save_that_died_outlasts_the_unsha
         home.world.quotas["ann"] = 10**8
         await home.do(f"unshare {name}")
         assert "+" in {text[-1] for text in (await home.files()).values()}
+
+
+SAVED = ["mkdir d/sub", "put d/sub/note first", "save d/sub/note second"]
+
+
+async def own_cap(home, name):
+    """What a holder of the directory's cap finds there, which is not the name's pointer."""
+    return (await home.entries())[name].cap
+
+
+async def hold_replaced(home):
+    """As a mount does with a file that is open. Returns its session."""
+    await home.do("put d/sub/tmp third")
+    grid = home.session()
+    holder = await home.path(grid, "d/sub/note").holder()
+    await holder.rename("tmp", holder, "note", in_use=lambda _: True)
+    await grid.chores.finished()
+    return grid
+
+
+@pytest.mark.parametrize("name", ["d", "d/sub", "d/sub/note"])
+async def test_a_replaced_file_that_is_still_open_loses_its_caps_and_keeps_its_edits(name):
+    home = await Household.make(*SAVED)
+    cap = await own_cap(home, "d/sub/note")
+    mount = await hold_replaced(home)
+    await home.session().file(cap).edit(lambda draft: draft.write(draft.size, b"+"))
+    await home.do(f"unshare {name}")
+    assert await home.shown(cap) is None
+    await mount.chores.close()
+    assert sorted((await home.files()).values()) == ["second+", "third"]
+
+
+async def test_a_session_ends_though_it_has_no_room_for_the_edits_of_a_replaced_file():
+    home = await Household.make(*SAVED)
+    cap = await own_cap(home, "d/sub/note")
+    mount = await hold_replaced(home)
+    await home.session().file(cap).edit(lambda draft: draft.write(0, b"+" * 3_000_000))
+    home.world.quotas["ann"] = home.world.used_bytes("ann") + 1_000_000
+    mount.steps = 1000
+    await mount.chores.close()
+    assert mount.steps > 0
+    home.world.quotas["ann"] = 10**8
+    await home.entries()
+    assert sorted(map(len, (await home.files()).values())) == [5, 3_000_000]
+
+
+@pytest.mark.parametrize("name", ["d", "d/sub/note"])
+async def test_without_room_for_its_edits_it_stays_and_the_unsharing_fails(name):
+    home = await Household.make(*SAVED)
+    cap = await own_cap(home, "d/sub/note")
+    mount = await hold_replaced(home)
+    await home.session().file(cap).edit(lambda draft: draft.write(0, b"+" * 3_000_000))
+    home.world.quotas["ann"] = home.world.used_bytes("ann") + 1_000_000
+    assert await home.run(f"unshare {name}") and await home.shown(cap)
+    home.world.quotas["ann"] = 10**8
+    await home.do(f"unshare {name}")
+    assert await home.shown(cap) is None
+    await mount.chores.close()
+    assert sorted(map(len, (await home.files()).values())) == [5, 3_000_000]
+
+
+@pytest.mark.parametrize("name", ["d", "d/sub/note"])
+async def test_a_file_that_a_dead_move_has_replaced_loses_its_caps(name):
+    for steps in itertools.count():
+        home = await Household.make(*SAVED, "put d/tmp third", seed=steps)
+        cap = await own_cap(home, "d/sub/note")
+        await home.run("mv-f d/tmp d/sub/note", grid := home.session(steps=steps))
+        if not await home.run(f"unshare {name}"):
+            assert await home.shown(cap) is None
+        assert "third" in (await home.files()).values()
+        if grid.steps >= 0:
+            return
+
+
+async def test_an_upload_that_begins_under_a_fresh_key_is_left_in_peace():
+    for steps in itertools.count(0, 2):
+        home = await Household.make("mkdir d/sub", "put d/f text", seed=steps)
+        old, grid = await home.cap("d"), home.session()
+        async with AsyncExitStack() as stack:
+            async with home.asleep("unshare d", steps) as unsharing:
+                if not unsharing.slept:
+                    return
+                holder = await home.path(grid, "d/new").holder()
+                if holder.cap == old:
+                    continue
+                arrival = await stack.enter_async_context(holder.expecting(holder.new_entry("new")))
+            assert not unsharing.error
+            await holder.edit(partial(Rows.receive, arrival=arrival))
+        await grid.chores.close()
+
+
+@pytest.mark.parametrize("move", ["mv d/a/f d/f", "mv d/a/f d/a/b/f", "mv d/a/f f", "mv g d/a/g"])
+async def test_what_a_dead_move_has_left_does_not_pass_for_a_hard_link(move):
+    first = ["mkdir d/a/b", "put d/a/f draft", "save d/a/f text", "put g draft", "save g more"]
+    async for home in cut_off(first, move):
+        reader = home.session().path(home.top.read_cap())
+        found = [(entry.cap, path.names[:1] == ("d",)) async for path, entry in reader.walk()]
+        is_also_outside = any((cap, False) in found for cap, is_inside in found if is_inside)
+        assert bool(await home.run("unshare d")) == is_also_outside
+        assert {*(await home.files()).values()} == {"text", "more"}
+
+
+async def test_nor_does_what_a_move_has_left_that_the_unsharing_cut_off():
+    first = ["mkdir d/a", "put d/a/f draft", "save d/a/f text"]
+    async for home, _, _ in at_each_step(first, "mv d/a/f d/f", lambda home: home.run("unshare d")):
+        await home.do("unshare d")
+        assert {*(await home.files()).values()} == {"text"}

@@ -14,14 +14,24 @@ from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap, WriteCap
 
+_SPARE_READS = 2048
+_READS_PER_FILE = 8
+"""Files go on arriving while others are asked about, so without a limit a busy tree would never be done."""
+
 
 class Latecomers:
-    def __init__(self, session: Session, versions: dict[Cap, str]) -> None:
-        """`versions` are those of the tree's directories at the start."""
+    def __init__(self, session: Session, versions: dict[Cap, str], files: int = 0) -> None:
+        """`versions` are those of the tree's directories at the start, when it had this many `files`."""
         self._session, self._versions = session, versions
+        self._reads_left = _SPARE_READS + _READS_PER_FILE * files
         self._changed: list[WriteCap] = []
         self._asked: dict[Cap, int] = {}
         """For each file, how many of those directories it has been asked about."""
+
+    @property
+    def has_given_up(self) -> bool:
+        """There were too many to ask about, so one may have been missed."""
+        return self._reads_left < 0
 
     def note_closed(self, directory: WriteCap, last: Stat | None) -> None:
         """Nothing was made in one that has not changed, so a quiet tree costs no read."""
@@ -39,6 +49,9 @@ class Latecomers:
 
         moved = (cap for one in entries for cap in (one.caps if one.token or one.register else one.pointers))
         caps = dict.fromkeys(cap for cap in moved if cap not in but)
+        self._reads_left -= sum(len(self._changed) - self._asked.get(cap, 0) for cap in caps)
+        if self.has_given_up:
+            return set()
         pairs = [(cap, directory) for cap in caps for directory in self._changed[self._asked.get(cap, 0) :]]
         self._asked |= dict.fromkeys(caps, len(self._changed))
         return {cap for (cap, _), is_late in zip(pairs, await each(pairs, has_left), strict=True) if is_late}

@@ -217,15 +217,21 @@ class MemberTrash:
 
     # ---- Names that are counted, but not there ----
 
-    async def settle_names(self, entry: Entry) -> bool:
-        """Frees the rows that unfinished moves of the entry's file have left, which count as its names.
+    async def settle_names(self, *entries: Entry) -> bool:
+        """Frees the rows that unfinished moves of the entries' files have left, which count as their names.
 
-        Returns False if it is still counted under a name that the member cannot reach, and that may not be there.
+        Returns False if one is still counted under a name that the member cannot reach, and that may not be there.
         """
-        session = self._session
-        if not (entry.register and (tokens := await Register(session, entry).unconfirmed())):
+        linked = [entry for entry in entries if entry.register]
+        unconfirmed = await each(linked, lambda entry: Register(self._session, entry).unconfirmed())
+        doubtful = [(entry, tokens) for entry, tokens in zip(linked, unconfirmed, strict=True) if tokens]
+        if not doubtful:
             return True
         reach = await self._reach()
+        return all([await self._settle(entry, tokens, reach) for entry, tokens in doubtful])
+
+    async def _settle(self, entry: Entry, tokens: set[int], reach: Walk) -> bool:
+        session = self._session
         rows = [edge for edge in reach.hidden if edge.entry.cap == entry.cap]
         for holder, row in rows:
             if row.state is not State.HELD and (error := await asyncio.shield(Directory(session, holder).give_up(row))):

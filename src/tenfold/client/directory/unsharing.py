@@ -12,6 +12,7 @@ it must first save the copy again, and then deletes the copy unless someone has.
 A tree goes from the top down, so that no fresh key is ever put where an old cap could read it. A `next_cap` that is
 found inside it is not fresh for that reason, so that copy is finished and then moved again.
 A directory's trash becomes an entry in the trash of its copy, and then moves like any directory inside the tree.
+Its hidden rows are freed at once: their files have old caps, and whoever held them can no longer reach the directory.
 Meanwhile a file may be moved to a directory that is done, so at the end the tree is searched for such files.
 """
 
@@ -29,7 +30,7 @@ from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
 from tenfold.client.directory.latecomers import Latecomers
@@ -128,7 +129,8 @@ class Unsharing:
         """What was in the tree at the start, or has been made under an old key since."""
         self._latecomers = Latecomers(session, {})
         self._tried: set[Cap | None] = set()
-        self._refusal: RefusedError | None = None
+        self._refusal: TenfoldError | None = None
+        """Why a file keeps its caps, though the others need not."""
 
     async def run(self, top: list[Name]) -> None:
         """`top` has the names of one file. Links in the tree, and aliases, go on leading to what they led to."""
@@ -137,7 +139,7 @@ class Unsharing:
             walk = await Walk(self._session).through([Place.of(cap)] * cap.directory)
             await self._links.prepare(walk)
         self._shared = {*walk.places, *(cap for item in walk.items if item.entry.counted for cap in item.entry.caps)}
-        self._latecomers = Latecomers(self._session, walk.versions)
+        self._latecomers = Latecomers(self._session, walk.versions, len(self._shared))
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
                 left = await self._move_tree(top)
@@ -151,6 +153,8 @@ class Unsharing:
             if not any(entry.write_cap.directory for entry in left):  # Its links are changed once it has a fresh key.
                 await self._links.forget()
             self._warn_of_links()
+            if self._latecomers.has_given_up:
+                raise ConflictError("too many new files were moved meanwhile to tell whether one has an old key")
             if left:
                 raise PathError(
                     f"{left[0].name!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
@@ -170,6 +174,8 @@ class Unsharing:
             return [top[0].entry]
         left = await self._move_each(await self._move(top, inside=False))
         self._shared.update(entry.cap for entry in left)
+        with suppress(TenfoldError):  # The search takes those whose other name was only what a dead move had left.
+            await self._session.trash.settle_names(*left)
         new, clean = self._links.moved.get(top[0].entry.write_cap.index), 0
         for _ in range(_ATTEMPTS):
             if self._refusal or not (new and new.directory) or clean == _CLEAN_SEARCHES:
@@ -227,6 +233,7 @@ class Unsharing:
         recorded = next((name.entry.next_cap for name in names if name.entry.next_cap), None)
         new = (recorded or names[0].holder.new_entry("", entry.kind).write_cap).write_cap()
         times: tuple[Stat, Stat] | None = None
+        hidden: list[Entry] = []
         try:
             names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
             for holder, old in names:  # A replaced file may have edits that are kept only as it becomes a pointer.
@@ -235,7 +242,8 @@ class Unsharing:
             former = [*former, *names[0].entry.caps]
             await self._links.expect(former, new)
             with self._session.trash.sparing(entry.write_cap):
-                times = await _Copy(self._session, names, new).take_over()
+                times = await (copy := _Copy(self._session, names, new)).take_over()
+            hidden = copy.hidden
         except (NoSuchEntryError, DeletedError):
             if not await is_superseded(self._session, entry.but(next_cap=new)):
                 if await presence(self._session.file(new)) is Presence.DELETED:
@@ -259,11 +267,26 @@ class Unsharing:
             raise error
         if not entry.counted:
             await self._session.file(entry.write_cap).delete(itself=True)
+        if new.directory:
+            await self._give_up(Directory(self._session, new), hidden)
+        elif not inside:
+            await each(names, self._give_up_replaced)
         if recorded and inside:
             names = [Name(holder, old.but(next_cap=new).superseded()) for holder, old in names]
             return await self._move(names, inside=True, former=former)
         await self._links.relink_aliases(former)
         return await self._names_in(new) if new.directory else []
+
+    async def _give_up(self, holder: Directory, rows: list[Entry]) -> None:
+        """Until a replaced file is freed, its caps can make edits, which are then kept in the tree."""
+        for error in await each(rows, lambda row: asyncio.shield(holder.give_up(row)), _AT_ONCE):
+            self._refusal = self._refusal or error
+
+    async def _give_up_replaced(self, name: Name) -> None:
+        """The earlier files of this name, to which its pointers have led."""
+        hidden = (await Table(self._session, name.holder.cap).listing()).hidden
+        rows = [row for row in hidden if row.replaced_at and row.name.startswith(fold(name.entry.name) + HIDDEN)]
+        await self._give_up(name.holder, [row for row in rows if not is_bound_for_trash(row)])
 
     async def _names_in(self, cap: WriteCap) -> list[Name]:
         below, trash = Directory(self._session, cap), Directory(self._session, trash_cap(cap))
@@ -307,6 +330,8 @@ class _Copy:
         self._known = Stat(0, 0, "")
         self._copied: Stat | None = None
         """The version of the old file that is in the known version of the copy."""
+        self.hidden: list[Entry] = []
+        """The hidden rows that a directory's copy has inherited."""
 
     async def take_over(self) -> tuple[Stat, Stat]:
         """Returns the old file's last version, and the copy's."""
@@ -362,6 +387,7 @@ class _Copy:
         rows = [Entry.parse(key, raw, old) for key, raw in await scan(version)]
         await file_rows(session, old, list(filter(is_bound_for_trash, rows)))
         rows = [row for row in rows if not is_bound_for_trash(row)]
+        self.hidden = [row for row in rows if row.hidden]
         if await has_trash(session, old):
             rows.append(earlier_row(old, self._cap, max(0, session.peers.host.wall_us())))
         for row in rows:
