@@ -10,6 +10,7 @@
 So the old file is deleted before its copy, and if it turns out to be closed, the copy is kept as a conflict copy.
 
 **Cost:** In that last case the conflict copy is made even if nobody has edited the file.
+An independent tester saw that in 7 of 68 runs with a program that saves ten times a second. It stays: the copy has version numbers of its own, and the lost edit was worse.
 
 **Test:** `tests/members/test_replacing.py`, `test_a_save_to_a_file_whose_unsharing_has_stopped_is_kept_too`, and `test_once_commands.py`,
 `test_counts_pass_to_a_file_that_replaces_one_whose_unsharing_has_stopped`.
