@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-SOURCES := pyproject.toml $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*/*.c src/tenfold/*/*.h)
+SOURCES := pyproject.toml constraints.txt $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*/*.c src/tenfold/*/*.h)
 
 .PHONY: setup demo test lint wheels test-wheels clean
 
@@ -9,7 +9,7 @@ setup: .venv/ready
 .venv/ready: $(SOURCES)
 	PYTHON=$(PYTHON) scripts/install-system-packages build
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
-	LC_ALL=C.UTF-8 $(BIN)/pip install --quiet --disable-pip-version-check --editable ".[dev]"
+	LC_ALL=C.UTF-8 $(BIN)/pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable ".[dev]"
 # Python reads this file in the locale's encoding, which may lack letters of the absolute path that pip wrote there.
 	for file in .venv/lib/*/site-packages/__editable__.tenfold-*.pth; do echo ../../../../src > "$$file"; done
 	$(BIN)/python -m compileall -q src

@@ -185,3 +185,13 @@ def test_the_name_under_which_wsgidav_keeps_its_styles_can_be_used(server, root)
     assert server("GET", ":dir_browser").body == (root / ":dir_browser").open().read() == b"mine"
     (styles,) = re.findall(r'href="/([^"]*\.css)"', server("GET", "").body.decode())
     assert server("GET", styles).status == 200
+
+
+def test_a_lock_on_a_new_name_holds_in_both_its_forms(server):
+    lock(server, "cafe\u0301")
+    assert [server("PUT", name, b"x").status for name in ("cafe\u0301", "caf\xe9")] == [423, 423]
+
+
+def test_the_shared_directory_itself_can_be_locked(server):
+    lock(server, "")
+    assert server("PUT", "new", b"x").status == 423
