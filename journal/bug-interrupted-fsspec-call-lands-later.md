@@ -15,3 +15,5 @@ A second tester found the same through `fsspec.generic` and its `rsync`, which a
 **Cost.** An interrupted call on many files can print that a coroutine was never awaited, since fsspec makes them all beforehand.
 
 **Test.** `test_an_interrupted_call_does_not_save_later`.
+
+**The adaptation of `fsspec.generic` did harm,** as another tester found. Its stand-in for `sync` named a parameter `method`, so HTTP's `put(method="put")` raised `TypeError`. It now has fsspec's own names. The test is `test_other_file_systems_calls_keep_their_options`.

@@ -18,3 +18,7 @@ A third tester found that a thread pool's second try, when the directory exists,
 **Cost.** The kernel does not cache directories with such names, so each path through one asks the mount's process. That takes no round trip, but a `stat` under one took about ten times as long in a single run.
 
 **Test.** `tests/mount/test_names.py`: the tests of two forms, whose new cases failed without the fix.
+
+**The rule for a name's path did harm twice,** as a fourth tester found. It remembered a directory's form by the parent alone, so after `mv Kunden "Kunden 2"` a program could not save its file there again.
+And the plain names that it had to remember pushed out the others, so twins with 16,500 files between them were merged. A form is now remembered for the name that it is a form of, and plain names have a memory of their own.
+The tests are `test_a_directorys_new_name_is_not_another_form_of_its_old_one` and `test_plain_names_do_not_push_a_form_out_of_memory`.

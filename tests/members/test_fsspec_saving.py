@@ -225,6 +225,13 @@ fsspec.filesystem('tenfold', home=sys.argv[1]).grid.thread.run(release)
     assert fs.cat(path) == b"old"
 
 
+def test_other_file_systems_calls_keep_their_options(fs):
+    async def echo(**options):
+        return options
+
+    assert fsspec.asyn.sync(loop=fs.loop, func=echo, method="put") == {"method": "put"}
+
+
 def test_a_forked_child_that_ends_does_not_spoil_its_parents_file(fs, path, shared_grid):
     program = """
 import fsspec, os, sys

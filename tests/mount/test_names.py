@@ -8,10 +8,12 @@ import sys
 import time
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from tenfold.client.directory.names import fold
+from tenfold.frontends.mount import spellings
 from tenfold.frontends.mount.spellings import may_have_two_forms
 from tests.live_grid import wait_for
 from tests.mount.mounting import at_once, is_deleted, needs_fuse, sh
@@ -107,6 +109,30 @@ def test_and_one_file_that_two_threads_write_by_both_forms_of_an_older_directory
     with pytest.raises(FileExistsError):
         (here / DECOMPOSED / "menu").write_text("second")
     assert (here / COMPOSED / "menu").read_text() == "first"
+
+
+def test_a_directorys_new_name_is_not_another_form_of_its_old_one(here, root):
+    (root / "Kunden").mkdir()
+    (here / "Kunden/list").write_text("first")
+    (here / "Kunden").rename(here / "Kunden 2")
+    (here / "Kunden 2/list").write_text("second")
+    assert (root / "Kunden 2/list").open().read() == b"second"
+
+
+def test_plain_names_do_not_push_a_form_out_of_memory(monkeypatch):
+    monkeypatch.setattr(spellings, "_NAMES", 8)
+    top = SimpleNamespace(cap="top", entry=SimpleNamespace(name=""))
+    folder = SimpleNamespace(cap="folder", entry=SimpleNamespace(name="Küche"), upwards=lambda: [folder, top])
+    seen, caller = spellings.Spellings(), os.getpid()
+
+    def change(name):
+        seen.note_lookup(caller, top, "Küche"), seen.note_lookup(caller, folder, name)
+        seen.check_change(caller, folder, name)
+
+    for name in [COMPOSED, *map(str, range(20))]:
+        change(name)
+    with pytest.raises(FileExistsError):
+        change(DECOMPOSED)
 
 
 @pytest.mark.xfail(strict=True, raises=FileExistsError, reason="a copy of two directories makes the same calls")

@@ -61,10 +61,10 @@ def adapt_generic() -> None:
     """`fsspec.generic`, with its `rsync`, awaits our coroutines under a `sync` of its own."""
 
     @functools.wraps(sync)
-    def run(loop: asyncio.AbstractEventLoop, method: Any, *arguments: Any, **options: Any) -> Any:
-        if isinstance(system := getattr(method, "__self__", None), GenericFileSystem) and system.loop is loop:
-            return run_blocking(system, batch(method), *arguments, **options)
-        return sync(loop, method, *arguments, **options)
+    def run(loop: asyncio.AbstractEventLoop, func: Any, *arguments: Any, **options: Any) -> Any:
+        if isinstance(system := getattr(func, "__self__", None), GenericFileSystem) and system.loop is loop:
+            return run_blocking(system, batch(func), *arguments, **options)
+        return sync(loop, func, *arguments, **options)
 
     fsspec.asyn.sync = run
 

@@ -35,18 +35,23 @@ class _Thread:
     changed_under: str = ""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Use:
     threads: dict[int, _Thread] = field(default_factory=dict)
     changed: str = ""
-    path: dict[Cap, str] = field(default_factory=dict)
+    path: dict["_Use", str] = field(default_factory=dict)
     """The forms of the directories above, when the name was changed."""
+
+
+_Uses = OrderedDict[tuple[Cap, str], dict[int, _Use]]
+"""By directory and name, and then by the process."""
 
 
 class Spellings:
     def __init__(self) -> None:
-        self._uses: OrderedDict[tuple[Cap, str], dict[int, _Use]] = OrderedDict()
-        """By directory and name, and then by the process."""
+        self._unsure = _Uses()
+        self._plain = _Uses()
+        """Names with one form, under a directory that may have two. They are many, and would push the others out."""
 
     def note_lookup(self, caller: int, folder: Node, name: str) -> None:
         if may_have_two_forms(name):
@@ -58,30 +63,34 @@ class Spellings:
 
     def check_change(self, caller: int, folder: Node | None, name: str) -> None:
         """For a change to what has this name, which is also a change under each directory above it."""
-        path, step = dict[Cap, str](), name
+        path, step = dict[_Use, str](), name
         for height, above in enumerate(folder.upwards() if folder else ()):
             if may_have_two_forms(step) and (thread := (use := self._use(caller, above, step)).threads.get(caller)):
                 if (use.changed or thread.changed_under) not in ("", thread.looked_up):
                     raise os_error(errno.EEXIST)
                 if height:
-                    thread.changed_under = path[above.cap] = thread.looked_up
+                    thread.changed_under = path[use] = thread.looked_up
                 else:
                     use.changed = thread.looked_up
             step = above.entry.name
         if folder and path:
             earlier = self._use(caller, folder, name).path
-            if any(earlier.setdefault(holder, form) != form for holder, form in path.items()):
+            if any(earlier.setdefault(directory, form) != form for directory, form in path.items()):
                 raise os_error(errno.EEXIST)
 
     def forget(self, folder: Node, name: str) -> None:
         """The name is gone, and may come back in either form."""
-        self._uses.pop((folder.cap, fold(name)), None)
+        self._memory_for(name).pop((folder.cap, fold(name)), None)
+
+    def _memory_for(self, name: str) -> _Uses:
+        return self._unsure if may_have_two_forms(name) else self._plain
 
     def _use(self, caller: int, folder: Node, name: str) -> _Use:
-        uses = self._uses.setdefault(place := (folder.cap, fold(name)), {})
-        self._uses.move_to_end(place)
-        if len(self._uses) > _NAMES:
-            self._uses.popitem(last=False)
+        memory = self._memory_for(name)
+        uses = memory.setdefault(place := (folder.cap, fold(name)), {})
+        memory.move_to_end(place)
+        if len(memory) > _NAMES:
+            memory.popitem(last=False)
         process = process_of(caller) or caller
         use = uses[process] = uses.pop(process, _Use())
         if len(uses) > _PROCESSES:
