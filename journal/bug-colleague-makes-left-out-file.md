@@ -13,4 +13,10 @@ conflict, and each of those sends an edit by another way.
 
 **Cost:** After a line is removed on purpose, the files that it named reach each other device only after one `--release` there. Its status lists them.
 
+An independent tester of the synced folder reported two more cases of this cost. Neither loses or sends anything, and both are meant:
+
+- A folder with a read cap needs the release too. The rule does not depend on the cap.
+- Files that the unreleased commit `f70b7a55` had synced under a withdrawn line are kept out after an upgrade, and need a release each. An edit made meanwhile becomes a conflict copy, and a deletion is undone.
+  No release has withdrawn lines, so an upgrade from one is not affected. Letting such files through would keep this very leak for them.
+
 **Test:** `tests/sync/test_withdrawn_lines.py`, `test_a_colleague_who_removes_a_line_and_makes_its_file_gets_nothing_that_is_written_there` and the next.

@@ -303,3 +303,45 @@ def test_in_random_histories_only_a_release_lets_in_what_was_left_out(tmp_path, 
         secret = {content for at in ever_out for content in contents(at)}
         allowed = {content for at in everything() for content in contents(at)} - secret
         assert folder.offered() == allowed if whose == "own" else folder.offered() <= allowed
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_in_random_histories_a_release_lets_in_one_thing_and_ends_only_its_lines(tmp_path, seed):
+    """A thing is offered if it was released, or if no line that still held has named it while it was there."""
+    lines = {
+        "*.key": lambda name, is_directory: name.endswith(".key"),
+        "*.pdf": lambda name, is_directory: name.endswith(".pdf"),
+        "a*": lambda name, is_directory: name.startswith("a"),
+        "b*/": lambda name, is_directory: name.startswith("b") and is_directory,
+        "*.key/": lambda name, is_directory: name.endswith(".key") and is_directory,
+    }
+
+    def naming(name, is_directory):
+        return {line for line in holding if lines[line](name, is_directory)}
+
+    rng, folder = random.Random(seed), Scanned(tmp_path, "a colleague's")
+    listed, holding, mine, out = [], set(), {}, set()
+    for number in range(40):
+        name = f"{rng.choice('abc')}{number}{rng.choice(['.key', '.pdf', '.txt'])}"
+        is_directory, luck = rng.random() < 0.4, rng.random()
+        if luck < 0.15 or not number:  # A colleague's list, which a pass fetches.
+            listed = rng.sample(sorted(lines), rng.choice([0, 0, 1, 4]))
+            folder.offered(), (tmp_path / LIST).write_text("\n".join(listed))
+            holding |= set(listed)
+            out |= {name for name in mine if naming(name, mine[name])}
+        elif luck < 0.65:  # No pass sees it yet.
+            is_directory and (tmp_path / name).mkdir()
+            (tmp_path / name / "inside" if is_directory else tmp_path / name).write_text(name)
+            mine[name] = is_directory
+            out |= {name} if naming(name, is_directory) else set()
+            continue
+        elif luck < 0.9:  # The member releases their own, or else what only the grid has.
+            if out and rng.random() < 0.5:
+                is_directory = mine[name := rng.choice(sorted(out))]
+            if naming(name, is_directory).isdisjoint(listed):
+                ask_to_release(tmp_path, name, is_directory=is_directory)
+                holding -= naming(name, is_directory)
+                out.discard(name)
+        if rng.random() < 0.5:
+            folder.restart()
+        assert folder.offered() == {name.encode() for name in mine.keys() - out}

@@ -96,6 +96,55 @@ def test_the_other_line_still_holds_for_a_name_that_both_match(a, root, on_grid,
     assert on_grid().keys() == {LIST, "x", "reports/q1", "reports/q2"}
 
 
+@pytest.mark.parametrize(
+    ("lines", "theirs", "mine"),
+    [
+        (b"private*/\n*.pdf\n", "private.pdf", "private/diary"),
+        (b"*\n!*/\n!x\nbuild/\n", "build/x", "id.key"),
+    ],
+    ids=["a file", "a directory"],
+)
+def test_releasing_what_only_the_grid_has_ends_no_line_for_the_other_kind(a, root, on_grid, lines, theirs, mine):
+    a.write({LIST: lines}), a.once()
+    (root / LIST).put(b""), (root / "build").mkdir(), (root / theirs).create(b"theirs")
+    a.once()
+    run("sync", "--release", a / theirs.partition("/")[0])
+    a.once()
+    a.write({mine: SECRET})
+    a.once()
+    assert a.files()[theirs] == b"theirs" and SECRET not in on_grid().values()
+
+
+def test_nor_does_releasing_a_symlink_to_a_directory(a, root, on_grid):
+    a.write({LIST: b"private*/\n*.lnk\n"}), a.shell("mkdir d"), a.once()
+    (root / LIST).put(b""), a.once()
+    a.shell("ln -s d private.lnk"), a.once()
+    run("sync", "--release", a / "private.lnk")
+    a.once()
+    a.write({"private/diary": SECRET})
+    a.once()
+    assert a.status()["kept_out"].keys() == {"private"}
+
+
+@pytest.mark.parametrize("released", ["theirs.key", "mine.key"])
+def test_a_release_sends_no_other_file_that_no_pass_has_seen_yet(a, root, on_grid, released):
+    (root / LIST).put(b""), (root / "theirs.key").create(b"theirs")
+    a.once()
+    a.write({"mine.key": b"mine", "d/bank.key": SECRET})
+    run("sync", "--release", a / released)
+    a.once()
+    assert on_grid().keys() == {LIST, "x", "theirs.key", released} and "theirs.key" in a.files()
+
+
+def test_the_conflict_copy_of_a_file_that_the_member_has_taken_in_is_sent(a, root, on_grid):
+    (root / LIST).put(b""), a.once()
+    a.write({LIST: b"!team.key\n"}), a.once()
+    a.write({"team.key": b"first"}), a.once()
+    (root / "team.key").put(b"theirs"), a.write({"team.key": b"mine", "bank (conflict 01234567).key": SECRET})
+    a.once()
+    assert {b"mine", b"theirs"} <= set(on_grid().values()) and SECRET not in on_grid().values()
+
+
 def test_releasing_such_a_name_ends_both(a, root, on_grid):
     a.write({LIST: b"*.key\nreports/*\n"}), a.shell("mkdir reports"), a.once()
     share(a, root, "reports/team.key")

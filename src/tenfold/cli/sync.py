@@ -26,6 +26,8 @@ from tenfold.frontends.sync.trees import TOP, above
 
 MOST_LINES = 20
 """Of each kind. `--json` gives all."""
+RELEASE_S = 10.0
+"""A running folder that is busy for longer takes a release up after the command has ended."""
 
 
 def add_sync(parser: argparse.ArgumentParser) -> None:
@@ -92,26 +94,33 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
 
 
 def _release(places: list[Path]) -> None:
-    """All of them or none."""
-    for top, path in [_releasable(place) for place in places]:
-        ask_to_release(top, path)
+    """All of them or none. It waits for a running folder, which keeps out what is made before it has ended a line."""
+    releases = [_releasable(place) for place in places]
+    requests = {ask_to_release(top, path, is_directory=is_directory): top for top, path, is_directory in releases}
+    running = {top for top in set(requests.values()) if read_status(top).running}
+    deadline = system.now() + RELEASE_S
+    while any(top in running and request.exists() for request, top in requests.items()) and system.now() < deadline:
+        time.sleep(0.05)
 
 
-def _releasable(given: Path) -> tuple[Path, str]:
+def _releasable(given: Path) -> tuple[Path, str, bool]:
+    """Its folder, its path there, and whether it is a directory. The status comes first: the member went by that."""
     place = Path(os.path.abspath(given))
     place = place.parent.resolve() / place.name
     if not (top := next((at for at in place.parents if (at / OWN_FOLDER).is_dir()), None)):
         raise BadInputError(f"{given} is not inside a synced folder")
     path, rules = fold(place.relative_to(top).as_posix()), Rules(read_lists(top))
-    kept = read_status(top).kept_out
+    status, is_directory = read_status(top), place.is_dir() and not place.is_symlink()
+    if path in (kept := status.kept_out):
+        is_directory = path in status.kept_directories
     if not (os.path.lexists(place) or path in kept):
         raise BadInputError(f"{given} does not exist")
     for at in filter(None, (path, *above(path))):
-        if rule := rules.rule_for(at, at != path or (place.is_dir() and not place.is_symlink())):
+        if rule := rules.rule_for(at, at != path or is_directory):
             raise BadInputError(f"{given} is still left out by {shown(rule)}")
         if at != path and at in kept:
             raise BadInputError(f"{given} is inside {shown(at)}, which is kept out; release that")
-    return top, path
+    return top, path, is_directory
 
 
 def _show(status: Status, arguments: argparse.Namespace) -> None:

@@ -51,7 +51,7 @@ MOST_GONE = 10_000
 So are as many identities whose paths have been taken by others.
 """
 PRIVATE = "it is the folder of a device, which has its keys"
-_FILE, _RELEASES = "left-out", "release-*"
+_FILE, _RELEASES, _OF_DIRECTORY = "left-out", "release-*", "-directory"
 
 
 class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -83,9 +83,11 @@ class Spare(NamedTuple):
     is_needed: bool
 
 
-def ask_to_release(top: Path, path: str) -> None:
-    """The process that syncs the folder takes this up, now or when it starts."""
-    _write(top / OWN_FOLDER / _RELEASES.replace("*", os.urandom(8).hex()), os.fsencode(path))
+def ask_to_release(top: Path, path: str, *, is_directory: bool = False) -> Path:
+    """Returns a file that lasts until the process that syncs the folder has taken this up, now or when it starts."""
+    request = top / OWN_FOLDER / _RELEASES.replace("*", os.urandom(8).hex() + _OF_DIRECTORY * is_directory)
+    _write(request, os.fsencode(path))
+    return request
 
 
 def _write(file: Path, data: bytes) -> None:
@@ -138,7 +140,10 @@ class Exclusions:
         self._elsewhere: set[str] = set()
         """The paths whose things this scan has found under another."""
         self._released: set[str] = set()
+        self._begun: dict[Path, str] = {}
+        """Requests, with their paths, whose withdrawn lines end once this scan has noted all else that they name."""
         self._requests: list[Path] = []
+        """Those that are done, but for `save`."""
         self.hideouts = stored.hideouts if stored else {}
         """For `displaced.py`. They are only stored here."""
         self._inode, self._mount = (stored.inode, stored.mount) if stored else ("", "")
@@ -165,11 +170,15 @@ class Exclusions:
         """Returns whether the lists have changed, or something was released, so that all must be looked at again."""
         self._likeness = self._likeness or self._likeness_if_needed()
         has_changed = self._read_lists()
-        requests = [request for request in self.requests() if request not in self._requests]
-        for request in requests:
-            self._release(os.fsdecode(request.read_bytes()))
+        for request, path in (due := self._begun).items():
+            self._withdrawn.release(path, request.name.endswith(_OF_DIRECTORY))
             self._requests.append(request)
-        return has_changed or bool(requests)
+        self._begun = {one: os.fsdecode(one.read_bytes()) for one in self.requests() if one not in self._requests}
+        for path in (*due.values(), *self._begun.values()):
+            self._released.add(path)
+            self._note(path, None)
+            self._unsaved = self._outdated = True
+        return has_changed or bool(due or self._begun)
 
     def _read_lists(self) -> bool:
         if (lists := read_lists(self._top)) == self.rules.lists:
@@ -181,15 +190,6 @@ class Exclusions:
             self._changed_ns = os.lstat(self._top / IGNORE_FILE).st_ctime_ns
         self._unsaved = self._outdated = True
         return True
-
-    def _release(self, path: str) -> None:
-        is_directory = (path in self._noted and self._noted[path].is_directory) or (self._top / path).is_dir()
-        self._withdrawn.release(path, is_directory)
-        if not (path in self._noted or os.path.lexists(self._top / path)):  # Only the grid has it, of either kind.
-            self._withdrawn.release(path, True)
-        self._released.add(path)
-        self._note(path, None)
-        self._unsaved = self._outdated = True
 
     def _likeness_if_needed(self) -> Likeness | None:
         inode, old = str(self._file.parent.stat().st_ino), self._inode
@@ -285,7 +285,7 @@ class Exclusions:
             if one.identity and path not in present:  # Nothing that comes later is to be taken for it.
                 self._note(path, msgspec.structs.replace(one, identity=""))
                 self._strays[one.identity] = one.rule
-        self._likeness, self._has_scanned = None, True
+        self._likeness, self._has_scanned, self._begun = None, True, {}
         self._former, self._has_former, self._moved, self._elsewhere = None, True, {}, set()
         if self._outdated:
             listed = {path for path, one in self._noted.items() if self.rules.rule_for(path, one.is_directory)}

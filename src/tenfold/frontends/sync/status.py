@@ -39,6 +39,8 @@ class Status(msgspec.Struct):
     kept_out: dict[str, str] = {}
     """What no rule leaves out any more, and stays out until it is released. With the rule that once did."""
     warnings: list[str] = []
+    kept_directories: list[str] = []
+    """Which of the kept out are directories. Some may be on the grid only."""
     time_s: int = 0
     running: bool = False
     state: State = State.BEHIND
@@ -147,6 +149,7 @@ def describe(
         _in_order({path: rule for path, rule in left_out.items() if path not in kept}),
         _in_order(kept),
         list(map(printable, rules.warnings)),
+        sorted(printable(path) for path in kept if out[path] is Kind.DIRECTORY),
         fingerprint=0 if waits or problems else fingerprint.of_scan(local),
     )
 

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.frontends.sync.content import digest_of_bytes
-from tenfold.frontends.sync.ignoring import DEFAULT, Lists, Rules
+from tenfold.frontends.sync.ignoring import CONFLICT, DEFAULT, Lists, Rules
 from tenfold.frontends.sync.patterns import Patterns
 from tenfold.frontends.sync.trees import UNKNOWN, Synced
 
@@ -90,7 +90,7 @@ def _matches(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) 
         rule = rules.rule_for(path, is_directory)
         if rule and not rule.startswith(DEFAULT) and _line_of(rule) not in one.released:
             taken_in = Patterns("\n".join(line for line in one.released if line.startswith("!")).encode())
-            if not taken_in.match(path, is_directory):
+            if not any(taken_in.match(at, is_directory) for at in (path, CONFLICT.sub("", path))):
                 yield rule
 
 
