@@ -4,6 +4,8 @@ import fcntl
 import os
 import shutil
 import sqlite3
+import subprocess
+import sys
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 
 import pytest
@@ -168,6 +170,37 @@ def test_a_member_whose_quota_was_lowered_far_only_deletes_them(live, tmp_path):
     member("sync", "work:", top, "--once")
     assert member("ls", "work:").text.split() == ["new", "shrunk"]
     assert member("get", "work:shrunk").stdout == (top / "shrunk").read_bytes()
+
+
+def rename_many_at_a_full_quota(live, top, name):
+    """Most of the overdraft is gone already, so that a few dozen leases use it up."""
+    member = Member(live, name, "5 MB")
+    member("alias", "create", "work"), top.mkdir(), (top / "film").write_bytes(os.urandom(3_000_000))
+    for number in range(48):
+        with connect(top / f"{number}", "DELETE") as database:
+            database.execute(f"CREATE TABLE t{number}(x)")
+    member("sync", "work:", top, "--once")
+    for size in 500_000, 50_000:
+        while member("put", "-", stdin=os.urandom(size), code=None).returncode == 0:
+            pass
+    coop(live, "quota", name, "4.1 MB"), publish(live)
+    wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
+    for number in range(48):
+        (top / f"{number}").rename(top / f"{number}.db")
+    member("sync", "work:", top, "--once", code=None)
+    return member
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each lease stays, and they use the overdraft up")
+def test_any_number_of_them_are_renamed_at_a_full_quota(live, tmp_path):
+    member = rename_many_at_a_full_quota(live, top := tmp_path / "folder", "renamer of many")
+    assert set(member("ls", "work:").text.split()) == set(os.listdir(top)) - {".tenfold-sync"}
+
+
+def test_the_rest_are_once_there_is_room(live, tmp_path):
+    member = rename_many_at_a_full_quota(live, top := tmp_path / "folder", "renamer who makes room")
+    member("rm", "--final", "work:film"), member("sync", "work:", top, "--once")
+    assert set(member("ls", "work:").text.split()) == {f"{number}.db" for number in range(48)}
 
 
 def test_a_directory_that_has_one_under_two_names_is_renamed(a, root, on_grid):
@@ -371,6 +404,29 @@ class TestWithAMount:
             await b.once_in_process()
         mount.stop(), a.once(code=None)
         assert rows(a / ("db" if quota == "1 MB" else "new")) == committed
+
+    async def test_one_with_a_journal_is_not_renamed_without_its_lease_either(self, a, b, live, mount, monkeypatch):
+        """A program that begins then, and is killed, would leave its journal under the old name."""
+
+        async def begin_and_rename(*arguments, **options):
+            script = "PRAGMA cache_size = 1; BEGIN; UPDATE t SET x = randomblob(3000)"
+            program = f"import os, sqlite3; db = sqlite3.connect('db'); db.executescript({script!r}); os._exit(0)"
+            subprocess.run([sys.executable, "-c", program], cwd=mount / "", check=True)
+            return await rename(*arguments, **options)
+
+        member = Member(live, name := "renamer of a journalled one")
+        member("put", "-", stdin=os.urandom(3_000_000))
+        b.home = member.home
+        with connect(a / "db", "DELETE") as database:
+            database.execute("CREATE TABLE t(x)"), database.executemany("INSERT INTO t VALUES (?)", ROWS)
+        a.write({"other": b""}), a.once(), b.once(), b.shell("mv db new")
+        coop(live, "quota", name, "1 MB"), publish(live)
+        wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
+        rename = Directory.rename
+        monkeypatch.setattr(Directory, "rename", begin_and_rename)
+        await b.once_in_process()
+        mount.stop(), a.once(code=None)
+        assert rows(a / ("new" if (a / "new").exists() else "db")) == [row for (row,) in ROWS]
 
     @pytest.mark.xfail(strict=True, raises=AssertionError, reason="far over quota, no lease can be held")
     async def test_so_is_one_during_a_deletion_far_over_quota(self, a, b, on_grid, live, mount, monkeypatch):
