@@ -60,6 +60,31 @@ def test_so_do_those_to_one_that_was_replaced_before_its_first_save(here, root, 
     assert [(entry.name, (root / entry.name).open().read()) for entry in root.entries()] == [("log", b"second")]
 
 
+@pytest.mark.parametrize("how", ["removed", "replaced"])
+def test_an_open_that_comes_just_after_its_file_has_gone_is_sent_back(grid, root, monkeypatch, how):
+    """The kernel has looked the name up before, and does so again when it hears ESTALE."""
+
+    async def go_and_open():
+        nodes = Nodes(grid.twin, await root.twin.cap())
+        names, top = Names(nodes, files := Files(nodes, Pages(None))), nodes.root
+        try:
+            node = await nodes.look_up(top, "log", 1)
+            await (
+                names.remove(top, "log", 1)
+                if how == "removed"
+                else names.rename(top, "new", top, "log", 1, replace=True)
+            )
+            await files.open(node, os.O_RDONLY, 2)
+        finally:
+            grid.twin.chores.freeing.release()
+            await nodes.close()
+
+    (root / "log").create(b"old"), (root / "new").create(b"new")
+    monkeypatch.setattr(grid.twin.chores, "freeing", asyncio.Semaphore(0))  # Its content is freed a little later.
+    with pytest.raises(OSError, match="Stale"):
+        grid.thread.run(go_and_open)
+
+
 @pytest.fixture
 def go_during_save(grid, root, monkeypatch):
     """Has `log` removed or replaced during a save, which waits for that if it `is_long`. Gives the files left."""

@@ -77,6 +77,8 @@ class Files:
 
     async def _open(self, node: Node, flags: int, caller: int | None, *, repeated: bool) -> Handle:
         began_at = now()
+        if node.removed and not (node.view or repeated) and caller is not None:  # Its content is not kept.
+            raise self._send_back(caller, node, began_at)
         checked, node.checked_for = caller and node.checked_for == caller and not node.is_due, 0
         async with self.opened.using(node) as shared, shared.turn:
             await self._save_earlier_nodes(node, shared)
