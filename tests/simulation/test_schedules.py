@@ -43,3 +43,9 @@ def test_a_seed_replays_exactly_in_any_process_and_after_any_other_seed():
     first, second = traces(range(20), "1"), traces(reversed(range(20)), "2")
     assert first == second[::-1]
     assert len({line.split()[-1] for line in first}) == 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file with many failed saves is unavailable after 40 s")
+def test_a_schedule_with_minutes_of_failed_saves_and_replaced_holders_keeps_the_promises():
+    """A change to what the product sends makes this another schedule, which may pass although the bug remains."""
+    assert not run_schedule(9301326)[1]
