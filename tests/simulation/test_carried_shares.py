@@ -217,6 +217,24 @@ async def test_servers_can_go_back_to_their_substitutes_if_too_many_disks_return
         await put_back(world, dict(list(disks.items())[at : at + 3]))
 
 
+async def read_after_a_start_on_empty_folders(world, *, reopened):
+    """Eight substitutes are swapped for empty folders, those for the disks, and those for the substitutes."""
+    _, holders = await stored_everywhere(world, b"old")
+    disks = await fail_to_mount(world, holders[:4]) | await fail_to_mount(world, holders[4:8])
+    file = await world.device(timeout_s=30).create(b"later")
+    substitutes = await fail_to_mount(world, holders[:8])
+    if reopened:
+        await new_file(world)
+    await swap_folders(world, disks)
+    await swap_folders(world, substitutes)
+    return await unrecorded(world, file, "read")
+
+
+@simulated(seeds=range(2), converges=False)
+async def test_the_way_back_outlasts_a_start_on_empty_folders_that_never_served(world):
+    assert await read_after_a_start_on_empty_folders(world, reopened=False) == b"later"
+
+
 @simulated(converges=False)
 async def test_a_substitute_is_old_once_the_disk_that_returned_has_served(world):
     file, holders = await stored_everywhere(world, b"v1")

@@ -17,6 +17,7 @@ from tests.simulation.test_carried_shares import (
     fail_to_mount,
     give_up,
     lose_room,
+    read_after_a_start_on_empty_folders,
     saved_after_two_waves,
     saved_meanwhile,
     swap_folders,
@@ -68,6 +69,12 @@ async def test_going_back_to_the_substitutes_serves_a_group_that_had_caught_up_o
     await swap_folders(world, substitutes)
     await asyncio.sleep(30)
     assert await unrecorded(world, file, "read") == b"old"
+
+
+@known("a disk that returns notes only the last folder that has served")
+@simulated(converges=False)
+async def test_the_way_back_outlasts_a_new_era_on_a_second_set_of_substitutes(world):
+    assert await read_after_a_start_on_empty_folders(world, reopened=True) == b"later"
 
 
 @known("former holders that have left are not asked back, so no seven reach back")

@@ -123,7 +123,9 @@ class RollbackGuard:
         if age is Age.RETURNED:
             # If too many return at once to catch up, the way out is for their substitutes to return in turn.
             behind_in = {join.group for one in self._since_return() for join in one.joins if not join.era}
-            self._begin_log(Missing(noted.files, run) if noted and behind_in else None)
+            last = self._absent[-1]  # If the folder after it has joined nothing, this one was the last to serve.
+            served = Missing(noted.files, run) if noted and last.joined else last.missing
+            self._begin_log(served if behind_in else None)
             self._behind_in = behind_in
         elif age is Age.OLD and noted and not notes.missing:
             self._begin_log(Missing(noted.files, run))
