@@ -10,4 +10,6 @@
 
 **Cost.** One pass over the heads, at that start only.
 
-**Test.** `tests/repair/test_handing_over.py`: `test_a_store_that_has_lost_its_log_still_frees_the_shares_of_a_slot_that_has_moved`.
+**A lead that is no bug.** A tester of the fix asked whether a kill before the marks are made loses them. It does not: a store is fresh for as long as it has no meta value, and the marks are the first that a start stores, all in one step.
+
+**Tests.** `tests/repair/test_handing_over.py`: `test_a_store_that_has_lost_its_log_still_frees_the_shares_of_a_slot_that_has_moved`, and `test_a_kill_at_any_moment_of_that_start_loses_no_mark`.

@@ -64,8 +64,8 @@ async def test_a_share_is_kept_while_a_stand_in_has_only_the_changes(world):
     assert await complete_copies(world.holders(file)[0], file) and not await head(away[0], file)
 
 
-@simulated(servers=12, group_bits=0)
-async def test_a_store_that_has_lost_its_log_still_frees_the_shares_of_a_slot_that_has_moved(world):
+async def former_holder_without_its_log(world):
+    """A file, and a server that is down and has its share of a slot that has moved."""
     file = await world.device().create(world.random.randbytes(MIB))
     await restored(world, file)
     await asyncio.sleep(60)
@@ -76,6 +76,12 @@ async def test_a_store_that_has_lost_its_log_still_frees_the_shares_of_a_slot_th
     world.retire(former)
     await publish(world)
     await world.until(lambda: former not in world.holders(file))
+    return file, former
+
+
+@simulated(servers=12, group_bits=0)
+async def test_a_store_that_has_lost_its_log_still_frees_the_shares_of_a_slot_that_has_moved(world):
+    file, former = await former_holder_without_its_log(world)
     asking = world.hold(Verify)
     former.start()
     await world.until(lambda: former.server)
@@ -84,6 +90,25 @@ async def test_a_store_that_has_lost_its_log_still_frees_the_shares_of_a_slot_th
     await asyncio.sleep(300)
     assert not await complete_copies(former, file)
     await restored(world, file)
+
+
+@pytest.mark.parametrize("power", [False, True])
+@simulated(servers=12, group_bits=0, converges=False)
+async def test_a_kill_at_any_moment_of_that_start_loses_no_mark(world, power):
+    _, former = await former_holder_without_its_log(world)
+    damaged, came_up_fresh = former.snapshot(), set()
+    world.hold(Verify)
+    for changes in range(1, 40):
+        former.restore(damaged)
+        former.kill_after(changes, power=power)
+        former.start()
+        await asyncio.sleep(5)
+        former.kill()
+        former.start()
+        await world.until(lambda: former.server)
+        assert former.server.repair.surplus.marks
+        came_up_fresh.add(former.server.store.fresh)
+    assert came_up_fresh == {True, False}
 
 
 @pytest.mark.parametrize("lost", [2, 3])

@@ -64,9 +64,23 @@ async def change_rows(store, durable, rounds):
             durable[file] = state
 
 
-def test_changed_rows_do_not_use_up_the_ballast():
+@pytest.mark.parametrize(
+    "fits_one_frame",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="a catalog that is too large for one frame is not renewed"
+            ),
+        ),
+    ],
+)
+def test_changed_rows_do_not_use_up_the_ballast(monkeypatch, fits_one_frame):
     async def scenario(machine):
         durable = await crowded(machine, 100)
+        if not fits_one_frame:
+            monkeypatch.setattr("tenfold.store.upkeep.MAX_SQUEEZED_BYTES", machine.store.row_bytes // 2)
         await asyncio.wait_for(machine.run(change_rows(machine.store, durable, 10)), 600)
         assert machine.sizes["ballast"] > 32 << 10
         machine.cut_power()
