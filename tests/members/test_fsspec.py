@@ -309,6 +309,12 @@ def test_the_caching_file_systems(filesystem, alias, shared_grid, tmp_path, cach
     assert filesystem.cat(f"{alias}sub/file") == DATA
 
 
+def test_a_later_fsspec_is_refused(shared_grid, monkeypatch):
+    monkeypatch.setattr(fsspec, "__version__", "2027.1.0")
+    with pytest.raises(tenfold.TenfoldError, match="fsspec<2027"):
+        fsspec.filesystem("tenfold", home=str(shared_grid.home), skip_instance_cache=True)
+
+
 def test_get_file_takes_a_file_object(filesystem, top):
     filesystem.pipe(f"{top}/file", DATA)
     filesystem.get_file(f"{top}/file", memory := io.BytesIO())

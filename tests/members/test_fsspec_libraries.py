@@ -355,3 +355,13 @@ def test_a_cache_does_not_send_a_failed_file_with_its_transaction(fs, path):  # 
         file.write(b"half")
         raise KeyError
     assert fs.cat(path) == b"old"
+
+
+def test_a_failure_in_a_common_block_leaves_an_archive_as_it_was(fs, path, shared_grid):  # noqa: F811
+    options = {"zip": {"mode": "w"}, "tenfold": {"home": str(shared_grid.home)}}
+    with pytest.raises(KeyError), fsspec.open_files([f"zip://new::tenfold://{path}"], "wb", **options) as files:
+        files[0].write(b"half")
+        raise KeyError
+    del files
+    gc.collect()
+    assert fs.cat(path) == b"old"

@@ -1,5 +1,7 @@
 """fsspec checks a whole call before it changes anything, and deletes nothing for good by a pattern."""
 
+import os
+
 import fsspec
 import pytest
 
@@ -103,3 +105,15 @@ def test_a_symlink_is_not_fetched_to_a_place_that_the_caller_will_read(fs, top, 
         with pytest.raises(OSError, match="is a symlink"):
             fs.get(source, target)
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("call", ["copy", "get"])
+def test_a_copy_is_never_named_after_its_sources_cap(fs, top, tree, tmp_path, call):  # noqa: F811
+    tree("private/a", "shared/b")
+    cap, copy = str(fs.grid.path(f"{top}/private").cap()), getattr(fs, call)
+    target = f"{top}/shared" if call == "copy" else str(tmp_path)
+    with pytest.raises(tenfold.BadInputError, match="no name"):
+        copy([cap], target, recursive=True)
+    copy(cap, target, recursive=True)
+    made = [name.removeprefix("shared/") for name in tree()] if call == "copy" else os.listdir(tmp_path)
+    assert "a" in made and not any(cap in name for name in made)

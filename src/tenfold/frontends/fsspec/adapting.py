@@ -8,10 +8,12 @@ import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+import fsspec
 from fsspec.compression import compr, register_compression
 from fsspec.core import OpenFile
 from fsspec.mapping import FSMap
 
+from tenfold.errors import TenfoldError
 from tenfold.frontends.fsspec.archives import adapt_archives, is_on_grid, note_end_of_block, open_for
 from tenfold.frontends.fsspec.caches import adapt_caches, is_cached_replacement, layers, leads_to_grid
 from tenfold.frontends.fsspec.cancelling import adapt_generic
@@ -20,6 +22,8 @@ from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import close_after, is_orderly
 
 _WRITING = ("w", "x", "a")
+_FIRST_UNFIT = "2027"
+"""As in pyproject.toml. From that release on, fsspec closes some files past these wrappers, and would save halves."""
 
 
 class _Compression(NamedTuple):
@@ -36,6 +40,12 @@ def close_through_compressors() -> None:
     for name, plain in list(compr.items()):
         if name and not isinstance(plain, _Compression):
             register_compression(name, _Compression(plain), [], force=True)
+
+
+def check_release() -> None:
+    """pip keeps to the bound only when it installs Tenfold's extra, and many programs bring an fsspec of their own."""
+    if fsspec.__version__ >= _FIRST_UNFIT:
+        raise TenfoldError(f'fsspec {fsspec.__version__} is too new to be safe: pip install "fsspec<{_FIRST_UNFIT}"')
 
 
 @functools.cache

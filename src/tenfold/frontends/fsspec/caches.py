@@ -128,8 +128,21 @@ def adapt_caches() -> None:
 
     LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.__exit__ = start, close, leave
     OpenFiles.__enter__, OpenFiles.__exit__, CachingFileSystem.get = enter_all, leave_all, get
+    CachingFileSystem._open = _reading_one_version(CachingFileSystem._open)
     for kind in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
         kind._open = _appending_past_cache(kind._open)
+
+
+def _reading_one_version(plain_open: Callable[..., Any]) -> Callable[..., Any]:
+    """`blockcache::` would fetch each block by the file's name, and keep those of different versions in one copy."""
+
+    @functools.wraps(plain_open)
+    def open_file(cache: CachingFileSystem, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+        if mode != "rb" or not leads_to_grid(cache):
+            return plain_open(cache, path, mode, *arguments, **options)
+        return cache.fs.open(cache._strip_protocol(path), mode, *arguments, **options | {"cache_type": "blockcache"})
+
+    return open_file
 
 
 def _edit_grid(openers: OpenFiles) -> bool:

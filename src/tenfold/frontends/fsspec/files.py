@@ -17,10 +17,12 @@ _JSON_START = re.compile(rb'\s*(\[\s*)?\{\s*["}]')
 
 
 class CachedReader(AbstractBufferedFile):  # type: ignore[misc]
-    """For callers that choose one of fsspec's caches, as `blockcache::` does."""
+    """For callers that choose one of fsspec's caches."""
 
     def __init__(self, system: Any, path: str, place: GridPath, caching: dict[str, Any]) -> None:
         self._version, self._caching = VersionReader(system, path, place), caching
+        self._turn = threading.Lock()
+        """Some caches fetch from several threads."""
         super().__init__(system, path, size=self._version.size, **caching)
 
     @property
@@ -31,8 +33,9 @@ class CachedReader(AbstractBufferedFile):  # type: ignore[misc]
         return _reopen, (self.fs, self.path, self.version, self.tell(), self._caching)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        self._version.seek(start)
-        return self._version.read(max(0, end - start))
+        with self._turn:
+            self._version.seek(start)
+            return self._version.read(max(0, end - start))
 
     def close(self) -> None:
         if hasattr(self, "_version"):  # fsspec also closes a file that failed to open.

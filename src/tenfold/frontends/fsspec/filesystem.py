@@ -34,7 +34,7 @@ from tenfold.client.local.source import Data, Progress
 from tenfold.errors import ConflictError, NotFoundError
 from tenfold.format.caps import Cap
 from tenfold.frontends.fsspec import getting, moving, patterns
-from tenfold.frontends.fsspec.adapting import adapt_classes, close_through_compressors
+from tenfold.frontends.fsspec.adapting import adapt_classes, check_release, close_through_compressors
 from tenfold.frontends.fsspec.addresses import check_apart, place_of
 from tenfold.frontends.fsspec.archive_files import Addition, ArchiveFile
 from tenfold.frontends.fsspec.cancelling import Method, batch, part_of_batch, run_blocking
@@ -98,6 +98,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     transaction_type = WholeFiles
 
     def __init__(self, home: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S, **options: Any) -> None:
+        check_release()
         adapt_classes()
         self.grid = shared_grid(home, timeout_s)
         self.queries = Queries()

@@ -106,6 +106,8 @@ async def send(paths: Paths, matches: list[Match], found: list[str], target: Asy
     place = target._strip_protocol(given).rstrip("/")
     if not is_one(paths):  # Each goes into the directory under its own name, with whatever is under it.
         tops = set(outermost(found))
+        if any("/" not in top and not top.endswith(":") for top in tops):
+            raise BadInputError("a bare cap has no name to give its copy; list a target for each source")
         places = [f"{place}/{PurePosixPath(path).relative_to(_top(path, tops).parent)}" for path in found]
     elif not found:
         places = []

@@ -1,0 +1,51 @@
+"""An open file is one version, whichever of fsspec's block caches it is read through."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import fsspec
+import pytest
+
+from tenfold.frontends.fsspec.files import VersionReader
+from tests.members.test_fsspec import filesystem, top  # noqa: F401
+from tests.members.test_fsspec_saving import fs, path  # noqa: F401
+
+BLOCK = 1 << 16
+OLD, NEW = b"a" * 8 * BLOCK, b"b" * 8 * BLOCK
+
+
+@pytest.mark.parametrize("chained", [False, True])
+def test_a_save_does_not_reach_a_file_that_is_open(fs, path, chained):  # noqa: F811
+    fs.pipe(path, OLD)
+    system = fsspec.filesystem("blockcache", fs=fs, skip_instance_cache=True) if chained else fs
+    with system.open(path, block_size=BLOCK, **({} if chained else {"cache_type": "blockcache"})) as file:
+        start = file.read(100)
+        fs.pipe(path, NEW)
+        assert set(start + file.read()) == set(OLD)
+
+
+@pytest.mark.parametrize("check_files", [False, True])
+def test_blocks_of_an_earlier_version_do_not_reach_a_later_one(fs, path, check_files):  # noqa: F811
+    fs.pipe(path, OLD)
+    cache = fsspec.filesystem("blockcache", fs=fs, check_files=check_files, skip_instance_cache=True)
+    with cache.open(path, block_size=BLOCK) as file:
+        file.read(100)
+    fs.pipe(path, NEW)
+    with cache.open(path, block_size=BLOCK) as file:
+        assert set(file.read()) == set(NEW)
+
+
+def test_a_cache_may_fetch_from_several_threads(fs, path, monkeypatch):  # noqa: F811
+    """The one called `adaptive` does."""
+
+    def seek(reader, offset):
+        plain_seek(reader, offset)
+        if not offset:
+            second.append(pool.submit(file.cache.fetcher, 100, 200))
+            wait(second, timeout=1)  # A sound reader keeps it out.
+
+    fs.pipe(path, data := random.Random(0).randbytes(1000))
+    second, plain_seek = [], VersionReader.seek
+    with fs.open(path, cache_type="none") as file, ThreadPoolExecutor() as pool:
+        monkeypatch.setattr(VersionReader, "seek", seek)
+        assert [file.cache.fetcher(0, 100), second[0].result()] == [data[:100], data[100:200]]
