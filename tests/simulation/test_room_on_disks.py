@@ -159,7 +159,7 @@ _ANY_EDIT = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("failures", [1, pytest.param(2, marks=_ANY_EDIT), pytest.param(8, marks=_ANY_EDIT)])
+@pytest.mark.parametrize("failures", [1, 2, pytest.param(8, marks=_ANY_EDIT)])
 @simulated(converges=False)
 async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world, failures):
     device = world.device()

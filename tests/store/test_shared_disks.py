@@ -127,6 +127,79 @@ def test_a_crash_while_the_catalog_takes_its_own_room_loses_nothing(ending):
     assert 1 in {simulate(partial(scenario, change=change), change) for change in range(24)}
 
 
+def mirrors(machine):
+    return [file.data for name, file in sorted(machine.drive.files.items()) if name.startswith("catalog")]
+
+
+async def change_rows_until_a_mirror_is_gone(machine, durable):
+    """It is killed then, or once the ballast has run out."""
+    drive, old = machine.drive, {name for name in machine.sizes if name.startswith("catalog")}
+
+    def look():
+        if old <= drive.files.keys() and "ballast" in drive.files:
+            drive.tripwire = 0, look
+        else:
+            machine.kill()
+
+    look()
+    with pytest.raises(KilledError):
+        await machine.run(change_rows(machine.store, durable, 10))
+
+
+def test_a_mirror_that_a_killed_renewal_has_removed_is_whole_again_at_the_start():
+    async def scenario(machine):
+        durable = await crowded(machine, 140)
+        for file, state in list(durable.items())[:2]:  # So that the last frame is not the first.
+            await machine.run(change_rows(machine.store, {file: state}, 1))
+            await asyncio.sleep(30)
+        await change_rows_until_a_mirror_is_gone(machine, durable)
+        assert len(mirrors(machine)) == 1
+        await machine.start()
+        first, second = mirrors(machine)
+        assert first == second
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_the_second_mirror_keeps_its_room_if_the_first_is_damaged(restarted):
+    async def scenario(machine):
+        durable = await crowded(machine, 140)
+        first, _ = mirrors(machine)
+        first[4096:-4096] = bytes(len(first) - 8192)
+        if restarted:
+            machine.kill()
+            await machine.start()
+        await change_rows_until_a_mirror_is_gone(machine, durable)
+        machine.drive.make_room()
+        store = await machine.start()
+        assert not (store.fresh or store.lost)
+
+    simulate(scenario)
+
+
+def test_a_disk_that_only_lacks_inodes_keeps_its_catalog_files(monkeypatch):
+    def write(disk, name, *arguments):
+        if name not in disk.names():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        plain_write(disk, name, *arguments)
+
+    async def scenario(machine):
+        durable = await crowded(machine, 140)
+        machine.kill()
+        del machine.drive.files["ballast"]
+        machine.drive.make_room()
+        machine.drive.lacks_inodes = True
+        monkeypatch.setattr(SimDisk, "write", write)
+        await machine.start()
+        await asyncio.wait_for(machine.run(change_rows(machine.store, durable, 10)), 600)
+        await asyncio.sleep(90)
+        assert not machine.store._volume.full and len(mirrors(machine)) == 2
+
+    plain_write = SimDisk.write
+    simulate(scenario)
+
+
 def test_a_file_that_a_write_found_full_gives_its_room_back_when_it_is_removed(tmp_path, monkeypatch):
     def fail(descriptor, *_):
         descriptors.append(descriptor)
@@ -159,7 +232,7 @@ def test_a_disk_without_inodes_counts_as_full(tmp_path, monkeypatch, inodes, lef
     space = SimpleNamespace(f_bavail=1 << 20, f_frsize=4096, f_files=inodes, f_favail=left)
     monkeypatch.setattr(os, "fstatvfs", lambda _: space)
     disk = FolderDisk(tmp_path)
-    assert bool(disk.free_bytes()) == has_room
+    assert bool(disk.free_bytes()) == has_room != disk.lacks_inodes()
     disk.close()
 
 

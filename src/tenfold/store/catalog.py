@@ -10,6 +10,7 @@ One whole mirror is on disk at every moment.
 import re
 from collections.abc import AsyncIterator
 from functools import partial
+from itertools import product
 
 from tenfold.store import cells, frames
 from tenfold.store.frames import Frame, Label
@@ -58,6 +59,8 @@ class Catalog:
         """A mirror is damaged, and a new generation would mend it."""
         self.blocked = False
         """A mirror ends in a bad sector, to which nothing can be appended. The next frame must begin a generation."""
+        self._flawed = False
+        """What `can_spare_a_mirror` has found. It need not read these files again."""
 
     @property
     def size(self) -> int:
@@ -85,6 +88,9 @@ class Catalog:
         for generation in [generation for generation in self._sizes if not last or generation > last[0]]:
             await self._remove(generation)
         if last:
+            for generation, end in self._sizes.items():
+                if generation >= self._oldest:
+                    await self._refill(generation, last[1].offset if generation == last[0] else end)
             await self._vouch(*last)
             await self.remove_old()
 
@@ -115,6 +121,15 @@ class Catalog:
         if frame:
             yield frame, mended
 
+    async def _refill(self, generation: int, end: int) -> None:
+        """Put back a second mirror that made room for a renewal which never ended, unless that room has been taken."""
+        volume, (first, second) = self._volume, _names(generation)
+        size = volume.size(second)
+        fits = 0 < end - size <= volume.room_bytes - volume.ballast_bytes // 2
+        if fits and not (size and (await volume.try_read(second, size - 1, 1))[1]):
+            for offset in range(size, end, READ_BYTES):
+                await volume.put(second, offset, await volume.read(first, offset, min(READ_BYTES, end - offset)))
+
     async def _vouch(self, generation: int, label: Label, frame: Frame) -> None:
         """Write the last frame again: it may be in one mirror only, or only in the page cache. Drop what follows it."""
         volume, end = self._volume, self._sizes[generation]
@@ -136,10 +151,20 @@ class Catalog:
         if self._oldest < generation:
             self.copied = b""
 
+    async def can_spare_a_mirror(self) -> bool:
+        """Whether both are whole. The first must then stand alone, and a second with holes frees less than its size."""
+        for generation, size in self._sizes.items():
+            for name, offset in product(_names(generation), range(0, size, READ_BYTES)):
+                if not self._flawed:
+                    data = await self._volume.read(name, offset, min(READ_BYTES, size - offset))
+                    self._flawed = None in cells.scan(data, _sector(generation, offset))
+        self.worn |= self._flawed
+        return not self._flawed
+
     def begin_generation(self) -> None:
         """The next frame must then have every meta value."""
         self._sizes[self.number + 1] = 0
-        self.copied, self.worn, self.blocked = b"", False, False
+        self.copied, self.worn, self.blocked, self._flawed = b"", False, False, False
 
     async def append(
         self, change: int, log_start: int, meta: dict[bytes, bytes | None], rows: list[tuple[bytes, bytes]]

@@ -140,6 +140,8 @@ class Upkeep:
         ballast_bytes = ballast_for(parts.packs.live_bytes)
         if parts.room_bytes > ballast_bytes // 2 or heads.row_bytes > MAX_SQUEEZED_BYTES:
             return False
+        if parts.volume.disk.lacks_inodes():  # A renewal needs new files, and appending needs none.
+            return False
         live = generation_bytes(len(heads.rows), heads.row_bytes, parts.meta)
         dead = parts.catalog.size + parts.dirty_bytes // 2 - live
         return parts.room_bytes < 0 or dead > (live + ballast_bytes) // SQUEEZED_PART
@@ -154,7 +156,10 @@ class Upkeep:
     async def _checkpoint(self) -> None:
         self._hurry()
         self._parts.catalog.check_sizes()
-        await (self._squeeze() if self._should_squeeze() else checkpoint(self._parts, renew=self._should_renew()))
+        if self._should_squeeze() and await self._parts.catalog.can_spare_a_mirror():
+            await self._squeeze()
+        else:
+            await checkpoint(self._parts, renew=self._should_renew())
         self._hurry()
         if self._parts.wanted_bytes or self._parts.volume.disk.free_bytes() < RESERVE_BYTES // 2:
             self._parts.files.expire(math.inf)  # Saves, and the next checkpoint, come before readers that are behind.
