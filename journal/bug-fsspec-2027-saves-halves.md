@@ -8,11 +8,12 @@ Found by an independent tester of the connector, who read that release's changes
 **Cause.** The connector wraps fsspec's insides. The new release closes files past those wrappers, splits paths otherwise, and fetches blocks by name.
 
 **Fix.** fsspec is bounded below 2027, and the file system refuses to start with a later one, since a program may bring its own.
+The lower bound, 2025.7, had never been tried: 16 tests fail with it, and up to 2026.1 an `r+b` edit behind a cache is lost in silence. It is now 2026.7, the oldest that passes.
 A list of sources, as in `copy([CAP], directory)`, leaked the cap with the older release too. It is now refused.
 
 **A wrong guess.** The first bound included 2027.1, because the tests passed with it. Following it would have mended these four, and left the next release to do the same in silence.
 
-**Cost.** A program that needs fsspec 2027 or later cannot use the connector.
+**Cost.** A program that needs another release of fsspec cannot use the connector.
 
-**Tests.** `test_a_later_fsspec_is_refused`, and `test_a_copy_is_never_named_after_its_sources_cap`, which fails without the fix.
+**Tests.** `test_an_unfit_release_of_fsspec_is_refused`, and `test_a_copy_is_never_named_after_its_sources_cap`, which fails without the fix.
 That one, `test_a_failure_in_a_common_block_leaves_an_archive_as_it_was` and `test_a_save_does_not_reach_a_file_that_is_open` fail with 2027.1.0 when it is let in.

@@ -1,11 +1,14 @@
-"""An open file is one version, whichever of fsspec's block caches it is read through."""
+"""Behind fsspec's caches, an open file is one version, and each mode keeps its meaning."""
 
 import random
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
 
 import fsspec
 import pytest
+from fsspec.core import OpenFile, OpenFiles
 
+from tenfold.errors import BadInputError
 from tenfold.frontends.fsspec.files import VersionReader
 from tests.members.test_fsspec import filesystem, top  # noqa: F401
 from tests.members.test_fsspec_saving import fs, path  # noqa: F401
@@ -49,3 +52,42 @@ def test_a_cache_may_fetch_from_several_threads(fs, path, monkeypatch):  # noqa:
     with fs.open(path, cache_type="none") as file, ThreadPoolExecutor() as pool:
         monkeypatch.setattr(VersionReader, "seek", seek)
         assert [file.cache.fetcher(0, 100), second[0].result()] == [data[:100], data[100:200]]
+
+
+@pytest.fixture(params=["simplecache", "filecache", "blockcache"])
+def cache(request, fs):  # noqa: F811
+    return fsspec.filesystem(request.param, fs=fs, skip_instance_cache=True)
+
+
+def test_a_file_that_must_be_new_replaces_none(fs, cache, path):  # noqa: F811
+    with pytest.raises(FileExistsError), cache.open(path, "xb") as file:
+        file.write(b"new")
+    with pytest.raises(FileExistsError):
+        cache.pipe_file(path, b"new", mode="create")
+    with pytest.raises(FileExistsError), OpenFiles([OpenFile(cache, path, "xb")], mode="xb", fs=cache):
+        pass
+    assert (fs.cat(path), cache.cat(path)) == (b"old", b"old")
+    fs.rm(path)
+    with cache.open(path, "xb") as file:
+        file.write(b"new")
+    assert fs.cat(path) == b"new"
+
+
+def test_nor_one_that_is_made_while_it_is_open(fs, cache, top):  # noqa: F811
+    with pytest.raises(FileExistsError), cache.open(f"{top}/late", "xb") as file:
+        file.write(b"mine")
+        fs.pipe(f"{top}/late", b"theirs")
+    assert (fs.cat(f"{top}/late"), cache.cat(f"{top}/late")) == (b"theirs", b"theirs")
+
+
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_an_edit_of_a_cached_file_is_saved_or_refused(fs, cache, path, in_transaction):  # noqa: F811
+    with cache.open(path) as file:
+        file.read()
+    with ExitStack() as stack:
+        if in_transaction:
+            stack.enter_context(pytest.raises(BadInputError, match="transaction"))
+            stack.enter_context(cache.transaction)
+        with cache.open(path, "r+b") as file:
+            file.write(b"O")
+    assert fs.cat(path) == (b"old" if in_transaction else b"Old")

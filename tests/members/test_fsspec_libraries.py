@@ -11,6 +11,7 @@ from functools import partial
 import fsspec
 import numpy
 import pytest
+from fsspec.generic import GenericFileSystem, rsync
 from fsspec.implementations.zip import ZipFileSystem
 
 import tenfold
@@ -365,3 +366,31 @@ def test_a_failure_in_a_common_block_leaves_an_archive_as_it_was(fs, path, share
     del files
     gc.collect()
     assert fs.cat(path) == b"old"
+
+
+def test_so_does_a_member_that_cannot_be_opened(fs, path, shared_grid):  # noqa: F811
+    options = {"zip": {"mode": "w"}, "tenfold": {"home": str(shared_grid.home)}}
+    with pytest.raises(LookupError), fsspec.open(f"zip://new::tenfold://{path}", "w", encoding="utf-9", **options):
+        pass
+    gc.collect()
+    assert fs.cat(path) == b"old"
+
+
+def test_a_caches_transaction_that_fails_leaves_no_trace(fs, cached, path):  # noqa: F811
+    with pytest.raises(KeyError), cached.transaction:
+        with cached.open(path, "wb") as file:
+            file.write(b"abandoned")
+        raise KeyError
+    assert (fs.cat(path), cached.cat(path)) == (b"old", b"old")
+    with cached.transaction, cached.open(path, "wb") as file:
+        file.write(b"new")
+    assert fs.cat(path) == b"new"
+
+
+def test_rsync_deletes_nothing_after_a_copy_has_failed(fs, top, tmp_path):  # noqa: F811
+    (tmp_path / "new").write_bytes(b"new")
+    fs.pipe({f"{top}/new/in the way": b"", f"{top}/old": b"old"})
+    generic = GenericFileSystem("options", {"tenfold": fs.storage_options})
+    with pytest.raises(OSError):
+        rsync(str(tmp_path), f"tenfold://{top}", delete_missing=True, fs=generic)
+    assert fs.cat(f"{top}/old") == b"old"

@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-import fsspec
+import fsspec.generic
 from fsspec.compression import compr, register_compression
 from fsspec.core import OpenFile
 from fsspec.mapping import FSMap
@@ -22,8 +22,8 @@ from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import close_after, is_orderly
 
 _WRITING = ("w", "x", "a")
-_FIRST_UNFIT = "2027"
-"""As in pyproject.toml. From that release on, fsspec closes some files past these wrappers, and would save halves."""
+_FIRST_FIT, _FIRST_UNFIT = (2026, 7), (2027, 1)
+"""As in pyproject.toml. Other releases of fsspec close some files past these wrappers, and lose or halve them."""
 
 
 class _Compression(NamedTuple):
@@ -44,8 +44,8 @@ def close_through_compressors() -> None:
 
 def check_release() -> None:
     """pip keeps to the bound only when it installs Tenfold's extra, and many programs bring an fsspec of their own."""
-    if fsspec.__version__ >= _FIRST_UNFIT:
-        raise TenfoldError(f'fsspec {fsspec.__version__} is too new to be safe: pip install "fsspec<{_FIRST_UNFIT}"')
+    if not _FIRST_FIT <= tuple(map(int, fsspec.__version__.split(".")[:2])) < _FIRST_UNFIT:
+        raise TenfoldError(f'fsspec {fsspec.__version__} can lose changes here: pip install "fsspec>=2026.7,<2027"')
 
 
 @functools.cache
@@ -73,7 +73,12 @@ def adapt_classes() -> None:
             if (file := open_for(sys._getframe(1), opener)) is not None:
                 opener.fobjects = [file]
                 return file
-        return plain_enter(opener)
+        try:
+            return plain_enter(opener)
+        except BaseException as failure:  # As for an unknown encoding, when a member has been begun already.
+            if opener.fobjects and any(map(is_on_grid, layers(opener.fs))):
+                leave(opener, type(failure), failure, failure.__traceback__)
+            raise
 
     def leave(opener: OpenFile, *raised: Any) -> None:
         """A failure must reach the file below, also through an archive, which would otherwise be saved later."""
@@ -89,7 +94,14 @@ def adapt_classes() -> None:
                 if archive.mode == "w":
                     close_after(failure, archive.close)
 
+    async def copy(source: Any, paths: Any, target: Any, *arguments: Any, on_error: str = "ignore") -> Any:
+        """`fsspec.generic` would pass over a file that it has failed to copy, and its `rsync` go on to delete."""
+        if on_error == "ignore" and (leads_to_grid(source) or leads_to_grid(target)):
+            on_error = "raise"
+        return await plain_copy(source, paths, target, *arguments, on_error=on_error)
+
     FSMap.clear, OpenFile.__enter__, OpenFile.__exit__ = clear, enter, leave
+    plain_copy, fsspec.generic.copy_file_op = fsspec.generic.copy_file_op, copy
     adapt_archives()
     adapt_caches()
     adapt_generic()

@@ -14,11 +14,14 @@ from fsspec.implementations.cached import (
     LocalTempFile,
     SimpleCacheFileSystem,
     WholeFileCacheFileSystem,
+    WriteCachedTransaction,
 )
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.spec import AbstractFileSystem
 
+from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import windows_of
+from tenfold.errors import BadInputError
 from tenfold.frontends.streams import close_after, is_new_failure, refuse_to_save
 
 
@@ -81,6 +84,7 @@ def adapt_caches() -> None:
         plain_start(file, *arguments, **options)
         if is_cached_replacement(file):
             file.earlier_exception = sys.exception()
+            file.autocommit &= not file.fs._intrans  # `filecache::` would send it at once.
 
     def is_spoiled(file: Any, failure: BaseException | None) -> bool:
         is_open = is_cached_replacement(file) and not file.closed
@@ -93,7 +97,13 @@ def adapt_caches() -> None:
             with suppress(FileNotFoundError):
                 file.discard()
             refuse_to_save(failure)
-        plain_close(file)
+        try:
+            plain_close(file)
+        except BaseException:
+            if leads_to_grid(file.fs):
+                with suppress(FileNotFoundError):
+                    file.discard()
+            raise
 
     def leave(file: LocalTempFile, *raised: Any) -> None:
         if is_spoiled(file, raised[1]):
@@ -101,7 +111,7 @@ def adapt_caches() -> None:
         plain_exit(file, *raised)
 
     def enter_all(openers: OpenFiles) -> Any:
-        """A cache would replace the files in mode `a`, and send nothing in mode `r+`."""
+        """A cache would replace the files in modes `a` and `x`, and send nothing in mode `r+`."""
         return [opener.__enter__() for opener in openers] if _edit_grid(openers) else plain_enter_all(openers)
 
     def leave_all(openers: OpenFiles, *raised: Any) -> None:
@@ -119,6 +129,21 @@ def adapt_caches() -> None:
                     file.flush()
         plain_exit_all(openers, *raised)
 
+    def complete(transaction: WriteCachedTransaction, commit: bool = True) -> None:
+        """`simplecache::` would go on showing what was never sent."""
+        for file in filter(is_cached_replacement, () if commit else transaction.files):
+            with suppress(FileNotFoundError):
+                file.discard()
+        plain_complete(transaction, commit)
+
+    def pipe_file(cache: SimpleCacheFileSystem, path: str, value: Any = None, **options: Any) -> None:
+        """`simplecache::` would pass over the mode."""
+        if options.get("mode") != "create" or not leads_to_grid(cache):
+            plain_pipe(cache, path, value, **options)
+            return
+        with cache.open(path, "xb") as file:
+            file.write(value)
+
     @functools.wraps(plain_get)
     def get(cache: CachingFileSystem, *arguments: Any, **options: Any) -> Any:
         """A cache keeps nothing of a `get`, but would plan it by itself, without our checks of names and symlinks."""
@@ -128,9 +153,11 @@ def adapt_caches() -> None:
 
     LocalTempFile.__init__, LocalTempFile.close, LocalTempFile.__exit__ = start, close, leave
     OpenFiles.__enter__, OpenFiles.__exit__, CachingFileSystem.get = enter_all, leave_all, get
+    plain_complete, WriteCachedTransaction.complete = WriteCachedTransaction.complete, complete
+    plain_pipe, SimpleCacheFileSystem.pipe_file = SimpleCacheFileSystem.pipe_file, pipe_file
     CachingFileSystem._open = _reading_one_version(CachingFileSystem._open)
     for kind in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
-        kind._open = _appending_past_cache(kind._open)
+        kind._open = _keeping_modes(kind._open)
 
 
 def _reading_one_version(plain_open: Callable[..., Any]) -> Callable[..., Any]:
@@ -138,15 +165,23 @@ def _reading_one_version(plain_open: Callable[..., Any]) -> Callable[..., Any]:
 
     @functools.wraps(plain_open)
     def open_file(cache: CachingFileSystem, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
-        if mode != "rb" or not leads_to_grid(cache):
+        if "r" not in mode or not leads_to_grid(cache):
             return plain_open(cache, path, mode, *arguments, **options)
+        _check_not_in_transaction(cache, mode)
         return cache.fs.open(cache._strip_protocol(path), mode, *arguments, **options | {"cache_type": "blockcache"})
 
     return open_file
 
 
+def _check_not_in_transaction(cache: CachingFileSystem, mode: str) -> None:
+    """A transaction takes a file in mode `r+` for one that is only read."""
+    if cache._intrans and {"r", "+"} <= set(mode):
+        raise BadInputError("a file that is changed in place cannot be part of a transaction")
+
+
 def _edit_grid(openers: OpenFiles) -> bool:
-    return leads_to_grid(openers.fs) and ("a" in openers.mode or {"r", "+"} <= set(openers.mode))
+    mode = set(openers.mode)
+    return leads_to_grid(openers.fs) and bool(mode & {"a", "x"} or {"r", "+"} <= mode)
 
 
 class _Appended(LocalTempFile):  # type: ignore[misc]
@@ -192,11 +227,25 @@ class _Appended(LocalTempFile):  # type: ignore[misc]
             self._way.drop_copies()
 
 
-def _appending_past_cache(plain_open: Callable[..., Any]) -> Callable[..., Any]:
-    """A cache would add to its copy, which may be old, and send that in place of what others have appended."""
+def _created(cache: CachingFileSystem, path: str, open_copy: Callable[[], LocalTempFile]) -> LocalTempFile:
+    if cache.fs.exists(path := cache._strip_protocol(path)):
+        raise EntryExistsError("the file already exists")
+    with suppress(FileNotFoundError):
+        os.remove(os.path.join(cache.storage[-1], cache._mapper(path)))
+    file = open_copy()
+    file.kwargs["mode"] = "create"
+    return file
+
+
+def _keeping_modes(plain_open: Callable[..., Any]) -> Callable[..., Any]:
+    """A cache would apply modes `a` and `x` to its own copy, and send that in place of what others have saved."""
 
     @functools.wraps(plain_open)
     def open_file(cache: CachingFileSystem, path: str, mode: str = "rb", **options: Any) -> Any:
+        if leads_to_grid(cache):
+            _check_not_in_transaction(cache, mode)
+            if "x" in mode:
+                return _created(cache, path, lambda: plain_open(cache, path, mode, **options))
         if "a" not in mode or not (way := bypass(cache, path)):
             return plain_open(cache, path, mode, **options)
         cache._mkcache()
