@@ -1,8 +1,12 @@
 """What is removed through a mount or WebDAV can be restored."""
 
+import fcntl
 import os
 import sqlite3
 from contextlib import closing
+
+import duckdb
+import pytest
 
 from tests.mount.mounting import sh
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
@@ -35,6 +39,36 @@ def test_journals_and_editors_saves_stay_out_of_the_trash(root, here):
     sh("rm note", here.path)
     (root / "note").restore()
     assert (root / "note").open().read() == b"new"
+
+
+@pytest.mark.parametrize(("mode", "log"), [("delete", "db-journal"), ("wal", "db-wal"), ("duckdb", "db.wal")])
+def test_a_log_that_its_database_has_done_with_is_not_restored_beside_it(root, here, mode, log):
+    (folder := here / "tree").mkdir()
+    connect = duckdb.connect if mode == "duckdb" else sqlite3.connect
+    with closing(connect(str(folder / "db"))) as database:
+        if mode != "duckdb":
+            database.execute(f"pragma journal_mode = {mode}")
+        database.execute("create table t (n int)")
+        database.execute("insert into t values (1)")
+        os.utime(folder / log, (0, 1))  # As if it had lived long.
+        database.commit()
+    sh("touch -d 2001-01-01 tree/db; rm -r tree", here.path)
+    (root / "tree").restore()
+    assert log not in os.listdir(folder)
+    with closing(connect(str(folder / "db"))) as database:
+        assert database.execute("select * from t").fetchall() == [(1,)]
+
+
+def test_one_that_anyone_else_removes_goes_to_the_trash(root, here):
+    (root / "travel").create(b"no database"), (root / "travel-journal").create(b"my diary")
+    with open(here / "travel", "r+b") as locked:
+        fcntl.lockf(locked, fcntl.LOCK_EX)
+        os.remove(here / "travel-journal")
+    with closing(sqlite3.connect(here / "db")) as database:
+        database.execute("create table t (n)")
+        database.execute("begin exclusive").execute("insert into t values (1)")
+        sh("touch -d 2001-01-01 db-journal; rm db-journal", here.path)
+        assert [one.path for one in root.trash()] == ["travel-journal", "db-journal"]
 
 
 def test_a_file_can_be_written_in_the_room_of_one_that_was_just_removed(shared_grid, start_mount):

@@ -8,11 +8,17 @@ look at the companion would not be enough: SQLite takes any error there to mean 
 
 import contextlib
 from collections.abc import AsyncIterator
+from fcntl import F_WRLCK
 
 from tenfold.errors import TenfoldError
-from tenfold.frontends.mount.channel import Channel
+from tenfold.frontends.mount.channel import Channel, process_of
 from tenfold.frontends.mount.handles import Handle, OpenFile
 from tenfold.frontends.mount.node import Node
+from tenfold.frontends.mount.ranges import LAST_BYTE
+
+_SQLITES_LAST_BYTE = (1 << 30) + 511
+_LOGS = {"-journal": _SQLITES_LAST_BYTE, "-wal": _SQLITES_LAST_BYTE, ".wal": LAST_BYTE}
+"""By the ending of its name, where the lock ends under which SQLite or DuckDB removes a log."""
 
 
 class Companions:
@@ -33,6 +39,16 @@ class Companions:
     def is_frozen(self, node: Node) -> bool:
         """Whether a lock that keeps no writer out covers this file, which must then not even be seen to grow."""
         return any(not handle.node.writable for handle in self._named_in(node.parent, node.entry.name))
+
+    def is_spent_log(self, caller: int, folder: Node, name: str) -> bool:
+        """Whether a database is removing its own log. If that were restored, it would be played into newer pages."""
+        return any(
+            (lock.kind, lock.flock, lock.last) == (F_WRLCK, 0, _LOGS.get(name.removeprefix(handle.node.entry.name)))
+            and 0 != lock.process == process_of(caller)
+            for handle in self._named_in(folder, name)
+            for lock in handle.shared.ranges.locks
+            if handle.node.parent is folder
+        )
 
     @contextlib.asynccontextmanager
     async def looking(self, folder: Node | None, name: str) -> AsyncIterator[None]:

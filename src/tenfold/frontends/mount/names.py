@@ -69,7 +69,7 @@ class Names:
 
     # ---- Removing and renaming ----
 
-    async def remove(self, parent: Node, name: str, caller: int) -> None:
+    async def remove(self, parent: Node, name: str, caller: int, *, final: bool = False) -> None:
         node = parent.children.get(fold(name))
         directory = self._nodes.directory(parent)
         link = node.entry if node and node.kind is not node.entry.kind else None
@@ -81,6 +81,7 @@ class Names:
                 entry = await directory.remove(
                     name,
                     recursive=bool(link),
+                    final=final and bool(node and node.entry.kind is Kind.FILE),
                     seen=node.entry if node and node.entry.kind is Kind.DIRECTORY else None,
                     in_use=self._files.opened.is_open,
                     program=caller,

@@ -135,7 +135,7 @@ class Operations:
         place = self._place(request, _name(request.body))  # `tar` removes a name before it unpacks the other form.
         self._doubles.check_removal(request.caller, *place)
         await self._nodes.check_path(place[0], request.caller)
-        await self._names.remove(*place, request.caller)
+        await self._names.remove(*place, request.caller, final=self._companions.is_spent_log(request.caller, *place))
         self._spellings.forget(*place)
 
     async def rename(self, request: Request) -> None:

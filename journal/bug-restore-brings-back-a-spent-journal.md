@@ -1,0 +1,13 @@
+# Restoring a directory brought back a spent journal, which undid commits
+
+Found by an independent tester of the clients, with no fault. After `rm -r` and `trash restore`, a database had lost 6 of 7 committed rows, or was malformed. Every command exited with 0.
+
+**Cause.** A journal or `-wal` that had lived for over 5 s went to the trash when SQLite removed it. A directory that is removed from the bottom up is restored with all that was removed from it without a pause of 5 minutes. So the log came back, and SQLite played it into a newer database.
+
+**Fix.** The mount removes a log for good if the same process holds the lock under which SQLite or DuckDB ends its logs: for SQLite a write lock on the database's lock bytes, for DuckDB one on the whole file. A log that anyone else removes may be needed, and goes to the trash as before. Synced folders send no logs.
+
+**The option that lost** was to tell at the restore, by the times of the removals. A journal that ended with the last commit looks like one that `rm` took just before its database, and the two need opposite answers.
+
+**Limit.** A mount of 0.4.0 still puts spent logs into the trash.
+
+**Tests.** `tests/mount/test_trash.py`: `test_a_log_that_its_database_has_done_with_is_not_restored_beside_it`, which fails without the fix, and `test_one_that_anyone_else_removes_goes_to_the_trash`.
