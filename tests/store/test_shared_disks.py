@@ -127,6 +127,40 @@ def test_a_crash_while_the_catalog_takes_its_own_room_loses_nothing(ending):
     assert 1 in {simulate(partial(scenario, change=change), change) for change in range(24)}
 
 
+def test_rows_that_grow_in_a_burst_take_the_room_of_the_old_ones():
+    async def grow(store, durable):
+        for file, state in durable.items():
+            store.save(file.index, replace(state, fence=Fence(1)))
+            store.save(file.index, replace(state, fence=Fence(2), doubts=(state.copies[0].header,) * 5))
+        await store.sync()
+
+    async def scenario(machine):
+        durable = await crowded(machine, 140)
+        machine.drive.fill(700_000)
+        await asyncio.wait_for(machine.run(grow(machine.store, durable)), 600)
+        await asyncio.sleep(90)
+        assert machine.sizes.get("ballast") and not machine.store._volume.full
+
+    simulate(scenario)
+
+
+def test_so_do_rows_that_the_cleaner_has_rewritten():
+    async def touch(store, durable):
+        parts = store._parts
+        for file in durable:
+            parts.files.touch(parts.files.get(file.index))
+        await change_rows(store, dict([durable.popitem()]), 1)
+
+    async def scenario(machine):
+        durable = await crowded(machine, 140)
+        machine.drive.fill(100_000)
+        await machine.run(touch(machine.store, durable))
+        await asyncio.sleep(90)
+        assert machine.sizes.get("ballast") and not machine.store._volume.full
+
+    simulate(scenario)
+
+
 def mirrors(machine):
     return [file.data for name, file in sorted(machine.drive.files.items()) if name.startswith("catalog")]
 

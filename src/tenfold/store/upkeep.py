@@ -9,7 +9,7 @@ from tenfold.store.arm import Urgency, urgency
 from tenfold.store.catalog import LABEL_ENTRY_BYTES, generation_bytes
 from tenfold.store.cells import BLOCK_BYTES
 from tenfold.store.checkpoint import checkpoint
-from tenfold.store.files import GRACE_S
+from tenfold.store.files import FILE_BYTES, GRACE_S
 from tenfold.store.log import MIN_LOG_BYTES
 from tenfold.store.packs import BUFFER_BYTES, Pack
 from tenfold.store.parts import RESERVE_BYTES, Parts
@@ -138,12 +138,15 @@ class Upkeep:
         """Whether the catalog's old rows hold room that the ballast has given up, which only a renewal wins back."""
         parts, heads = self._parts, self._parts.heads
         ballast_bytes = ballast_for(parts.packs.live_bytes)
-        if parts.room_bytes > ballast_bytes // 2 or heads.row_bytes > MAX_SQUEEZED_BYTES:
+        # No room is promised for rows that the cleaner has touched, and an append that does not fit waits for good.
+        appended_bytes = 2 * sum(file.size for file in parts.files.dirty.values())
+        if parts.room_bytes - appended_bytes > ballast_bytes // 2 or heads.row_bytes > MAX_SQUEEZED_BYTES:
             return False
         if parts.volume.disk.lacks_inodes():  # A renewal needs new files, and appending needs none.
             return False
         live = generation_bytes(len(heads.rows), heads.row_bytes, parts.meta)
-        dead = parts.catalog.size + parts.dirty_bytes // 2 - live
+        replaced_bytes = sum(file.size - FILE_BYTES for file in parts.files.dirty.values())
+        dead = parts.catalog.size + max(parts.dirty_bytes // 2, replaced_bytes) - live
         return parts.room_bytes < 0 or dead > (live + ballast_bytes) // SQUEEZED_PART
 
     async def _squeeze(self) -> None:
