@@ -9,4 +9,6 @@
 **Fix.** A server logs that it began an era with no trace of the earlier ones. `status`, `doctor` and a metric report such groups until the disks
 are back, or their volunteers give them up.
 
+A later tester found the same after an upgrade: release 0.4.0 did not log that. A group is now also reported if all ten holders await a disk and none knows of an older file.
+
 **Test.** `tests/simulation/test_long_substitutions.py`

@@ -116,6 +116,14 @@ async def test_ten_missing_disks_are_reported_until_they_return_or_are_given_up(
     assert await unrecorded(world, new, "read") == content
 
 
+@pytest.mark.parametrize("missing", [9, 10])
+@simulated(converges=False)
+async def test_ten_missing_disks_are_reported_although_release_0_4_0_began_the_era(world, monkeypatch, missing):
+    monkeypatch.setattr("tenfold.server.membership.joining.Joined", lambda *fields: key_notes.Joined(*fields[:2]))
+    await saved_meanwhile(world, missing)
+    assert (await losses(world)).blank == (missing == 10)
+
+
 @pytest.mark.parametrize("missing", [7, 8, 9])
 @simulated(converges=False)
 async def test_an_edit_that_failed_while_disks_were_missing_does_not_block_its_file_afterwards(world, missing):

@@ -61,6 +61,9 @@ class Losses(NamedTuple):
         groups = {prefix for status in heard for prefix in status.bereft_groups}
         files = sum(dict(sorted(pair for status in heard for pair in status.old_files)).values())  # Each one's most.
         blank = {prefix for status in heard for prefix in status.blank_groups}
+        # Release 0.4.0 did not log that. It shows when all ten holders await a disk, and none knows of an older file.
+        traceless = Counter(prefix for one in heard if one.awaits_disk for prefix, count in one.old_files if not count)
+        blank.update(prefix for prefix, holders in traceless.items() if holders >= TOTAL_SHARES)
         stranded = sum(bool(status.stranded_files) for status in heard)
         return cls(len(groups), files, stranded > min(LIARS, len(heard) // 2), len(blank))
 
