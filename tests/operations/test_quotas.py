@@ -337,3 +337,19 @@ async def test_a_small_edit_does_not_slip_past_one_that_needs_room_from_the_tras
         assert await log.read() == b"".join(parts) and not await root.trash()
 
     await device.run(work(device.grid))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a version that five hold can only be completed")
+@simulated(converges=False)
+async def test_two_devices_that_are_near_different_halves_do_not_pass_the_quota_together(world):
+    await set_quota(world, 10_000_000)
+    files = [await world.device().create(b"x") for _ in range(2)]
+    halves = world.servers[:5], world.servers[5:]
+    late = [world.hold(Write, sources=[file.device], targets=half) for file, half in zip(files, halves, strict=True)]
+    saves = asyncio.gather(*(outcome(file.truncate(8_000_000)) for file in files))
+    await asyncio.sleep(0.15)
+    for rule in late:
+        rule.release()
+    await saves
+    await asyncio.sleep(60)
+    assert sum([len(await file.read()) for file in files]) <= 10_000_000
