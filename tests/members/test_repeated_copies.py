@@ -11,7 +11,7 @@ import tenfold
 from tenfold.cli import copying
 from tenfold.cli.main import main
 from tenfold.client.api import grid as connecting
-from tenfold.errors import UnavailableError
+from tenfold.errors import BadInputError, UnavailableError
 
 
 @pytest.mark.parametrize("replaced", [False, True], ids=["the same", "another directory"])
@@ -97,3 +97,22 @@ def test_it_goes_on_if_the_first_run_was_stopped_as_it_closed_its_connection(sha
     assert main(["cp", "-r", str(source), new, "--home", str(shared_grid.home)]) == 130
     cli("cp", "-r", str(source), new)
     assert cli("ls", new).text.split() == ["f"]
+
+
+def test_a_time_that_cannot_be_kept_fails_only_its_own_file(shared_grid, tmp_path, monkeypatch):
+    async def item(end):
+        found = await real(end)
+        return found._replace(mtime_ns=1 << 63) if end.name == "b" else found
+
+    async def copy():
+        async with tenfold.connect(shared_grid.home) as grid:
+            arguments = SimpleNamespace(sources=sources, target=top, recursive=False, salvage=False, last_steps=[])
+            await copying._cp(grid, arguments)
+
+    top, real, sources = shared_grid.cli("mkdir").text, copying.LocalEnd.item, [str(tmp_path / name) for name in "abc"]
+    for name in "abc":
+        (tmp_path / name).write_text(name)
+    monkeypatch.setattr(copying.LocalEnd, "item", item)  # Not every file system can hold such a time.
+    with pytest.raises(BadInputError, match="all was copied but 1"):
+        asyncio.run(copy())
+    assert shared_grid.cli("ls", top).text.split() == ["a", "c"]
