@@ -7,7 +7,7 @@ from argparse import Namespace
 import pytest
 
 from tenfold.cli.health import _tree
-from tenfold.client.api.health import check
+from tenfold.client.api.health import check, repair
 from tenfold.client.directory.removing import change_log_cap
 from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import UnavailableError
@@ -58,3 +58,31 @@ async def test_it_passes_over_a_file_whose_maker_died_when_one_holder_had_it(wor
     dying.kill()
     assert (await device.run(check(device.grid.peers, cap.index))).shares == 1
     assert await checked(world, top, capsys) == (None, 10, [])
+
+
+@pytest.mark.parametrize("action", [check, repair])
+@pytest.mark.parametrize("change", ["replaced", "removed", "deleted by its cap"])
+@simulated(converges=False)
+async def test_a_deleted_file_is_an_error_only_while_it_has_its_name(world, capsys, action, change):
+    async def late(peers, index):
+        if index == old.index:
+            if change == "replaced":
+                await save()
+            else:
+                await (path.remove(final=True) if change == "removed" else device.grid.file(old).delete())
+            await asyncio.sleep(10)
+        return await action(peers, index)
+
+    async def save():
+        await (path.parent / "tmp").create(b"text")
+        await (path.parent / "tmp").rename(path)
+
+    device = world.device()
+    top = await device.run(device.grid.create(directory=True))
+    path = device.grid.path(top.cap) / "note"
+    for _ in range(2):  # The first file stays, as the name's pointer.
+        await device.run(save())
+    old = (await device.run(path.entry())).cap
+    error = await outcome(device.run(_tree(device.grid, Namespace(cap=str(top.cap), json=True), late)))
+    rows = json.loads(capsys.readouterr().out)["files"]
+    assert bool(error) == any("error" in row for row in rows) == (change == "deleted by its cap")

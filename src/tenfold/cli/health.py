@@ -78,7 +78,8 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
     except UnavailableError as error:
         errors[top] = error
 
-    async def visit(path: GridPath) -> dict[str, Any]:
+    async def visit(path: GridPath) -> dict[str, Any] | None:
+        """A file that has been removed or replaced since it was listed is left out, like one that is made since."""
         row: dict[str, Any] = {"path": "/".join(path.names[len(top.names) :]) or ".", "shares": 0}
         if (entry := entries.get(path)) and entry.cap:
             try:
@@ -86,6 +87,9 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
             except TenfoldError as error:
                 errors[path] = error
                 found = await health.check(grid.peers, entry.cap.index)
+            if found.deleted and path != top and await _has_lost_name(path, entry):
+                errors.pop(path, None)
+                return None
             row["shares"] = found.shares
             if found.deleted or found.shares < NEEDED_SHARES:
                 errors.setdefault(path, UnavailableError(found.summary()))
@@ -118,7 +122,7 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
         return not problem
 
     unnamed: list[dict[str, Any]] = []
-    rows = await each(entries or [top], visit, FILES_AT_ONCE)
+    rows = [row for row in await each(entries or [top], visit, FILES_AT_ONCE) if row]
     sound = {row["path"] for row in rows if "error" not in row}
     if top in entries:
         await visit_parts(grid, entries[top], visit_part, lambda *_: None, FILES_AT_ONCE)
@@ -136,6 +140,13 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
         raise next(iter(errors.values()))
     if fewest < NEEDED_SHARES:
         raise UnavailableError("too few shares are reachable to read all that the tree depends on")
+
+
+async def _has_lost_name(path: GridPath, entry: Entry) -> bool:
+    with suppress(TenfoldError):
+        now = await path.find()
+        return not now or now.cap != entry.cap
+    return False
 
 
 def _print_json(value: object) -> None:
