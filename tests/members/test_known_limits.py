@@ -9,7 +9,7 @@ from tenfold.client.directory.errors import NameTooLongError
 from tenfold.client.directory.moving import Terms, move_within
 from tenfold.client.directory.pointers import hand_over
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
 from tenfold.errors import ConflictError, UnavailableError
 from tests.members.household import Household, cut_off
 
@@ -122,3 +122,12 @@ async def test_a_count_passes_on_if_it_lands_while_a_hard_link_is_replaced(share
         await (root / "new").rename(root / "ledger")
         await opened.append(b"b", once="till:2")
         await new.append(b"c", once="till:3")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without room for a trash, the row has nowhere to go")
+async def test_a_removal_far_over_quota_leaves_no_row_that_0_4_0_would_free():
+    home = await Household.make("put thesis text")
+    home.world.quotas["ann"] = -2_000_000
+    await home.do("rm thesis")
+    assert await home.trash() == ["thesis"]
+    assert not any(map(is_bound_for_trash, (await Table(home.session(), home.top).listing()).hidden))
