@@ -12,5 +12,9 @@ So the old file is deleted before its copy, and if it turns out to be closed, th
 **Cost:** In that last case the conflict copy is made even if nobody has edited the file.
 An independent tester saw that in 7 of 68 runs with a program that saves ten times a second. It stays: the copy has version numbers of its own, and the lost edit was worse.
 
+**Tried in vain:** Dropping the copy if the closing version directly follows the replaced one, and the copy is at its second. That passed in memory, where versions count up by one.
+Real numbers come from the clock, so it would never apply. The closing version would have to name the copy's, which changes the format.
+`test_a_save_by_renaming_meanwhile_leaves_no_conflict_copy`, in `test_unfinished_unsharing.py`, is expected to fail.
+
 **Test:** `tests/members/test_replacing.py`, `test_a_save_to_a_file_whose_unsharing_has_stopped_is_kept_too`, and `test_once_commands.py`,
 `test_counts_pass_to_a_file_that_replaces_one_whose_unsharing_has_stopped`.

@@ -10,6 +10,12 @@ The append then appeared in the tree as a conflict copy.
 **Fix:** `unshare` frees the rows that a copy has inherited, and fails if it cannot. Their holders know only the closed directory, so none could have used them again. Rows that are made under the fresh key stay.
 For a single file it frees the replaced files of that name.
 
+**That was not all,** as a tester of the fix found. A file could be replaced between its directory's fresh key and its own turn. Each listing now frees the replaced files that had old caps.
+Freeing an upload's row also made that `put` say that too few servers had answered. Those words stood in for every doubt without a cause, and now say that the file was deleted, unshared or changed.
+
+**Still open:** If the name is changed after the save and is then unshared alone, the replaced file keeps its own cap until the mount closes it. Only the old name ties its row to its heir,
+and that may be in another directory by then. Freeing all replaced files of the directory would break other open files and still miss that. Unsharing the directory ends the cap. Its test is expected to fail.
+
 **Cost:** A mount can no longer read such a file to its end. Unsharing a single file lists its directory.
 
 **Test:** `tests/members/test_unfinished_unsharing.py`, `test_a_replaced_file_that_is_still_open_loses_its_caps_and_keeps_its_edits` and the tests after it.

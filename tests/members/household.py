@@ -88,6 +88,7 @@ class Household:
             awake.clear()
             while grid.steps >= 0 and not task.done():
                 await asyncio.sleep(0)
+            return task.done()
 
         def dies_after(more):
             grid.awake, grid.steps = None, more

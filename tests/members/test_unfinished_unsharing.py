@@ -1,15 +1,16 @@
 """An unsharing that was refused or cut off blocks nothing, and a repeat finishes it."""
 
 import itertools
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 
 import pytest
 
 from tenfold.client.directory import latecomers
 from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.rows import Rows
-from tenfold.errors import DeletedError, OutcomeUnknownError, RefusedError
+from tenfold.errors import DeletedError, OutcomeUnknownError, RefusedError, UnavailableError
 from tests.members.household import Household, at_each_step, cut_off
 
 
@@ -193,7 +194,7 @@ async def test_files_that_are_moved_meanwhile_are_not_traced_to_directories_that
         assert not error
 
 
-async def test_if_there_are_too_many_to_trace_the_rest_is_finished_and_a_repeat_is_asked_for(monkeypatch):
+async def test_if_there_are_too_many_to_trace_they_all_lose_their_caps(monkeypatch):
     monkeypatch.setattr(latecomers, "_SPARE_READS", 3)
     monkeypatch.setattr(latecomers, "_READS_PER_FILE", 0)
     for steps in itertools.count(0, 3):
@@ -204,13 +205,38 @@ async def test_if_there_are_too_many_to_trace_the_rest_is_finished_and_a_repeat_
                 continue
             for name in "wxyz":
                 await home.do(f"put d/a/b/{name} mail", f"mv d/a/b/{name} d/{name}")
-            cap = await home.cap("d/w")
-            assert await home.cap("d/a/b") == deep
-        if unsharing.error:
-            break
-    assert "too many new files" in str(unsharing.error) and await home.shown(old) is None
-    await home.do("unshare d")
-    assert await home.shown(cap) is None
+            caps = [await home.cap(f"d/{name}") for name in "wxyz"]
+            if await home.cap("d/a/b") != deep:
+                return
+        assert not unsharing.error and not any([await home.shown(cap) for cap in (old, *caps)])
+        assert await home.files() == {"d/a/b/old": "text"} | {f"d/{name}": "mail" for name in "wxyz"}
+
+
+@pytest.mark.parametrize("every", [16, 20])
+async def test_it_ends_though_mail_goes_on_arriving(monkeypatch, every):
+    monkeypatch.setattr(latecomers, "_SPARE_READS", 3)
+    monkeypatch.setattr(latecomers, "_READS_PER_FILE", 0)
+    home = await Household.make("mkdir d/a", "mkdir d/b")
+    async with home.asleep("unshare d", 0) as unsharing:
+        for count in range(200):
+            await home.do(f"put m{count} mail", f"mv m{count} d/{'ab'[count % 2]}/m{count}")
+            if await unsharing.advance(every):
+                break
+    assert not unsharing.error and count < 199 and len(await home.files()) == count + 1
+
+
+async def test_a_move_that_ends_after_its_file_was_listed_does_not_stop_it():
+    for moved, steps in itertools.product(range(14, 28, 2), range(0, 24, 2)):
+        home = await Household.make("mkdir d", "put f mail")
+        old, reader = await home.cap("d"), home.session().path(home.top.read_cap())
+        async with home.asleep("unshare d", 0) as unsharing:
+            while (await (reader / "d").entry()).cap == old.read_cap():
+                await unsharing.advance(1)
+            async with home.asleep("mv f d/f", moved):
+                if await (reader / "f").find():
+                    continue
+                await unsharing.advance(steps)
+        assert not unsharing.error and await home.files() == {"d/f": "mail"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed directory takes the key of the trace with it")
@@ -293,6 +319,46 @@ async def test_a_replaced_file_that_is_still_open_loses_its_caps_and_keeps_its_e
     assert sorted((await home.files()).values()) == ["second+", "third"]
 
 
+async def test_so_does_one_that_is_replaced_meanwhile():
+    for steps in itertools.count(0, 2):
+        home = await Household.make(*SAVED, seed=steps)
+        shared = home.session().directory((await home.cap("d/sub")).read_cap())
+        first = await own_cap(home, "d/sub/note")
+        async with home.asleep("unshare d", steps) as unsharing:
+            if not unsharing.slept:
+                return
+            with suppress(DeletedError):
+                await shared.get("note")
+                await home.do("save d/sub/note second")
+                first = await own_cap(home, "d/sub/note")
+            cap = await own_cap(home, "d/sub/note")
+            mount = await hold_replaced(home)
+        assert unsharing.error or cap != first or await home.shown(cap) is None
+        await mount.chores.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the name ties a replaced file to its heir")
+async def test_and_one_whose_heir_is_renamed_and_then_unshared_alone():
+    home = await Household.make(*SAVED)
+    cap = await own_cap(home, "d/sub/note")
+    mount = await hold_replaced(home)
+    await home.do("mv d/sub/note d/sub/other", "unshare d/sub/other")
+    shown = await home.shown(cap)
+    await mount.chores.close()
+    assert shown is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy's versions have numbers of their own")
+async def test_a_save_by_renaming_meanwhile_leaves_no_conflict_copy():
+    for begun, steps in itertools.product(range(8, 30, 2), range(30)):
+        home = await Household.make("put f draft", "put f first", "put tmp second")
+        async with AsyncExitStack() as stack:
+            await stack.enter_async_context(home.asleep("unshare f", begun))
+            async with home.asleep("mv-f tmp f", steps):
+                await stack.aclose()
+        assert await home.files() == {"f": "second"}
+
+
 async def test_a_session_ends_though_it_has_no_room_for_the_edits_of_a_replaced_file():
     home = await Household.make(*SAVED)
     cap = await own_cap(home, "d/sub/note")
@@ -333,6 +399,11 @@ async def test_a_file_that_a_dead_move_has_replaced_loses_its_caps(name):
         assert "third" in (await home.files()).values()
         if grid.steps >= 0:
             return
+
+
+def test_an_upload_whose_file_it_has_deleted_does_not_blame_the_servers():
+    with pytest.raises(UnavailableError, match="unshared"), preparing():
+        raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
 
 
 async def test_an_upload_that_begins_under_a_fresh_key_is_left_in_peace():

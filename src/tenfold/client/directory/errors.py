@@ -6,6 +6,9 @@ from contextlib import contextmanager
 
 from tenfold.errors import BadInputError, ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
 
+_OVERTAKEN = "the file was deleted, unshared or changed by someone else meanwhile"
+"""Why a save is in doubt although nothing failed."""
+
 
 class PathError(BadInputError, OSError):
     errno = codes.EINVAL
@@ -64,7 +67,7 @@ def preparing() -> Iterator[None]:
         yield
     except OutcomeUnknownError as error:
         cause = error.__cause__
-        raise (cause if isinstance(cause, TenfoldError) else UnavailableError("too few servers answered")) from None
+        raise (cause if isinstance(cause, TenfoldError) else UnavailableError(_OVERTAKEN)) from None
 
 
 @contextmanager

@@ -33,7 +33,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
-from tenfold.client.directory.latecomers import Latecomers
+from tenfold.client.directory.latecomers import SEARCHES, Latecomers
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
@@ -59,8 +59,6 @@ log = logging.getLogger(__name__)
 
 _AT_ONCE = 8
 _ATTEMPTS = 8
-_CLEAN_SEARCHES = 2
-"""A file that is being moved can slip past one."""
 
 
 class Name(NamedTuple):
@@ -153,8 +151,6 @@ class Unsharing:
             if not any(entry.write_cap.directory for entry in left):  # Its links are changed once it has a fresh key.
                 await self._links.forget()
             self._warn_of_links()
-            if self._latecomers.has_given_up:
-                raise ConflictError("too many new files were moved meanwhile to tell whether one has an old key")
             if left:
                 raise PathError(
                     f"{left[0].name!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
@@ -178,11 +174,14 @@ class Unsharing:
             await self._session.trash.settle_names(*left)
         new, clean = self._links.moved.get(top[0].entry.write_cap.index), 0
         for _ in range(_ATTEMPTS):
-            if self._refusal or not (new and new.directory) or clean == _CLEAN_SEARCHES:
+            if self._refusal or not (new and new.directory) or clean == SEARCHES:
                 return left
             await self._links.relink(self._met.values())  # The search then finds one that was moved before that.
             tried = len(self._tried)
-            left = await self._move_each(await self._missed(new))
+            missed = await self._missed(new)
+            while self._latecomers.is_gathering:  # At once, since more arrive while these are moved.
+                missed = await self._missed(new)
+            left = await self._move_each(missed)
             clean = clean + 1 if len(self._tried) == tried else 0
         raise ConflictError("someone keeps moving files in the tree")
 
@@ -218,6 +217,7 @@ class Unsharing:
             missed += [name for name in found if is_missed(name.entry) and name.entry.cap not in self._tried]
             caps = dict.fromkeys(name.entry.write_cap for name in found if not is_missed(name.entry))
             entered.update(level := [cap for cap in caps if cap.directory and cap not in entered])
+        self._latecomers.note_searched()
         return missed
 
     async def _are_all(self, names: list[Name]) -> bool:
@@ -243,7 +243,8 @@ class Unsharing:
             await self._links.expect(former, new)
             with self._session.trash.sparing(entry.write_cap):
                 times = await (copy := _Copy(self._session, names, new)).take_over()
-            hidden = copy.hidden
+            hidden = [row for row in copy.rows if row.hidden]
+            self._shared.update(cap for row in copy.rows if row.counted and not row.hidden for cap in row.caps)
         except (NoSuchEntryError, DeletedError):
             if not await is_superseded(self._session, entry.but(next_cap=new)):
                 if await presence(self._session.file(new)) is Presence.DELETED:
@@ -292,6 +293,8 @@ class Unsharing:
         below, trash = Directory(self._session, cap), Directory(self._session, trash_cap(cap))
         hidden = (await Table(self._session, cap).listing()).hidden
         await file_and_drop(self._session, cap, list(filter(is_bound_for_trash, hidden)))
+        replaced = [row for row in hidden if row.replaced_at and row.cap in self._shared]  # Since the fresh key.
+        await self._give_up(below, [row for row in replaced if not is_bound_for_trash(row)])
         names = [Name(below, child) for child in await below.entries()]
         with suppress(NotFoundError):
             names += [Name(trash, child) for child in await trash.entries()]
@@ -330,8 +333,8 @@ class _Copy:
         self._known = Stat(0, 0, "")
         self._copied: Stat | None = None
         """The version of the old file that is in the known version of the copy."""
-        self.hidden: list[Entry] = []
-        """The hidden rows that a directory's copy has inherited."""
+        self.rows: list[Entry] = []
+        """Those that a directory's copy has inherited."""
 
     async def take_over(self) -> tuple[Stat, Stat]:
         """Returns the old file's last version, and the copy's."""
@@ -387,7 +390,7 @@ class _Copy:
         rows = [Entry.parse(key, raw, old) for key, raw in await scan(version)]
         await file_rows(session, old, list(filter(is_bound_for_trash, rows)))
         rows = [row for row in rows if not is_bound_for_trash(row)]
-        self.hidden = [row for row in rows if row.hidden]
+        self.rows = [*rows]
         if await has_trash(session, old):
             rows.append(earlier_row(old, self._cap, max(0, session.peers.host.wall_us())))
         for row in rows:
@@ -411,7 +414,8 @@ def _tokens(names: list[Name]) -> list[int]:
 async def _record(old: Entry, new: WriteCap, rows: Rows) -> Entry:
     """This also calls off any move of the entry, which would leave the fresh key behind."""
     entry = await rows.found(old.name, old)
-    if entry.next_cap not in (None, new) or entry.register != old.register:
+    is_settled = entry.register == old.register or entry.sole_name  # A move's last step drops the register.
+    if entry.next_cap not in (None, new) or not is_settled:
         raise NoSuchEntryError
     entry = await with_strays(rows.session, entry)
     await rows.set(entry.name, entry := entry.but(next_cap=new, mover=0, state=State.NAMED))

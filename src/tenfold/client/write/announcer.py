@@ -96,10 +96,10 @@ class Announcer:
             try:
                 await self.saved(signer, deletion)
                 return
-            except UnavailableError:
+            except UnavailableError as error:
                 if patience.spent():
                     message = "the file is deleted, but too few of its servers have made that final"
-                    raise OutcomeUnknownError(message) from None
+                    raise OutcomeUnknownError(message) from error
             if not await peers.groups.refresh(deletion.index):
                 await patience.pause()
 
