@@ -22,6 +22,7 @@ They now have a limit that grows with the tree. Undoing the fix would have broug
 **Asking for a repeat past that limit did harm as well,** as a further tester found. With four mails a second into 100 folders, each repeat ended in the same way.
 Past the limit, the command now unshares every moved file that the first two searches find, which a repeat would have done too. Whatever appears later is newer than the last old key, so it ends.
 The tester's runs also showed a move whose last step dropped its register after the file was listed, which stopped the command. A name that has become the only one is now accepted.
+Mail that a search found on its way, and that had moved on by its turn, stopped it too. That is now left to the next search.
 
 **Still open:** Only the first move leaves such a trace, since later registers follow from a token that is gone. So a file that is moved into an unfinished directory
 from outside, and on to a finished one, keeps its caps. So may a new file that release 0.4.0 has moved.

@@ -10,6 +10,7 @@ from tenfold.client.directory import latecomers
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.unsharing import Unsharing
 from tenfold.errors import DeletedError, OutcomeUnknownError, RefusedError, UnavailableError
 from tests.members.household import Household, at_each_step, cut_off
 
@@ -223,6 +224,24 @@ async def test_it_ends_though_mail_goes_on_arriving(monkeypatch, every):
             if await unsharing.advance(every):
                 break
     assert not unsharing.error and count < 199 and len(await home.files()) == count + 1
+
+
+async def test_a_file_that_moves_on_after_a_search_has_found_it_is_found_again(monkeypatch):
+    async def missed(self, top):
+        found = await search(self, top)
+        if found and "d/f" in await home.entries():
+            await home.do("mv d/f d/a/f")
+        return found
+
+    search = Unsharing._missed
+    monkeypatch.setattr(Unsharing, "_missed", missed)
+    home = await Household.make("mkdir d/a/b", "put d/a/b/f text")
+    cap, above, reader = await home.cap("d/a/b/f"), await home.cap("d/a"), home.session().path(home.top.read_cap())
+    async with home.asleep("unshare d", 0) as unsharing:
+        while (await (reader / "d/a").entry()).cap == above.read_cap():
+            await unsharing.advance(1)
+        await home.do("mv d/a/b/f d/f")
+    assert (unsharing.error, await home.shown(cap), await home.files()) == (None, None, {"d/a/f": "text"})
 
 
 async def test_a_move_that_ends_after_its_file_was_listed_does_not_stop_it():

@@ -127,6 +127,8 @@ class Unsharing:
         """What was in the tree at the start, or has been made under an old key since."""
         self._latecomers = Latecomers(session, {})
         self._tried: set[Cap | None] = set()
+        self._tries = 0
+        self._is_searching = False
         self._refusal: TenfoldError | None = None
         """Why a file keeps its caps, though the others need not."""
 
@@ -177,12 +179,12 @@ class Unsharing:
             if self._refusal or not (new and new.directory) or clean == SEARCHES:
                 return left
             await self._links.relink(self._met.values())  # The search then finds one that was moved before that.
-            tried = len(self._tried)
+            tries, self._is_searching = self._tries, True
             missed = await self._missed(new)
             while self._latecomers.is_gathering:  # At once, since more arrive while these are moved.
                 missed = await self._missed(new)
             left = await self._move_each(missed)
-            clean = clean + 1 if len(self._tried) == tried else 0
+            clean = clean + 1 if self._tries == tries else 0
         raise ConflictError("someone keeps moving files in the tree")
 
     async def _move_each(self, found: list[Name]) -> list[Entry]:
@@ -228,14 +230,17 @@ class Unsharing:
         """Returns the counted names in it, if any. `former` are the caps that it has just been moved from."""
         entry = names[0].entry
         self._tried.add(entry.cap)
+        self._tries += 1
         if await self._is_dangling(names[0]):
             return []
         recorded = next((name.entry.next_cap for name in names if name.entry.next_cap), None)
         new = (recorded or names[0].holder.new_entry("", entry.kind).write_cap).write_cap()
         times: tuple[Stat, Stat] | None = None
         hidden: list[Entry] = []
+        may_wait = self._is_searching and len(names) == 1 and not (recorded or former)
         try:
             names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
+            may_wait = False
             for holder, old in names:  # A replaced file may have edits that are kept only as it becomes a pointer.
                 if old.turning and (failure := await asyncio.shield(holder.point(old))):
                     raise failure
@@ -245,7 +250,11 @@ class Unsharing:
                 times = await (copy := _Copy(self._session, names, new)).take_over()
             hidden = [row for row in copy.rows if row.hidden]
             self._shared.update(cap for row in copy.rows if row.counted and not row.hidden for cap in row.caps)
-        except (NoSuchEntryError, DeletedError):
+        except (NoSuchEntryError, DeletedError) as gone:
+            if may_wait and isinstance(gone, NoSuchEntryError):  # It has moved on, and the next search finds it.
+                self._shared.update(entry.caps)
+                self._tried.discard(entry.cap)
+                return []
             if not await is_superseded(self._session, entry.but(next_cap=new)):
                 if await presence(self._session.file(new)) is Presence.DELETED:
                     await _call_off_each(names)
