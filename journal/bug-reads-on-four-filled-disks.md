@@ -9,8 +9,6 @@ All were read within 10 s of there being room. 0.4.0 read them all.
 
 **A failed attempt.** Below three quarters of the ballast the store took only changes that add a doubt. Those used it up all the same, and 12 of 191 reads on real processes still failed. It also refused claims and deletions, and was undone.
 
-**A second attempt** won the catalog's dead room back for the ballast. It now runs out with the number of files that are edited, and no longer with the number of edits. That puts the failure off, and `status` and `doctor` name its cause.
-
 **Why it stays.** Any reserve is finite, and each such file takes some. A header that is only in memory is no promise to go on knowing it, and showing the version on six would bring back [edits that are shown and then dropped](bug-shown-edit-dropped-on-ten.md).
 
 **Test.** An expected failure in `tests/simulation/test_room_on_disks.py`: `test_files_are_read_after_their_edits_have_failed_on_four_filled_disks`.

@@ -1,21 +1,21 @@
-# The catalog's renewal on a full disk could wedge a server, or drop its only sound mirror
+# Renewing the catalog on a full disk could wedge a server, or drop its only sound mirror (undone)
 
-**Found by** an independent tester of the fix for [edits that use up the ballast](bug-edits-use-up-the-ballast.md). No release had these three.
+**Found by** two independent testers of a fix for [edits that use up the ballast](bug-edits-use-up-the-ballast.md). No release had these.
 
-| How it showed | Cause | Fix |
-|---|---|---|
-| After one kill during a renewal, the server later saved and freed nothing, and could not start | Recovery wrote only the last frame to the mirror that had been removed. Rows took the room of its hole, and the next renewal counted on that room | Recovery copies the first mirror back, if that leaves half of the ballast |
-| With one bad block in the first mirror, a kill during a renewal left a fresh store | The sound second mirror had been removed | Both mirrors are read first. If either has a bad cell or a hole, the store appends, and renews once there is room |
-| On a disk with free bytes and no inodes, deleting files freed nothing | Such a disk counts as having no bytes, so each checkpoint began a renewal, which needs new files | It appends there, as before |
+That fix removed the catalog's old mirrors one at a time, to make room for new ones without the dead rows.
 
-The same tester found an older way to wedge a server: with a few megabytes left, a burst of edits to 300 files made an append that did not fit, and it waited for good beside a catalog that was mostly dead rows.
-The cleaner had marked 300 rows to be written again, for which no room is promised. The choice between appending and renewing now counts every row that is to be written, with a kilobyte to spare for each.
-A first guess, that rows had only grown more than expected, mended a case in the simulator and left 3 of 9 real servers stuck. Rows that outgrow even the dead room still wait until the volunteer makes room.
+| How it showed | Cause |
+|---|---|
+| After one kill during a renewal, the server later saved and freed nothing, and could not start | Recovery left a hole in the mirror that had been removed, and the next renewal counted on its room |
+| With one bad block in the first mirror, a kill during a renewal left a fresh store | The sound second mirror had been removed |
+| On a disk with free bytes and no inodes, deleting files freed nothing | Each checkpoint began a renewal, which needs new files |
+| Beside a program that kept retrying its writes, the first renewal left the server waiting on one mirror, with no ballast | That program took the removed mirror's room |
+| On ext4 that root had filled, the server lost a mirror and could not start | The freed room went to the reserved blocks |
 
-**Cost.** Each such renewal reads the catalog twice more. On a full disk, a store with a damaged mirror uses up its ballast as it did before the renewal existed.
+**A failed attempt.** The first three were mended: recovery copied the mirror back, a renewal read both first, and a lack of inodes began none. The last two cannot be, since nothing holds freed room for the store.
 
-**What is left.** A start that finds states lost, or a bad sector at a mirror's end, must begin a generation. On a full disk it still takes the second mirror's room, since it could not start otherwise.
-A crash at that moment leaves a fresh store, which vouches for nothing and catches up.
+**Fix.** The renewal is undone, so a server keeps both mirrors however full its disk is. A renewal beside the old mirrors was not kept either: it would spend ballast, and could lose the room that it frees in the same way.
 
-**Tests.** In `tests/store/test_shared_disks.py`: `test_a_mirror_that_a_killed_renewal_has_removed_is_whole_again_at_the_start`, `test_the_second_mirror_keeps_its_room_if_the_first_is_damaged`,
-`test_a_disk_that_only_lacks_inodes_keeps_its_catalog_files`, `test_rows_that_grow_in_a_burst_take_the_room_of_the_old_ones` and `test_so_do_rows_that_the_cleaner_has_rewritten`.
+**Cost.** The older bug is back. It loses nothing, and ends when the volunteer makes room.
+
+**Test.** `tests/store/test_shared_disks.py`: `test_both_mirrors_of_the_catalog_stay_while_the_ballast_runs_out`.

@@ -78,8 +78,6 @@ class Drive:
         self.random = rng
         self.files = {}
         self.capacity_bytes = CAPACITY_BYTES
-        self.lacks_inodes = False
-        """It then reports no free bytes, as a real one does."""
         self.latency_s = 0.001
         self.seek_s = self.sync_s = 0.0
         self.handover_s = 0.0
@@ -210,7 +208,7 @@ class SimDisk:
 
     def write(self, name, offset, *pieces):
         file, data = self._drive.files.setdefault(name, File()), b"".join(pieces)
-        room = len(file.data) - offset + self._unused_bytes()
+        room = len(file.data) - offset + self.free_bytes()
         self._drive.move("write", name, offset, len(data))
         if room > 0:
             file.write(offset, bytes(data[:room]))
@@ -252,14 +250,8 @@ class SimDisk:
         self._drive.sync_folder()
         self._drive.changed()
 
-    def _unused_bytes(self):
-        return max(0, self._hardware.capacity_bytes - self._hardware.used_bytes())
-
     def free_bytes(self):
-        return 0 if self.lacks_inodes() else self._unused_bytes()
-
-    def lacks_inodes(self):
-        return self._hardware.lacks_inodes
+        return max(0, self._hardware.capacity_bytes - self._hardware.used_bytes())
 
     def random(self, length):
         return self._hardware.random.randbytes(length)

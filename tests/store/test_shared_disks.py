@@ -5,7 +5,6 @@ import errno
 import os
 import zlib
 from contextlib import suppress
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -16,7 +15,6 @@ from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import StoreError
 from tenfold.store.store import Store
 from tests.simulation.disk import SimDisk
-from tests.simulation.loop import KilledError
 from tests.store.machine import simulate
 from tests.store.model import SHARE
 from tests.store.test_damage import saved_files
@@ -64,23 +62,10 @@ async def change_rows(store, durable, rounds):
             durable[file] = state
 
 
-@pytest.mark.parametrize(
-    "fits_one_frame",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=TimeoutError, reason="a catalog that is too large for one frame is not renewed"
-            ),
-        ),
-    ],
-)
-def test_changed_rows_do_not_use_up_the_ballast(monkeypatch, fits_one_frame):
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a full disk has no room to renew the catalog")
+def test_changed_rows_do_not_use_up_the_ballast():
     async def scenario(machine):
         durable = await crowded(machine, 100)
-        if not fits_one_frame:
-            monkeypatch.setattr("tenfold.store.upkeep.MAX_SQUEEZED_BYTES", machine.store.row_bytes // 2)
         await asyncio.wait_for(machine.run(change_rows(machine.store, durable, 10)), 600)
         assert machine.sizes["ballast"] > 32 << 10
         machine.cut_power()
@@ -91,60 +76,8 @@ def test_changed_rows_do_not_use_up_the_ballast(monkeypatch, fits_one_frame):
     simulate(scenario)
 
 
-@pytest.mark.parametrize("ending", ["kill", "cut_power"])
-def test_a_crash_while_the_catalog_takes_its_own_room_loses_nothing(ending):
-    """After each disk change, with a second crash during recovery."""
-
-    async def scenario(machine, change):
-        def catalogs():
-            return {name for name in machine.sizes if name.startswith("catalog")}
-
-        durable, drive, end = await crowded(machine, 140), machine.drive, getattr(machine, ending)
-        old = catalogs()
-
-        def once_a_mirror_is_gone():
-            drive.tripwire = (0, once_a_mirror_is_gone) if old <= catalogs() else (drive.changes + change, end)
-
-        once_a_mirror_is_gone()
-        with suppress(KilledError):
-            await machine.run(change_rows(machine.store, durable, 10))
-        left = len(catalogs())
-        drive.tripwire = drive.changes + 1 + change % 7, end
-        with suppress(KilledError, StoreError):
-            await machine.start()
-        drive.tripwire = None
-        end()
-        store = await machine.start()
-        assert not (store.fresh or store.lost)
-        for file, state in durable.items():
-            found = await machine.run(store.load(file.index))
-            assert (
-                found.copies == state.copies
-                and (found.fence or Fence(0)).sequence >= (state.fence or Fence(0)).sequence
-            )
-        return left
-
-    assert 1 in {simulate(partial(scenario, change=change), change) for change in range(24)}
-
-
-def test_rows_that_grow_in_a_burst_take_the_room_of_the_old_ones():
-    async def grow(store, durable):
-        for file, state in durable.items():
-            store.save(file.index, replace(state, fence=Fence(1)))
-            store.save(file.index, replace(state, fence=Fence(2), doubts=(state.copies[0].header,) * 5))
-        await store.sync()
-
-    async def scenario(machine):
-        durable = await crowded(machine, 140)
-        machine.drive.fill(700_000)
-        await asyncio.wait_for(machine.run(grow(machine.store, durable)), 600)
-        await asyncio.sleep(90)
-        assert machine.sizes.get("ballast") and not machine.store._volume.full
-
-    simulate(scenario)
-
-
-def test_so_do_rows_that_the_cleaner_has_rewritten():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no room is promised for them, and the append waits")
+def test_nor_do_rows_that_the_cleaner_has_rewritten():
     async def touch(store, durable):
         parts = store._parts
         for file in durable:
@@ -161,76 +94,14 @@ def test_so_do_rows_that_the_cleaner_has_rewritten():
     simulate(scenario)
 
 
-def mirrors(machine):
-    return [file.data for name, file in sorted(machine.drive.files.items()) if name.startswith("catalog")]
-
-
-async def change_rows_until_a_mirror_is_gone(machine, durable):
-    """It is killed then, or once the ballast has run out."""
-    drive, old = machine.drive, {name for name in machine.sizes if name.startswith("catalog")}
-
-    def look():
-        if old <= drive.files.keys() and "ballast" in drive.files:
-            drive.tripwire = 0, look
-        else:
-            machine.kill()
-
-    look()
-    with pytest.raises(KilledError):
-        await machine.run(change_rows(machine.store, durable, 10))
-
-
-def test_a_mirror_that_a_killed_renewal_has_removed_is_whole_again_at_the_start():
+def test_both_mirrors_of_the_catalog_stay_while_the_ballast_runs_out():
     async def scenario(machine):
-        durable = await crowded(machine, 140)
-        for file, state in list(durable.items())[:2]:  # So that the last frame is not the first.
-            await machine.run(change_rows(machine.store, {file: state}, 1))
-            await asyncio.sleep(30)
-        await change_rows_until_a_mirror_is_gone(machine, durable)
-        assert len(mirrors(machine)) == 1
-        await machine.start()
-        first, second = mirrors(machine)
-        assert first == second
+        durable, drive = await crowded(machine, 140), machine.drive
+        mirrors = {name for name in drive.files if name.startswith("catalog")}
+        with suppress(TimeoutError):
+            await asyncio.wait_for(machine.run(change_rows(machine.store, durable, 10)), 600)
+        assert "ballast" not in drive.files and mirrors <= drive.files.keys()
 
-    simulate(scenario)
-
-
-@pytest.mark.parametrize("restarted", [False, True])
-def test_the_second_mirror_keeps_its_room_if_the_first_is_damaged(restarted):
-    async def scenario(machine):
-        durable = await crowded(machine, 140)
-        first, _ = mirrors(machine)
-        first[4096:-4096] = bytes(len(first) - 8192)
-        if restarted:
-            machine.kill()
-            await machine.start()
-        await change_rows_until_a_mirror_is_gone(machine, durable)
-        machine.drive.make_room()
-        store = await machine.start()
-        assert not (store.fresh or store.lost)
-
-    simulate(scenario)
-
-
-def test_a_disk_that_only_lacks_inodes_keeps_its_catalog_files(monkeypatch):
-    def write(disk, name, *arguments):
-        if name not in disk.names():
-            raise OSError(errno.ENOSPC, "No space left on device")
-        plain_write(disk, name, *arguments)
-
-    async def scenario(machine):
-        durable = await crowded(machine, 140)
-        machine.kill()
-        del machine.drive.files["ballast"]
-        machine.drive.make_room()
-        machine.drive.lacks_inodes = True
-        monkeypatch.setattr(SimDisk, "write", write)
-        await machine.start()
-        await asyncio.wait_for(machine.run(change_rows(machine.store, durable, 10)), 600)
-        await asyncio.sleep(90)
-        assert not machine.store._volume.full and len(mirrors(machine)) == 2
-
-    plain_write = SimDisk.write
     simulate(scenario)
 
 
@@ -266,7 +137,7 @@ def test_a_disk_without_inodes_counts_as_full(tmp_path, monkeypatch, inodes, lef
     space = SimpleNamespace(f_bavail=1 << 20, f_frsize=4096, f_files=inodes, f_favail=left)
     monkeypatch.setattr(os, "fstatvfs", lambda _: space)
     disk = FolderDisk(tmp_path)
-    assert bool(disk.free_bytes()) == has_room != disk.lacks_inodes()
+    assert bool(disk.free_bytes()) == has_room
     disk.close()
 
 

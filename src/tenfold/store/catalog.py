@@ -2,15 +2,11 @@
 
 To keep it short, a new *generation* of those files is begun now and then. Each checkpoint copies some unchanged rows
 into it as well, and once it has them all the older generation is removed.
-
-On a full disk a generation has every row in its first frame, and its mirrors take the room of the old ones in turn.
-One whole mirror is on disk at every moment.
 """
 
 import re
 from collections.abc import AsyncIterator
 from functools import partial
-from itertools import product
 
 from tenfold.store import cells, frames
 from tenfold.store.frames import Frame, Label
@@ -19,7 +15,6 @@ from tenfold.store.volume import READ_BYTES, Volume, unreadable
 CATALOG_NAME = re.compile(r"catalog-([0-9a-f]{12})-[ab]")
 SPARES = 1
 """A row may fill many cells, and costs its whole file. With a spare, no one cell can lose it, even in both mirrors."""
-LABEL_ENTRY_BYTES = 40
 _FIRST_LABEL_SPARES = 8
 """A young store has only its first label. Without spares, a few bad cells would cost it everything in the log."""
 
@@ -31,13 +26,6 @@ def _names(generation: int) -> tuple[str, str]:
 def _sector(generation: int, offset: int) -> int:
     """Frames are read in the order in which they lie, so a cell counts only in its own place. Generations lie apart."""
     return generation * 0x9E3779B1 + offset // cells.CELL_BYTES
-
-
-def generation_bytes(rows: int, row_bytes: int, meta: dict[bytes, bytes]) -> int:
-    """No less than one mirror takes, if these are all in its first frame."""
-    meta_bytes = sum(len(key) + len(value) for key, value in meta.items())
-    label_bytes = meta_bytes + LABEL_ENTRY_BYTES * (rows + len(meta) + 2)
-    return 2 * cells.encoded_bytes(label_bytes, _FIRST_LABEL_SPARES) + cells.encoded_bytes(row_bytes, SPARES)
 
 
 class Catalog:
@@ -59,8 +47,6 @@ class Catalog:
         """A mirror is damaged, and a new generation would mend it."""
         self.blocked = False
         """A mirror ends in a bad sector, to which nothing can be appended. The next frame must begin a generation."""
-        self._flawed = False
-        """What `can_spare_a_mirror` has found. It need not read these files again."""
 
     @property
     def size(self) -> int:
@@ -88,9 +74,6 @@ class Catalog:
         for generation in [generation for generation in self._sizes if not last or generation > last[0]]:
             await self._remove(generation)
         if last:
-            for generation, end in self._sizes.items():
-                if generation >= self._oldest:
-                    await self._refill(generation, last[1].offset if generation == last[0] else end)
             await self._vouch(*last)
             await self.remove_old()
 
@@ -121,15 +104,6 @@ class Catalog:
         if frame:
             yield frame, mended
 
-    async def _refill(self, generation: int, end: int) -> None:
-        """Put back a second mirror that made room for a renewal which never ended, unless that room has been taken."""
-        volume, (first, second) = self._volume, _names(generation)
-        size = volume.size(second)
-        fits = 0 < end - size <= volume.room_bytes - volume.ballast_bytes // 2
-        if fits and not (size and (await volume.try_read(second, size - 1, 1))[1]):
-            for offset in range(size, end, READ_BYTES):
-                await volume.put(second, offset, await volume.read(first, offset, min(READ_BYTES, end - offset)))
-
     async def _vouch(self, generation: int, label: Label, frame: Frame) -> None:
         """Write the last frame again: it may be in one mirror only, or only in the page cache. Drop what follows it."""
         volume, end = self._volume, self._sizes[generation]
@@ -143,28 +117,15 @@ class Catalog:
             if frame.whole:
                 items = [(index, item or b"") for index, item in frame.items(label)]
                 data = frames.encode(frame.number, label, items, _sector(generation, label.offset))
-                if name == _names(generation)[1] and not self.blocked and self._lacks(end - volume.size(name)):
-                    await volume.write(partial(volume.sync, None))
-                    await self.remove_old()
                 await volume.put(name, label.offset, data)
         await volume.write(partial(volume.sync, None))
         if self._oldest < generation:
             self.copied = b""
 
-    async def can_spare_a_mirror(self) -> bool:
-        """Whether both are whole. The first must then stand alone, and a second with holes frees less than its size."""
-        for generation, size in self._sizes.items():
-            for name, offset in product(_names(generation), range(0, size, READ_BYTES)):
-                if not self._flawed:
-                    data = await self._volume.read(name, offset, min(READ_BYTES, size - offset))
-                    self._flawed = None in cells.scan(data, _sector(generation, offset))
-        self.worn |= self._flawed
-        return not self._flawed
-
     def begin_generation(self) -> None:
         """The next frame must then have every meta value."""
         self._sizes[self.number + 1] = 0
-        self.copied, self.worn, self.blocked, self._flawed = b"", False, False, False
+        self.copied, self.worn, self.blocked = b"", False, False
 
     async def append(
         self, change: int, log_start: int, meta: dict[bytes, bytes | None], rows: list[tuple[bytes, bytes]]
@@ -174,23 +135,12 @@ class Catalog:
         label = Label(offset, change, meta, (log_start, oldest), spares=SPARES)
         label.own_spares = 0 if offset else _FIRST_LABEL_SPARES
         data = frames.encode(self.number + 1, label, rows, _sector(generation, offset))
-        # If even the old mirrors' room is too little, both stay while the write waits.
-        old_bytes = sum(size for at, size in self._sizes.items() if at < generation)
-        may_replace = not offset and self.copied is None and not self._lacks(2 * (len(data) - old_bytes))
-        for mirror, name in enumerate(_names(generation)):
-            if may_replace and self._lacks(len(data)):
-                # The old second mirror makes room for the new first one, and all that is old for the new second.
-                for old in [old for at in self._sizes if at < generation for old in _names(at)[1 - mirror :]]:
-                    await volume.write(partial(volume.remove, old))
-                await volume.write(partial(volume.sync, None))
+        for name in _names(generation):
             await volume.put(name, offset, data)
             if not offset:
                 await volume.write(partial(volume.sync, None))
         self._sizes[generation] += len(data)
         self.number, self.log_start, self._oldest = self.number + 1, log_start, oldest
-
-    def _lacks(self, size: int) -> bool:
-        return size > 0 and self._volume.room_bytes < size + 2 * cells.BLOCK_BYTES
 
     def check_sizes(self) -> None:
         """The rows are all in memory, so files that were removed or cut under a running server can be made again."""

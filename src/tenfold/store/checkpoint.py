@@ -4,7 +4,6 @@ Saves go on meanwhile, so a row may be newer than the point at which the log was
 and recovery skips what the row already has.
 """
 
-import math
 from collections.abc import Iterable
 from functools import partial
 
@@ -26,8 +25,8 @@ COPIED_BYTES = 8 << 20
 LAST_INDEX = b"\xff" * 33
 
 
-async def checkpoint(parts: Parts, *, renew: bool = False, at_once: bool = False) -> None:
-    """With `renew`, it begins a new generation of the catalog. With `at_once` too, that gets every row now."""
+async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
+    """With `renew`, it begins a new generation of the catalog."""
     files, packs, catalog, log = parts.files, parts.packs, parts.catalog, parts.log
     number, log_start = files.next_checkpoint, log.cut()
     files.next_checkpoint += 1
@@ -51,7 +50,7 @@ async def checkpoint(parts: Parts, *, renew: bool = False, at_once: bool = False
     if not parts.volume.blocking:  # The log still has what went into a pack that is gone.
         await parts.volume.write(partial(_check_packs, parts, [pack for pack in packs.all.values() if pack.written]))
     await log.reach(log_start - 1)  # Recovery takes a log without that frame for a damaged one.
-    _copy_rows(parts, rows, math.inf if at_once else COPIED_BYTES)
+    _copy_rows(parts, rows)
     await catalog.append(log.change, log_start, meta, list(rows.items()))
     await log.reach(log.finish_checkpoint(number))
     if not parts.volume.blocking:
@@ -97,7 +96,7 @@ def write_row(parts: Parts, file: File, loose_nodes: int) -> bytes:
     return raw
 
 
-def _copy_rows(parts: Parts, rows: dict[bytes, bytes], most_bytes: float) -> None:
+def _copy_rows(parts: Parts, rows: dict[bytes, bytes]) -> None:
     catalog, heads = parts.catalog, parts.heads
     if catalog.copied is not None:
         indexes, size, catalog.copied = heads.between(catalog.copied, LAST_INDEX), 0, None
@@ -105,7 +104,7 @@ def _copy_rows(parts: Parts, rows: dict[bytes, bytes], most_bytes: float) -> Non
             if row := heads.rows[index]:
                 rows[index] = row
                 size += len(row)
-            if size > most_bytes:
+            if size > COPIED_BYTES:
                 catalog.copied = index + b"\0"
                 break
 

@@ -60,7 +60,8 @@ async def clean(parts: Parts, chosen: list[Pack], *, idle: bool) -> bool:
     parts.packs.filling = {moved: pack for moved, pack in parts.packs.filling.items() if pack not in chosen}
     while chosen and not (idle and parts.saves != saves):
         # Moving a record also rewrites its map and its row.
-        room = (parts.volume.room_bytes - parts.packs.buffered_bytes - parts.dirty_bytes - parts.squeezing_bytes) // 2
+        volume = parts.volume
+        room = (volume.disk.free_bytes() + volume.ballast_bytes - parts.packs.buffered_bytes - parts.dirty_bytes) // 2
         batch = [chosen.pop(0)]
         while chosen and sum(pack.live for pack in batch) + chosen[0].live < min(room, BATCH_BYTES, parts.free_bytes):
             batch.append(chosen.pop(0))

@@ -79,9 +79,6 @@ class Disk(Protocol):
 
     def free_bytes(self) -> int: ...
 
-    def lacks_inodes(self) -> bool:
-        """It then counts as having no free bytes, although the files that exist may still grow."""
-
     def random(self, length: int) -> bytes:
         """Unpredictable bytes, to tell this store's log from anything else."""
 
@@ -122,11 +119,6 @@ class Stalls:
 
     def note(self, ended: float, took_s: float) -> None:
         self.wary_until = min(max(self.wary_until, ended - CREDIT_S) + took_s * WARY_FACTOR, ended + MAX_WARY_S)
-
-
-def _lacks_inodes(space: os.statvfs_result) -> bool:
-    """New data needs new packs. The last inodes are kept for what is already accepted, and for the catalog."""
-    return bool(space.f_files) and space.f_favail < SPARE_INODES
 
 
 class FolderDisk:
@@ -248,10 +240,8 @@ class FolderDisk:
 
     def free_bytes(self) -> int:
         space = os.fstatvfs(self._folder)
-        return 0 if _lacks_inodes(space) else space.f_bavail * space.f_frsize
-
-    def lacks_inodes(self) -> bool:
-        return _lacks_inodes(os.fstatvfs(self._folder))
+        # New data needs new packs. The last inodes are kept for what is already accepted, and for the catalog.
+        return 0 if space.f_files and space.f_favail < SPARE_INODES else space.f_bavail * space.f_frsize
 
     def random(self, length: int) -> bytes:
         return os.urandom(length)

@@ -11,7 +11,7 @@ from tenfold.format.tree import Node, height
 from tenfold.protocol.file.state import FileState
 from tenfold.store.catalog import Catalog
 from tenfold.store.delta import Delta, Extent, Run
-from tenfold.store.errors import CrampedError, DiskFullError
+from tenfold.store.errors import CrampedError
 from tenfold.store.files import FILE_BYTES, MAX_SUPERSEDED, File, Files, Version
 from tenfold.store.graves import Graves
 from tenfold.store.heads import Heads
@@ -92,8 +92,6 @@ class Parts:
         self.staged: dict[Extent, None] = {}
         self.dirty_bytes = self.writing_bytes = 0
         """About what changed rows and meta values will add to the catalog."""
-        self.squeezing_bytes = 0
-        """The catalog's room, which is free for a moment while a new generation takes it over."""
         self.dirty_since: float | None = None
         self.saves = 0
         self.freed_bytes = 0
@@ -112,11 +110,6 @@ class Parts:
     @property
     def _promised_bytes(self) -> int:
         return 2 * (self.dirty_bytes + self.writing_bytes) + self.packs.buffered_bytes
-
-    @property
-    def room_bytes(self) -> int:
-        """What will be left of the disk and the ballast after the next checkpoint."""
-        return self.volume.room_bytes - self._promised_bytes - self.squeezing_bytes
 
     @property
     def free_bytes(self) -> int:
@@ -151,21 +144,10 @@ class Parts:
             return False
         base = file.state.copy(delta.base or b"", delta.share)
         in_place = base and delta.base != delta.version and delta.chunks <= base.header.chunks
-        room = self.room_bytes
+        room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - self._promised_bytes
         if self._small_edits_limit_bytes is not None:
             room = min(room, self._small_edits_limit_bytes - self.used_bytes)
-        return bool(in_place) and room - size > self._floor_bytes
-
-    @property
-    def _floor_bytes(self) -> int:
-        return ballast_for(self.packs.live_bytes) * 5 // 8
-
-    def _check_can_be_filled(self, file: File, state: FileState, delta: Delta) -> None:
-        """A new copy that lacks chunks lengthens its row, in vain if there is no room for them."""
-        key = delta.version, delta.share
-        copy = state.copy(*key)
-        if copy and copy.missing and not file.state.copy(*key) and self.room_bytes < self._floor_bytes:
-            raise DiskFullError("the server's disk is full")
+        return bool(in_place) and room - size > ballast_for(self.packs.live_bytes) * 5 // 8
 
     def allow_for_a_lowered_limit(self) -> None:
         """At the start. Small edits get the room that they would have if another program had filled the disk."""
@@ -238,8 +220,6 @@ class Parts:
                 self.accepted_bytes += size
             else:
                 self.require_room(size)
-        elif delta and not delta.extents:
-            self._check_can_be_filled(file, state, delta)
         logged = self._admit(size, loggable=loggable)
         self.apply(file, number, state, delta, len(item))
         if logged:

@@ -6,14 +6,12 @@ from contextlib import suppress
 
 from tenfold.store import cleaner
 from tenfold.store.arm import Urgency, urgency
-from tenfold.store.catalog import LABEL_ENTRY_BYTES, generation_bytes
 from tenfold.store.cells import BLOCK_BYTES
 from tenfold.store.checkpoint import checkpoint
-from tenfold.store.files import FILE_BYTES, GRACE_S
+from tenfold.store.files import GRACE_S
 from tenfold.store.log import MIN_LOG_BYTES
 from tenfold.store.packs import BUFFER_BYTES, Pack
 from tenfold.store.parts import RESERVE_BYTES, Parts
-from tenfold.store.volume import ballast_for
 
 TICK_S = 1.0
 CHECKPOINT_S = 60.0
@@ -23,9 +21,7 @@ MAX_DIRTY_FILES = 4096
 """Each stays decoded in memory until its checkpoint."""
 CATALOG_SLACK_BYTES = 1 << 20
 IDLE_CATALOG_SLACK_BYTES = 16 << 10
-MAX_SQUEEZED_BYTES = 64 << 20
-"""Of rows that are written in one frame, which takes three times that in memory."""
-SQUEEZED_PART = 32
+LABEL_ENTRY_BYTES = 40
 
 
 class Upkeep:
@@ -134,35 +130,10 @@ class Upkeep:
         wanted = catalog.worn or catalog.size > live + slack
         return wanted and catalog.copied is None and parts.volume.disk.free_bytes() > 3 * live + CATALOG_SLACK_BYTES
 
-    def _should_squeeze(self) -> bool:
-        """Whether the catalog's old rows hold room that the ballast has given up, which only a renewal wins back."""
-        parts, heads = self._parts, self._parts.heads
-        ballast_bytes = ballast_for(parts.packs.live_bytes)
-        # No room is promised for rows that the cleaner has touched, and an append that does not fit waits for good.
-        appended_bytes = 2 * sum(file.size for file in parts.files.dirty.values())
-        if parts.room_bytes - appended_bytes > ballast_bytes // 2 or heads.row_bytes > MAX_SQUEEZED_BYTES:
-            return False
-        if parts.volume.disk.lacks_inodes():  # A renewal needs new files, and appending needs none.
-            return False
-        live = generation_bytes(len(heads.rows), heads.row_bytes, parts.meta)
-        replaced_bytes = sum(file.size - FILE_BYTES for file in parts.files.dirty.values())
-        dead = parts.catalog.size + max(parts.dirty_bytes // 2, replaced_bytes) - live
-        return parts.room_bytes < 0 or dead > (live + ballast_bytes) // SQUEEZED_PART
-
-    async def _squeeze(self) -> None:
-        parts = self._parts
-        parts.squeezing_bytes = 2 * parts.catalog.size
-        await checkpoint(parts, renew=True, at_once=True)
-        parts.squeezing_bytes = 0
-        await parts.volume.regain_ballast(parts.packs.live_bytes)
-
     async def _checkpoint(self) -> None:
         self._hurry()
         self._parts.catalog.check_sizes()
-        if self._should_squeeze() and await self._parts.catalog.can_spare_a_mirror():
-            await self._squeeze()
-        else:
-            await checkpoint(self._parts, renew=self._should_renew())
+        await checkpoint(self._parts, renew=self._should_renew())
         self._hurry()
         if self._parts.wanted_bytes or self._parts.volume.disk.free_bytes() < RESERVE_BYTES // 2:
             self._parts.files.expire(math.inf)  # Saves, and the next checkpoint, come before readers that are behind.

@@ -318,11 +318,6 @@ class Volume:
         if full := self.full:
             raise type(full)(*full.args)
 
-    @property
-    def room_bytes(self) -> int:
-        """For writes that must not fail."""
-        return self.disk.free_bytes() + self.ballast_bytes
-
     async def _give_up_ballast(self, size: int) -> None:
         """Only as much as is needed, since whatever filled the disk takes the rest."""
         self.ballast_bytes = left = max(0, self.ballast_bytes - size)
@@ -354,20 +349,11 @@ class Volume:
         if (larger := held * 8 // 7) <= wanted and max(larger, MIN_BALLAST_BYTES) <= (
             room := self.disk.free_bytes() // 4
         ):
-            await self._grow_ballast(min(wanted, room))
+            self.ballast_bytes = wanted = min(wanted, room)
+            with suppress(DiskFullError):
+                for offset in range(held, wanted, JOB_BYTES):
+                    if self.ballast_bytes:
+                        await self.try_write(partial(self._write_ballast, offset, wanted))
         elif held > 2 * wanted:
             await self._give_up_ballast(held)
             await self.fill_ballast(live_bytes)
-
-    async def regain_ballast(self, live_bytes: int) -> None:
-        """Take room that the store has just freed on a full disk, before whatever filled it does."""
-        wanted = min(ballast_for(live_bytes), self.room_bytes - BALLAST_STEP_BYTES)
-        if wanted > self.ballast_bytes:
-            await self._grow_ballast(wanted)
-
-    async def _grow_ballast(self, wanted: int) -> None:
-        held, self.ballast_bytes = self.ballast_bytes, wanted
-        with suppress(DiskFullError):
-            for offset in range(held, wanted, JOB_BYTES):
-                if self.ballast_bytes:
-                    await self.try_write(partial(self._write_ballast, offset, wanted))
