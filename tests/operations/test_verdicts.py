@@ -13,7 +13,7 @@ from tenfold.errors import TenfoldError
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.wire.messages import Fetch
 from tenfold.protocol.wire.repair_messages import Supply
-from tenfold.protocol.wire.status_messages import GetGroups
+from tenfold.protocol.wire.status_messages import GetGroups, GroupStatus
 from tests.repair.scripts import KIB
 from tests.repair.test_former_holders import moved_without_shares
 from tests.repair.test_leaving import publish, stored
@@ -94,6 +94,19 @@ async def test_one_group_with_four_full_holders_takes_no_new_files(world):
     for server in world.holders(file)[:4]:
         server.server.quota.max_row_bytes = 1
     assert (await reports(world))[:2] == ("bad", "No new files fit in 1 group, with 4 servers full")
+
+
+@pytest.mark.parametrize("left", [3, 5])
+@simulated(servers=12, group_bits=0, converges=False)
+async def test_survivors_on_release_0_4_0_need_not_say_that_their_poll_has_failed(world, monkeypatch, left):
+    monkeypatch.setattr("tenfold.server.status.GroupStatus", lambda *fields: GroupStatus(*fields[:4]))
+    survivors = world.holders(await stored(world))[:left]
+    for server in world.servers:
+        if server not in survivors:
+            server.bury()
+    await world.add_servers(5, wait=False)
+    await asyncio.sleep(60)
+    assert "--gone is not enough" in (await reports(world))[2]
 
 
 @simulated(servers=12, group_bits=0, converges=False)

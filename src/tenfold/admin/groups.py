@@ -162,9 +162,9 @@ def _able(told: Mapping[bytes, GroupStatus], answers: Answers) -> list[bytes]:
 
 
 def short_groups(roster: Roster, answers: Answers) -> dict[Group, bytes]:
-    """The groups in which a read or a save depends on the council, each with a holder to ask for the view."""
+    """The groups in which a read, a save or a change depends on the council, each with a holder to ask for the view."""
     able = {group: _able(told, answers) for group, told in _reports(roster, answers).items()}
-    return {group: keys[0] for group, keys in able.items() if READ_QUORUM <= len(keys) < TOTAL_SHARES}
+    return {group: keys[0] for group, keys in able.items() if 0 < len(keys) < TOTAL_SHARES}
 
 
 def find_blockage(roster: Roster, answers: Answers, views: Mapping[Group, View]) -> Blockage:
@@ -178,13 +178,15 @@ def find_blockage(roster: Roster, answers: Answers, views: Mapping[Group, View])
             holders = [key for status in told for key in status.holders]
             awaited += holders or roster.placement.councillors(group)[:TOTAL_SHARES]
         unpolled = not all(status.polled for status in told)
+        if group in views:  # Release 0.4.0 does not say so.
+            unpolled |= not quorum.is_polled(views[group], up)
         gone = () if unpolled else roster.barred
         if silent := [key for key in dict.fromkeys(awaited) if key not in answers and key not in gone]:
             needed.update(silent)
             counts.update(groups=1, unpolled=unpolled)
         able = [answers[key][0] for key in _able(reports, answers)]
         readable, savable = len(able) >= READ_QUORUM, len(able) >= WRITE_QUORUM
-        if group in views:
+        if readable and group in views:
             view = quorum.to_poll(views[group], group, roster)
             readable = len(able) > WRITE_QUORUM or quorum.is_polled(view, up)
             if savable and not (savable := quorum.is_polled(view, up, spare=LIARS)):
