@@ -1,4 +1,4 @@
-# Behind fsspec's caches, mode `x` overwrote, `r+` was not sent, and a failed transaction saved
+# Behind fsspec's caches, mode `x` overwrote, `r+` was not sent, and compressed files were lost
 
 Found by independent testers of the clients and of the connector, with no fault.
 
@@ -7,8 +7,16 @@ Found by independent testers of the clients and of the connector, with no fault.
 | `to_csv("simplecache::...", mode="x")` replaced a file. So did `pipe_file(mode="create")` | The mode was applied to the local copy, which was then sent by a plain `put` | The grid is asked at opening, and the copy is sent as a creation |
 | An `r+b` write behind `blockcache::` read back and never reached the grid | Once all blocks were cached, the local copy was opened | The grid's own file is opened |
 | The same in a transaction of `simplecache::` | A transaction does not collect files whose mode has an `r` | It is refused, as it is without a cache |
-| A failed transaction of `filecache::` saved its file, and one of `simplecache::` went on showing it | The first sends each file as it is closed. The second does not discard its copies | The file waits for the transaction, and is discarded |
+| After a failed transaction, `simplecache::` went on showing its file | It does not discard its copies | They are discarded |
+| `cache.open(path, "wb", compression="gzip")` sent nothing, or in a transaction an empty file | The compressor does not close the cache's file | It is wrapped, as for the grid's own files |
 
 A cache now also drops a copy that it has failed to send.
 
-**Tests.** The last three in `tests/members/test_fsspec_caching.py`, and `test_a_caches_transaction_that_fails_leaves_no_trace`. Each fails without the fix.
+**Two parts of the first fix did harm,** as another tester found, and were undone.
+
+- Mode `x` removed a stale local copy first. That could be another program's open file, which then sent the wrong bytes.
+- `filecache::` was made to hold its files until its transaction ended. Its records do not know of such a file, so reading it back fetched the old content over it, and that was saved.
+
+**Still open.** `filecache::` sends each file as it is closed, so a transaction that fails later has saved it. That has an expected failure.
+
+**Tests.** Those of modes in `tests/members/test_fsspec_caching.py`, and those from `test_a_caches_transaction_that_fails_leaves_no_trace` on in `test_fsspec_libraries.py`. They failed without the fix, or with the part that was undone.

@@ -2,7 +2,7 @@
 
 import random
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import fsspec
 import pytest
@@ -67,10 +67,15 @@ def test_a_file_that_must_be_new_replaces_none(fs, cache, path):  # noqa: F811
     with pytest.raises(FileExistsError), OpenFiles([OpenFile(cache, path, "xb")], mode="xb", fs=cache):
         pass
     assert (fs.cat(path), cache.cat(path)) == (b"old", b"old")
-    fs.rm(path)
-    with cache.open(path, "xb") as file:
-        file.write(b"new")
-    assert fs.cat(path) == b"new"
+
+
+def test_of_two_who_make_one_file_through_a_cache_one_succeeds(fs, cache, top):  # noqa: F811
+    with ExitStack() as second, cache.open(f"{top}/new", "xb") as first:
+        first.write(b"first")
+        second.enter_context(suppress(FileExistsError))
+        with suppress(FileExistsError):
+            second.enter_context(cache.open(f"{top}/new", "xb"))
+    assert fs.cat(f"{top}/new") == b"first"
 
 
 def test_nor_one_that_is_made_while_it_is_open(fs, cache, top):  # noqa: F811

@@ -376,6 +376,10 @@ def test_so_does_a_member_that_cannot_be_opened(fs, path, shared_grid):  # noqa:
     assert fs.cat(path) == b"old"
 
 
+_AT_ONCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it sends each file as that is closed")
+
+
+@pytest.mark.parametrize("cached", ["simplecache", pytest.param("filecache", marks=_AT_ONCE)], indirect=True)
 def test_a_caches_transaction_that_fails_leaves_no_trace(fs, cached, path):  # noqa: F811
     with pytest.raises(KeyError), cached.transaction:
         with cached.open(path, "wb") as file:
@@ -385,6 +389,33 @@ def test_a_caches_transaction_that_fails_leaves_no_trace(fs, cached, path):  # n
     with cached.transaction, cached.open(path, "wb") as file:
         file.write(b"new")
     assert fs.cat(path) == b"new"
+
+
+def test_a_file_can_be_read_back_in_a_caches_transaction(fs, cached, path):  # noqa: F811
+    with cached.transaction:
+        with cached.open(path, "wb") as file:
+            file.write(b"new")
+        with cached.open(path) as file:
+            assert file.read() == b"new"
+    assert fs.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_a_cache_saves_a_compressed_file(fs, cached, path, mode, in_transaction):  # noqa: F811
+    around = cached.transaction if in_transaction else contextlib.nullcontext()
+    with around, cached.open(path, mode, compression="gzip") as file:
+        file.write(text_for(mode))
+    assert gzip.decompress(fs.cat(path)) == b"new"
+
+
+def test_but_not_one_that_fails_or_is_dropped(fs, cached, path):  # noqa: F811
+    with pytest.raises(KeyError), cached.open(path, "wb", compression="gzip") as file:
+        file.write(b"half")
+        raise KeyError
+    cached.open(path, "wb", compression="gzip").write(b"half")
+    gc.collect()
+    assert fs.cat(path) == b"old"
 
 
 def test_rsync_deletes_nothing_after_a_copy_has_failed(fs, top, tmp_path):  # noqa: F811

@@ -34,6 +34,28 @@ def test_an_open_sees_whatever_was_closed_before_it(here, there):
         (there / "file").read_bytes()
 
 
+@pytest.mark.parametrize("how", ["written", "replaced"])
+def test_stat_is_current_for_a_program_that_has_just_made_a_lock_file(here, root, how):
+    """Under `refs/heads/main.lock`, git asks only `stat` whether `packed-refs` has changed."""
+    (root / "refs/heads").mkdir(parents=True)
+    stored = (root / "packed").create(b"")
+    for size in range(1, 6):
+        (root / "new").put(bytes(size))
+        (here / "packed").stat()
+        stored.replace(bytes(size)) if how == "written" else (root / "new").rename(root / "packed")
+        (here / f"refs/heads/{size}.lock").touch(exist_ok=False)
+        assert (here / "packed").stat().st_size == size
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asking each time makes a walk wait once for each file")
+def test_the_size_from_stat_is_that_of_the_content_that_an_open_then_gets(here, root):
+    stored = (root / "file").create(b"")
+    for size in range(1, 30):
+        (here / "file").stat()
+        stored.replace(bytes(size))
+        assert (here / "file").stat().st_size == len((here / "file").read_bytes())
+
+
 @pytest.mark.parametrize("script", ["cp new file", "mv new file", "rm file"])
 def test_a_reader_keeps_its_version_beside_those_who_open_later(here, there, root, script):
     old, new = b"o" * 3_000_000, b"n" * 4_000_000

@@ -15,7 +15,7 @@ from fsspec.mapping import FSMap
 
 from tenfold.errors import TenfoldError
 from tenfold.frontends.fsspec.archives import adapt_archives, is_on_grid, note_end_of_block, open_for
-from tenfold.frontends.fsspec.caches import adapt_caches, is_cached_replacement, layers, leads_to_grid
+from tenfold.frontends.fsspec.caches import adapt_caches, is_cached, is_cached_replacement, layers, leads_to_grid
 from tenfold.frontends.fsspec.cancelling import adapt_generic
 from tenfold.frontends.fsspec.closing import closed_at_exit, finish_archives_at, is_ours, note_opener
 from tenfold.frontends.fsspec.writing import Compressing
@@ -31,7 +31,7 @@ class _Compression(NamedTuple):
 
     def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
         compressor = self.plain(file, *arguments, **options)
-        writes = is_ours(file) and options.get("mode") in _WRITING
+        writes = (is_ours(file) or is_cached(file)) and options.get("mode") in _WRITING
         return closed_at_exit(Compressing(compressor, file)) if writes else compressor
 
 
@@ -102,6 +102,7 @@ def adapt_classes() -> None:
 
     FSMap.clear, OpenFile.__enter__, OpenFile.__exit__ = clear, enter, leave
     plain_copy, fsspec.generic.copy_file_op = fsspec.generic.copy_file_op, copy
+    close_through_compressors()
     adapt_archives()
     adapt_caches()
     adapt_generic()

@@ -72,8 +72,12 @@ def bypass(system: Any, path: str) -> Bypass | None:
     return None
 
 
+def is_cached(file: Any) -> bool:
+    return isinstance(file, LocalTempFile) and leads_to_grid(file.fs)
+
+
 def is_cached_replacement(file: Any) -> bool:
-    return isinstance(file, LocalTempFile) and file.mode[0] in "wx" and leads_to_grid(file.fs)
+    return is_cached(file) and file.mode[0] in "wx"
 
 
 def adapt_caches() -> None:
@@ -84,7 +88,6 @@ def adapt_caches() -> None:
         plain_start(file, *arguments, **options)
         if is_cached_replacement(file):
             file.earlier_exception = sys.exception()
-            file.autocommit &= not file.fs._intrans  # `filecache::` would send it at once.
 
     def is_spoiled(file: Any, failure: BaseException | None) -> bool:
         is_open = is_cached_replacement(file) and not file.closed
@@ -100,7 +103,7 @@ def adapt_caches() -> None:
         try:
             plain_close(file)
         except BaseException:
-            if leads_to_grid(file.fs):
+            if is_cached(file):
                 with suppress(FileNotFoundError):
                     file.discard()
             raise
@@ -228,10 +231,8 @@ class _Appended(LocalTempFile):  # type: ignore[misc]
 
 
 def _created(cache: CachingFileSystem, path: str, open_copy: Callable[[], LocalTempFile]) -> LocalTempFile:
-    if cache.fs.exists(path := cache._strip_protocol(path)):
+    if cache.fs.exists(cache._strip_protocol(path)):
         raise EntryExistsError("the file already exists")
-    with suppress(FileNotFoundError):
-        os.remove(os.path.join(cache.storage[-1], cache._mapper(path)))
     file = open_copy()
     file.kwargs["mode"] = "create"
     return file

@@ -11,6 +11,7 @@ from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import Data
 from tenfold.errors import BadInputError
+from tenfold.frontends.fsspec.caches import is_cached_replacement
 from tenfold.frontends.streams import Editor, Replacement, close_after
 
 WRITE_BUFFER_BYTES = 64 * 1024
@@ -93,12 +94,13 @@ class Compressing(io.BufferedIOBase):
 
     def abandon(self, _: object = None) -> None:
         """As `Replacement`'s. Appends are saved, as they would be to a local file."""
-        if not isinstance(self.stream, Replacement):
+        if not (isinstance(self.stream, Replacement) or is_cached_replacement(self.stream)):
             self.close()
         elif not self.closed:
             with suppress(OSError, ValueError):
                 self._compressor.close()
-            self.stream.abandon()
+            if isinstance(self.stream, Replacement):
+                self.stream.abandon()
             super().close()
 
     __del__ = _dealloc_warn = abandon

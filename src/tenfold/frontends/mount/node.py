@@ -111,6 +111,10 @@ class Node:
             yield node
             node = node.parent
 
+    def doubt_upwards(self) -> None:
+        for above in self.upwards():
+            above.doubted_at = now()
+
     def note(self, stat: Stat | None) -> None:
         if stat and stat.sequence >= self.stat.sequence:
             self.stat = stat

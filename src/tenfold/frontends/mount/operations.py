@@ -201,6 +201,8 @@ class Operations:
         if is_new:
             flags |= os.O_TRUNC
             self._doubles.note_made(request.caller, *place)
+            if place[1].lower().endswith("lock"):  # Under it, git asks `stat` whether others have changed a file above.
+                place[0].doubt_upwards()
         handle = await (self.files.open_new(node, flags) if is_new else self.files.open(node, flags, None))
         opened = await self._opened(handle, flags, request.caller)
         return self._entry(handle.node) + opened
