@@ -11,6 +11,8 @@ The adaptive cache fetches from several threads, and a fetch was a seek and then
 
 **The option that lost** was to drop the sparse copy when the version differs. Open files and other processes share it, and fsspec merges their lists of blocks.
 
+**A first fix did harm,** as another tester found. It passed over the cache's `compression`, which had raised, and fetched a whole block for each `cat_file` of a range. The first raises again, and the second goes past the cache.
+
 **Cost.** `blockcache::` no longer keeps blocks from one open to the next. `filecache::` does, for whole files.
 
-**Tests.** `tests/members/test_fsspec_caching.py`. Four of its five cases fail without the fix.
+**Tests.** `tests/members/test_fsspec_caching.py`. Those of versions and threads fail without the fix.

@@ -8,6 +8,7 @@ Found by independent testers of the clients and of the connector, with no fault.
 | An `r+b` write behind `blockcache::` read back and never reached the grid | Once all blocks were cached, the local copy was opened | The grid's own file is opened |
 | The same in a transaction of `simplecache::` | A transaction does not collect files whose mode has an `r` | It is refused, as it is without a cache |
 | After a failed transaction, `simplecache::` went on showing its file | It does not discard its copies | They are discarded |
+| After a refused transaction of `simplecache::`, no later file was sent | The failure left the cache in its transaction | It is ended |
 | `cache.open(path, "wb", compression="gzip")` sent nothing, or in a transaction an empty file | The compressor does not close the cache's file | It is wrapped, as for the grid's own files |
 
 A cache now also drops a copy that it has failed to send.

@@ -6,4 +6,6 @@ Found by an independent tester of the connector. With `delete_missing=True`, a f
 
 **Fix.** If either side is the grid, it raises the first error, after trying the other files. An explicit `on_error="ignore"` cannot be told from the default, so it raises too. `on_error="return"` still gives the errors.
 
+**A first fix did harm,** as another tester found. It raised for a directory in a list of sources, which fsspec copies and then fails to clean up, and it lacked a parameter's name.
+
 **Test.** `test_rsync_deletes_nothing_after_a_copy_has_failed`, which fails without the fix.

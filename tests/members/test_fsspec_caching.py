@@ -38,6 +38,16 @@ def test_blocks_of_an_earlier_version_do_not_reach_a_later_one(fs, path, check_f
         assert set(file.read()) == set(NEW)
 
 
+def test_a_block_cache_does_not_pass_over_its_compression(fs, path):  # noqa: F811
+    with pytest.raises(BadInputError, match="compression"):
+        fsspec.filesystem("blockcache", fs=fs, compression="gzip", skip_instance_cache=True).open(path)
+
+
+def test_a_range_through_a_block_cache_fetches_no_whole_block(fs, path, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(VersionReader, "read", None)
+    assert fsspec.filesystem("blockcache", fs=fs, skip_instance_cache=True).cat_file(path, 1, 2) == b"l"
+
+
 def test_a_cache_may_fetch_from_several_threads(fs, path, monkeypatch):  # noqa: F811
     """The one called `adaptive` does."""
 

@@ -391,6 +391,14 @@ def test_a_caches_transaction_that_fails_leaves_no_trace(fs, cached, path):  # n
     assert fs.cat(path) == b"new"
 
 
+def test_a_cache_sends_files_again_after_a_transaction_was_refused(fs, cached, top, path):  # noqa: F811
+    with pytest.raises(OSError), cached.transaction, cached.open(f"{path}/under a file", "wb") as file:
+        file.write(b"refused")
+    with cached.open(path, "wb") as file:
+        file.write(b"new")
+    assert fs.cat(path) == b"new"
+
+
 def test_a_file_can_be_read_back_in_a_caches_transaction(fs, cached, path):  # noqa: F811
     with cached.transaction:
         with cached.open(path, "wb") as file:
@@ -416,6 +424,14 @@ def test_but_not_one_that_fails_or_is_dropped(fs, cached, path):  # noqa: F811
     cached.open(path, "wb", compression="gzip").write(b"half")
     gc.collect()
     assert fs.cat(path) == b"old"
+
+
+def test_a_generic_copy_takes_directories_and_fsspecs_options(fs, top, tmp_path):  # noqa: F811
+    (tmp_path / "d").mkdir(), (tmp_path / "f").write_bytes(b"new")
+    sources, targets = ([f"{folder}/{name}" for name in "df"] for folder in (tmp_path, top))
+    local = fsspec.filesystem("file")
+    fsspec.asyn.sync(fs.loop, fsspec.generic.copy_file_op, fs1=local, url1=sources, fs2=fs, url2=targets, batch_size=1)
+    assert fs.isdir(targets[0]) and fs.cat(targets[1]) == b"new"
 
 
 def test_rsync_deletes_nothing_after_a_copy_has_failed(fs, top, tmp_path):  # noqa: F811

@@ -3,7 +3,9 @@
 They are not a file system's to override. Each does for other file systems what it did.
 """
 
+import asyncio
 import functools
+import inspect
 import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -94,15 +96,28 @@ def adapt_classes() -> None:
                 if archive.mode == "w":
                     close_after(failure, archive.close)
 
-    async def copy(source: Any, paths: Any, target: Any, *arguments: Any, on_error: str = "ignore") -> Any:
-        """`fsspec.generic` would pass over a file that it has failed to copy, and its `rsync` go on to delete."""
-        if on_error == "ignore" and (leads_to_grid(source) or leads_to_grid(target)):
-            on_error = "raise"
-        return await plain_copy(source, paths, target, *arguments, on_error=on_error)
-
     FSMap.clear, OpenFile.__enter__, OpenFile.__exit__ = clear, enter, leave
-    plain_copy, fsspec.generic.copy_file_op = fsspec.generic.copy_file_op, copy
+    fsspec.generic.copy_file_op = _raising_failures(fsspec.generic.copy_file_op)
     close_through_compressors()
     adapt_archives()
     adapt_caches()
     adapt_generic()
+
+
+def _raising_failures(plain_copy: Callable[..., Any]) -> Callable[..., Any]:
+    """`fsspec.generic` would pass over a file that it has failed to copy, and its `rsync` go on to delete."""
+
+    @functools.wraps(plain_copy)
+    async def copy(*arguments: Any, **options: Any) -> Any:
+        (call := inspect.signature(plain_copy).bind(*arguments, **options)).apply_defaults()
+        source, paths, target = (call.arguments[name] for name in ("fs1", "url1", "fs2"))
+        if call.arguments["on_error"] != "ignore" or not (leads_to_grid(source) or leads_to_grid(target)):
+            return await plain_copy(*arguments, **options)
+        outcomes = await plain_copy(**call.arguments | {"on_error": "return"})
+        for path, outcome in zip(paths, outcomes, strict=False):
+            # A directory is made, and then fails as its scratch copy is removed.
+            if isinstance(outcome, Exception) and not await asyncio.to_thread(source.isdir, path):
+                raise outcome
+        return None
+
+    return copy

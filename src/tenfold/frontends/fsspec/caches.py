@@ -133,11 +133,25 @@ def adapt_caches() -> None:
         plain_exit_all(openers, *raised)
 
     def complete(transaction: WriteCachedTransaction, commit: bool = True) -> None:
-        """`simplecache::` would go on showing what was never sent."""
-        for file in filter(is_cached_replacement, () if commit else transaction.files):
-            with suppress(FileNotFoundError):
-                file.discard()
-        plain_complete(transaction, commit)
+        """`simplecache::` would go on showing what was never sent, and after a failure hold back all later files."""
+        if not leads_to_grid(transaction.fs):
+            plain_complete(transaction, commit)
+            return
+        if not commit:
+            for file in transaction.files:
+                with suppress(FileNotFoundError):
+                    file.discard()
+        try:
+            plain_complete(transaction, commit)
+        except BaseException:
+            complete(transaction, commit=False)
+            raise
+
+    def cat_file(cache: CachingFileSystem, *arguments: Any, **options: Any) -> Any:
+        """`blockcache::` keeps nothing for a later call, so a whole block would be fetched in vain."""
+        if type(cache) is CachingFileSystem and leads_to_grid(cache):
+            return cache.fs.cat_file(*arguments, **options)
+        return plain_cat(cache, *arguments, **options)
 
     def pipe_file(cache: SimpleCacheFileSystem, path: str, value: Any = None, **options: Any) -> None:
         """`simplecache::` would pass over the mode."""
@@ -158,6 +172,7 @@ def adapt_caches() -> None:
     OpenFiles.__enter__, OpenFiles.__exit__, CachingFileSystem.get = enter_all, leave_all, get
     plain_complete, WriteCachedTransaction.complete = WriteCachedTransaction.complete, complete
     plain_pipe, SimpleCacheFileSystem.pipe_file = SimpleCacheFileSystem.pipe_file, pipe_file
+    plain_cat, CachingFileSystem.cat_file = CachingFileSystem.cat_file, cat_file
     CachingFileSystem._open = _reading_one_version(CachingFileSystem._open)
     for kind in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
         kind._open = _keeping_modes(kind._open)
@@ -171,6 +186,8 @@ def _reading_one_version(plain_open: Callable[..., Any]) -> Callable[..., Any]:
         if "r" not in mode or not leads_to_grid(cache):
             return plain_open(cache, path, mode, *arguments, **options)
         _check_not_in_transaction(cache, mode)
+        if cache.compression:
+            raise BadInputError("blockcache:: takes no compression; give it to open")
         return cache.fs.open(cache._strip_protocol(path), mode, *arguments, **options | {"cache_type": "blockcache"})
 
     return open_file
