@@ -8,4 +8,8 @@ Found by an independent tester of the mount, with no fault: `flock` failed with 
 
 **Wrong guesses.** Having the rename wait for a lock that is being taken changed nothing. Nor did having the open wait for a rename that is under way: it does so already.
 
+**Still open.** The kernel repeats an open only once, so the second is trusted. If yet another rename is under way then, the program gets a file that is about to be deleted, and its `close` fails with ESTALE.
+Another tester saw that in 80 of 763 appends beside five renames in a row, as often as before the fix. A trace showed 67 of 69 to be repeated opens.
+Waiting for the rename leaves the same file to open. Dropping the append in silence, as a local disk does, would hide it. It has an expected failure.
+
 **Test.** `tests/mount/test_open_files.py`: `test_an_open_that_comes_just_after_its_file_has_gone_is_sent_back`. Its case of a removal fails without the fix.

@@ -85,6 +85,26 @@ def test_an_open_that_comes_just_after_its_file_has_gone_is_sent_back(grid, root
         grid.thread.run(go_and_open)
 
 
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel repeats an open only once, so the second is trusted")
+def test_a_repeated_open_that_overtakes_a_removal_can_be_written_to(grid, root, monkeypatch):
+    async def open_and_go():
+        nodes = Nodes(grid.twin, await root.twin.cap())
+        names = Names(nodes, files := Files(nodes, Pages(None)))
+        try:
+            handle = await files.open(await nodes.look_up(nodes.root, "log", 1), os.O_WRONLY, None)
+            with monkeypatch.context() as earlier:  # The removal asked before the file was opened.
+                earlier.setattr(files.opened, "is_open", lambda _: False)
+                await names.remove(nodes.root, "log", 1, final=True)
+            await grid.twin.chores.finished()
+            await files.change(handle, None, memoryview(b"more"))
+            await files.save(handle)
+        finally:
+            await nodes.close()
+
+    (root / "log").create(b"old")
+    grid.thread.run(open_and_go)
+
+
 @pytest.fixture
 def go_during_save(grid, root, monkeypatch):
     """Has `log` removed or replaced during a save, which waits for that if it `is_long`. Gives the files left."""
