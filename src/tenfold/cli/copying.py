@@ -286,7 +286,11 @@ class Copy:
             )
             if replaces and self._unread[replaces]:
                 raise PathError(_IN_THE_WAY)
-            await (job.target.make_symlink(item) if item.kind is Kind.SYMLINK else job.target.finish(item))
+            if item.kind is not Kind.SYMLINK:
+                return await job.target.finish(item)
+            if await job.target.is_file_behind(job.source, item):
+                raise PathError("a symlink cannot replace the file that it leads to")
+            await job.target.make_symlink(item)
 
     def _count(self, size: int) -> Progress:
         self._total_bytes += size

@@ -21,7 +21,7 @@ from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import NotFoundError
+from tenfold.errors import BadInputError, NotFoundError
 from tenfold.format.caps import Cap
 from tenfold.frontends.links import content_index
 from tenfold.frontends.local import open_output, pour
@@ -30,6 +30,7 @@ from tenfold.frontends.replaced import by_name, info_of
 
 T = TypeVar("T")
 
+_MOST_SYMLINKS = 40
 _KINDS = {file_type: kind for kind, file_type in FILE_TYPES.items()}
 
 
@@ -125,6 +126,11 @@ class LocalEnd:
         await source.with_file(fetch)
         if os.path.isfile(self.label):
             await self.finish(item)
+
+    async def is_file_behind(self, source: "End", item: Item) -> bool:
+        """Whether this is the file that a symlink would lead to from here."""
+        behind = os.path.realpath(os.path.join(os.path.dirname(self.label), item.target))
+        return os.path.isfile(self.label) and not os.path.islink(self.label) and behind == os.path.realpath(self.label)
 
     async def make_symlink(self, item: Item) -> None:
         with suppress(FileNotFoundError):
@@ -308,7 +314,18 @@ class GridEnd:
         digest = await source.digest(item)
         return Upload(self.name, source.opened, item.mode, item.mtime_ns, digest, progress, keep_cap=self._was_free)
 
+    async def is_file_behind(self, source: "End", item: Item) -> bool:
+        """Whether this is the file that a symlink leads to, from where that is or from here."""
+        if not (self._entry and self._entry.kind is Kind.FILE):
+            return False
+        starts = [end._whole_path.parent for end in (source, self) if isinstance(end, GridEnd)]
+        slot = (await self._above()).cap.index, fold(self.name)
+        return slot in [await _slot_behind(start, item.target) for start in starts]
+
     async def make_symlink(self, item: Item) -> None:
+        if self._entry and self._entry.kind is Kind.FILE:  # The symlink may yet lead to it, by way of a mount.
+            with suppress(NoSuchEntryError):
+                await (await self._above()).remove(self.name, seen=self._entry, wait=True)
         if not (self._entry and (self._entry.target, self._entry.mtime_ns) == (item.target, item.mtime_ns)):
             await (await self._above()).symlink(self.name, item.target, mtime_ns=item.mtime_ns, replace=True)
 
@@ -350,6 +367,25 @@ class GridEnd:
 
 
 End = LocalEnd | GridEnd
+
+
+async def _slot_behind(place: GridPath, target: str) -> object:
+    """The `slot` to which a symlink in this directory leads on a mount. None if it leads nowhere under the root."""
+    with suppress(BadInputError, NotFoundError):
+        for _ in range(_MOST_SYMLINKS):
+            if target.startswith("/"):
+                break
+            names = target.split("/")
+            for at, name in enumerate(names):
+                place /= name
+                trail = await place.trail()
+                if trail[-1].kind is Kind.SYMLINK:
+                    place, target = place.parent, "/".join([trail[-1].target, *names[at + 1 :]])
+                    break
+            else:
+                holder = trail[-2].cap if place.names else None
+                return holder and (holder.index, fold(place.name))
+    return None
 
 
 @cache
