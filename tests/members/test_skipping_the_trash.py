@@ -206,3 +206,20 @@ async def test_two_names_that_are_removed_for_good_at_once_cause_no_warning(seed
     cap = await home.cap("f")
     await asyncio.gather(home.do("final f"), home.do("final d/f"))
     assert (await home.shown(cap), caplog.messages) == (None, [])
+
+
+async def test_a_name_goes_to_the_trash_though_a_colleague_has_linked_its_file():
+    home = await Household.make("mkdir team", "mkdir sams", "put team/f text")
+    await home.do("ln team/f sams/f", member="sam")
+    await home.do("rm team/f")
+    assert await home.trash() == ["team/f"]
+    await home.do("final sams/f", member="sam")
+    await home.do("restore team/f")
+    assert await home.files() == {"team/f": "text"}
+
+
+@pytest.mark.parametrize("name", ["f", "g"])
+async def test_a_colleague_who_links_and_unlinks_leaves_no_name_there(name):
+    home = await Household.make("put f text")
+    await home.do("ln f g", f"rm {name}", member="sam")
+    assert await home.trash() == []
