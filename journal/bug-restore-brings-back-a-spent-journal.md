@@ -8,6 +8,8 @@ Found by an independent tester of the clients, with no fault. After `rm -r` and 
 
 **The option that lost** was to tell at the restore, by the times of the removals. A journal that ended with the last commit looks like one that `rm` took just before its database, and the two need opposite answers.
 
+**A synced folder's undo** of a slow emptying does not have the bug. It makes directories anew, and takes from the trash only the files that the folder itself deleted, by their identity. `tests/sync/test_undoing.py` shows it in `test_a_journal_that_went_to_the_trash_in_another_way_is_not_brought_back`.
+
 **Limit.** A mount of 0.4.0 still puts spent logs into the trash.
 
 **Tests.** `tests/mount/test_trash.py`: `test_a_log_that_its_database_has_done_with_is_not_restored_beside_it`, which fails without the fix, and `test_one_that_anyone_else_removes_goes_to_the_trash`.

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import sqlite3
+import subprocess
 from contextlib import closing
 
 import duckdb
@@ -69,6 +70,34 @@ def test_one_that_anyone_else_removes_goes_to_the_trash(root, here):
         database.execute("begin exclusive").execute("insert into t values (1)")
         sh("touch -d 2001-01-01 db-journal; rm db-journal", here.path)
         assert [one.path for one in root.trash()] == ["travel-journal", "db-journal"]
+
+
+@pytest.mark.parametrize("command", ["echo text > new", "mkdir new", "ln -s b new", 'ln "$F" new', 'mv "$F" new'])
+def test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash(root, here, command):
+    make_tree(root)
+    (root / "f").create(b"text")
+    folder = os.open(here / "tree/sub", os.O_RDONLY)
+
+    def succeeds():
+        options = {"cwd": f"/proc/self/fd/{folder}", "pass_fds": [folder], "env": {**os.environ, "F": str(here / "f")}}
+        return not subprocess.run(command, shell=True, check=False, **options).returncode
+
+    try:
+        (root / "tree").remove(recursive=True)
+        assert not succeeds()
+        (root / "tree").restore()
+        assert [entry.name for entry in (root / "tree/sub").entries()] == ["b"]
+        assert succeeds()
+    finally:
+        os.close(folder)
+
+
+@pytest.mark.xfail(strict=True, reason="a directory with two names is a symlink under both, so that rm -r stays out")
+def test_a_tree_that_is_moved_off_the_mount_includes_a_directory_with_another_name(root, here, tmp_path):
+    make_tree(root)
+    (root / "other").link(root / "tree/sub")
+    sh(f"mv tree '{tmp_path}'", here.path)
+    assert (tmp_path / "tree/sub/b").exists()
 
 
 def test_a_file_can_be_written_in_the_room_of_one_that_was_just_removed(shared_grid, start_mount):

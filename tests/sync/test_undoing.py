@@ -504,3 +504,17 @@ def test_a_log_that_was_once_empty_can_be_emptied_to_make_room(member_with_quota
         (top / "log").write_bytes(content)
         code = member_with_quota("sync", "work:", top, "--once", code=None).returncode
     assert code == 0
+
+
+def test_a_journal_that_went_to_the_trash_in_another_way_is_not_brought_back(a, root, on_grid):
+    a.write(FILES)
+    a.once()
+    (root / "d/y-journal").create(bytes.fromhex("d9d505f920a163d7"), mtime_ns=1)
+    a.once()
+    (root / "d/y-journal").remove()
+    for command in "rm -r d", "rm z", "rm last":
+        a.once()
+        a.shell(command)
+    a.once()
+    assert a.files() == on_grid() == FILES
+    assert "d/y-journal" in trashed(root)

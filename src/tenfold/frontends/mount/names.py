@@ -11,8 +11,10 @@ from tenfold.client.directory.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.walking import Item, Place, items_at
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import NotFoundError
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.mount.clock import NEVER
 from tenfold.frontends.mount.errors import os_error
@@ -32,6 +34,7 @@ class Names:
 
     async def create(self, parent: Node, name: str, mode: int, *, exclusive: bool) -> tuple[Node, bool]:
         """Also says whether the file is new. Another device may have made one since the kernel looked."""
+        await self._refuse_if_removed(parent)
         while True:
             try:
                 async with self._changing((parent, name)):
@@ -46,17 +49,20 @@ class Names:
                 return found, False
 
     async def make_empty(self, parent: Node, name: str, kind: Kind, mode: int) -> Node:
+        await self._refuse_if_removed(parent)
         async with self._changing((parent, name)):
             directory = self._nodes.directory(parent)
             return self._added(parent, await directory.make(directory.new_entry(name, kind, mode)))
 
     async def symlink(self, parent: Node, name: str, target: str) -> Node:
+        await self._refuse_if_removed(parent)
         async with self._changing((parent, name)):
             return self._nodes.attach(parent, await self._nodes.directory(parent).symlink(name, target))
 
     async def link(self, source: Node, parent: Node, name: str) -> Node:
         if not source.parent or source.removed:
             raise os_error(errno.ENOENT)
+        await self._refuse_if_removed(parent)
         await self._files.save_all_of(source)
         async with self._changing((source.parent, source.key), (parent, name)):
             home = self._nodes.directory(source.parent)
@@ -98,6 +104,8 @@ class Names:
         node, old = parent.children.get(fold(name)), new_parent.children.get(fold(new_name))
         if old and old.entry.name != new_name:
             raise os_error(errno.EEXIST)  # The two names differ only in their Unicode form, and one would be lost.
+        if new_parent is not parent:
+            await self._refuse_if_removed(new_parent)
         if node:
             await self._files.save_all_of(node)
             if node.incomplete and replace and old:
@@ -201,6 +209,24 @@ class Names:
         return found if found.entry.names_same(node.entry) else None
 
     # ---- Internals ----
+
+    async def _refuse_if_removed(self, folder: Node) -> None:
+        """A program may still work in a tree that is in the trash. What it put there would expire unseen.
+
+        The lookup of the new name has just found out which directories no longer have their names.
+        """
+        for above in folder.upwards():
+            if (parent := above.parent) and isinstance(parent.cap, WriteCap) and not above.attached:
+                for item in await self._items_in(parent.cap):
+                    is_removed = item.label and item.entry.counted and item.entry.cap == above.entry.cap
+                    if is_removed and not await self._nodes.directory(parent).has_other_names(item.entry):
+                        raise os_error(errno.ESTALE)  # The kernel then tries what has the path now.
+
+    async def _items_in(self, directory: WriteCap) -> list[Item]:
+        """A directory that was only moved stays usable while the trash beside its old name cannot be read."""
+        with contextlib.suppress(TenfoldError):
+            return await items_at(self._nodes.grid, Place.of(directory))
+        return []
 
     def _added(self, parent: Node, entry: Entry) -> Node:
         node = self._nodes.attach(parent, entry)

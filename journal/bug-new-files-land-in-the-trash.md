@@ -1,0 +1,13 @@
+# New files landed in a working directory that was in the trash
+
+Found as a lead by an independent tester of the clients. After `tenfold rm -r home:w`, a shell in `w` on a mount could still make files there, or move them there. They would have expired with the tree.
+
+**Cause.** To a mount, a tree that is removed whole looks like one that was moved, in which programs must be able to go on.
+
+**Fix.** Before it adds a name under a directory that has lost its own, the mount looks for that directory in the trash beside its old name. If it is there, and has no other name, the call fails with `ESTALE`.
+
+**Cost.** In a working directory that another device has moved, each new name takes a listing of the former parent and of its trash.
+
+**Limits.** A tree that was first moved to another directory and removed there is not noticed, nor is the mount's own top. Saves to files that exist still reach them in the trash.
+
+**Test.** `tests/mount/test_trash.py`, `test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash`, which fails without the fix.
