@@ -8,6 +8,6 @@ Found as a lead by an independent tester of the clients. Bob linked Ann's file f
 
 **Cost.** One more read for each removal of a hard link. The kept name counts as any in the trash: while it is there, the other name cannot be unshared alone, and its cap does not follow a save by renaming.
 
-**Limit.** The register belongs to whoever first linked the file. If that was the remover, a colleague's later link still makes the name spare, as in [the open bug](bug-restored-tree-lacks-hard-links.md).
+**Limit.** The register belongs to whoever first linked the file. If that was the remover, as with every object that their git has written, a colleague's later link still makes the name spare, as in [the open bug](bug-restored-tree-lacks-hard-links.md).
 
 **Test.** `tests/members/test_skipping_the_trash.py`, `test_a_name_goes_to_the_trash_though_a_colleague_has_linked_its_file`, which fails without the fix.
