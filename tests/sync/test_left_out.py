@@ -1,6 +1,7 @@
 """What a device has left out stays out, and what becomes left out has not been deleted."""
 
 import contextlib
+import errno
 import os
 import random
 import shutil
@@ -11,7 +12,7 @@ import pytest
 from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync.exclusions import ask_to_release
 from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.trees import Local, Remote, Synced
+from tenfold.frontends.sync.trees import Local, Remote, Synced, above, name_of
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 
@@ -305,19 +306,21 @@ def test_in_random_histories_only_a_release_lets_in_what_was_left_out(tmp_path, 
         assert folder.offered() == allowed if whose == "own" else folder.offered() <= allowed
 
 
+LINES = {
+    "*.key": lambda name, is_directory: name.endswith(".key"),
+    "*.pdf": lambda name, is_directory: name.endswith(".pdf"),
+    "a*": lambda name, is_directory: name.startswith("a"),
+    "b*/": lambda name, is_directory: name.startswith("b") and is_directory,
+    "*.key/": lambda name, is_directory: name.endswith(".key") and is_directory,
+}
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_in_random_histories_a_release_lets_in_one_thing_and_ends_only_its_lines(tmp_path, seed):
     """A thing is offered if it was released, or if no line that still held has named it while it was there."""
-    lines = {
-        "*.key": lambda name, is_directory: name.endswith(".key"),
-        "*.pdf": lambda name, is_directory: name.endswith(".pdf"),
-        "a*": lambda name, is_directory: name.startswith("a"),
-        "b*/": lambda name, is_directory: name.startswith("b") and is_directory,
-        "*.key/": lambda name, is_directory: name.endswith(".key") and is_directory,
-    }
 
     def naming(name, is_directory):
-        return {line for line in holding if lines[line](name, is_directory)}
+        return {line for line in holding if LINES[line](name, is_directory)}
 
     rng, folder = random.Random(seed), Scanned(tmp_path, "a colleague's")
     listed, holding, mine, out = [], set(), {}, set()
@@ -325,7 +328,7 @@ def test_in_random_histories_a_release_lets_in_one_thing_and_ends_only_its_lines
         name = f"{rng.choice('abc')}{number}{rng.choice(['.key', '.pdf', '.txt'])}"
         is_directory, luck = rng.random() < 0.4, rng.random()
         if luck < 0.15 or not number:  # A colleague's list, which a pass fetches.
-            listed = rng.sample(sorted(lines), rng.choice([0, 0, 1, 4]))
+            listed = rng.sample(sorted(LINES), rng.choice([0, 0, 1, 4]))
             folder.offered(), (tmp_path / LIST).write_text("\n".join(listed))
             holding |= set(listed)
             out |= {name for name in mine if naming(name, mine[name])}
@@ -345,3 +348,69 @@ def test_in_random_histories_a_release_lets_in_one_thing_and_ends_only_its_lines
         if rng.random() < 0.5:
             folder.restart()
         assert folder.offered() == {name.encode() for name in mine.keys() - out}
+
+
+def ask_as_release_040_does(top, path):
+    """It gives no kind. The name keeps its place in the order, which 0.4.0 leaves to chance."""
+    request = ask_to_release(top, path)
+    request.rename(request.with_name(request.name.removesuffix("-file")))
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_in_random_trees_releases_take_turns_and_end_no_line_over_what_is_unseen(tmp_path, monkeypatch, seed):
+    """The same rule, with several releases before a pass, requests of 0.4.0, and directories that cannot be read."""
+    rng, folder = random.Random(seed), Scanned(tmp_path, "a colleague's")
+    holding, mine, out, asked, unreadable = set(LINES), {}, set(), [], set()
+
+    def refusing(call, directory_of):
+        def refuse(place, **options):
+            if directory_of(str(place)).removeprefix(f"{tmp_path}/") in unreadable:
+                raise PermissionError(errno.EACCES, "Permission denied")
+            return call(place, **options)
+
+        return refuse
+
+    def naming(path, is_directory):
+        return {line for line in holding if LINES[line](name_of(path), is_directory)}
+
+    def is_reached(path):
+        return (out | unreadable).isdisjoint(above(path))
+
+    def look():
+        for path, is_directory in [one for one in asked if not naming(*one)]:
+            asked.remove((path, is_directory)), out.discard(path)
+        for path in sorted(mine):
+            if is_reached(path) and naming(path, mine[path]):
+                out.add(path)
+
+    def make(name, is_directory):
+        path = rng.choice(["", *(f"{at}/" for at in mine if mine[at])]) + name
+        (tmp_path / path).mkdir() if is_directory else (tmp_path / path).write_text(path)
+        mine[path] = is_directory
+        if is_directory:  # So that it matters whether it can be read.
+            (tmp_path / path / "inside").write_text(f"{path}/inside")
+            mine[f"{path}/inside"] = False
+
+    call, directory_of = rng.choice([("listdir", str), ("lstat", os.path.dirname)])  # Modes 000 and 444.
+    monkeypatch.setattr(os, call, refusing(getattr(os, call), directory_of))
+    (tmp_path / LIST).write_text("\n".join(LINES))
+    folder.offered(), (tmp_path / LIST).write_text("")
+    for turn in range(6):
+        unreadable.clear()
+        for number in range(10):
+            make(f"{rng.choice('abcc')}{turn}{number}{rng.choice(['.key', '.pdf', '.txt'])}", rng.random() < 0.4)
+        for path in rng.sample(sorted(out), min(len(out), rng.randrange(4))):
+            if rng.random() < 0.3:
+                ask_as_release_040_does(tmp_path, path)
+            else:
+                ask_to_release(tmp_path, path, is_directory=mine[path])
+            asked.append((path, mine[path]))
+        if rng.random() < 0.3:
+            unreadable.add(rng.choice([path for path in mine if mine[path]] or ["absent"]))
+        look()
+        while asked and not any(is_reached(path) for path in unreadable & mine.keys() - out):
+            holding -= naming(*max(asked, key=lambda one: one[1]))
+            look()
+        if rng.random() < 0.5:
+            folder.restart()
+        assert folder.offered() == {path.encode() for path in mine.keys() - out if not mine[path] and is_reached(path)}

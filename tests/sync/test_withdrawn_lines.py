@@ -1,13 +1,15 @@
 """A line that someone else takes out of the list still holds on this device, until the member ends it."""
 
+import json
 import shutil
 
 import pytest
 
 from tenfold.frontends.sync.planner import Do
+from tenfold.frontends.sync.status import PUT_OFF
 from tests.live_grid import tenfold as run
 from tests.sync.test_copies import die, restore
-from tests.sync.test_left_out import LIST, SECRET
+from tests.sync.test_left_out import LIST, SECRET, ask_as_release_040_does
 from tests.sync.test_races import planned
 
 
@@ -134,6 +136,40 @@ def test_a_release_sends_no_other_file_that_no_pass_has_seen_yet(a, root, on_gri
     run("sync", "--release", a / released)
     a.once()
     assert on_grid().keys() == {LIST, "x", "theirs.key", released} and "theirs.key" in a.files()
+
+
+def test_nor_one_in_a_directory_that_is_released_with_it(a, root, on_grid):
+    a.write({"private/notes": b"notes", "private/bank.key": SECRET}), a.once()
+    (root / LIST).put(b""), (root / "theirs.key").create(b"theirs")
+    a.once()
+    run("sync", "--release", a / "theirs.key", a / "private")
+    a.once()
+    assert on_grid().keys() == {LIST, "x", "theirs.key", "private/notes"} and "theirs.key" in a.files()
+
+
+def test_a_line_does_not_end_while_the_list_holds_back_new_directories(a, root, on_grid):
+    (root / LIST).put(b""), (root / "theirs.key").create(b"theirs")
+    a.once()
+    a.write({"d/bank.key": SECRET}), a.shell(f"ln -sf x {LIST}")
+    run("sync", "--release", a / "theirs.key")
+    assert PUT_OFF in a.once(code=1)
+    (a / LIST).unlink()
+    assert PUT_OFF not in a.once()
+    assert SECRET not in on_grid().values() and "theirs.key" in a.files()
+
+
+def test_a_directory_is_released_as_one_with_the_status_and_the_request_of_release_040(a, root, on_grid):
+    a.write({LIST: b"*\n!*/\n!x\none/\ntwo/\n", "one/x": b"1", "two/x": b"2"}), a.once()
+    (root / LIST).put(b"*\n!*/\n!x\n"), a.once()
+    status = json.loads((file := a / ".tenfold-sync/status.json").read_bytes())
+    del status["kept_directories"]
+    file.write_text(json.dumps(status))
+    run("sync", "--release", a / "one")
+    (root / LIST).put(b""), a.once()
+    ask_as_release_040_does(a.top, "two"), a.once()
+    a.write({"id.key": SECRET})
+    a.once()
+    assert on_grid().keys() == {LIST, "x", "one/x", "two/x"}
 
 
 def test_the_conflict_copy_of_a_file_that_the_member_has_taken_in_is_sent(a, root, on_grid):

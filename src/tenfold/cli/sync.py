@@ -95,7 +95,7 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
 
 def _release(places: list[Path]) -> None:
     """All of them or none. It waits for a running folder, which keeps out what is made before it has ended a line."""
-    releases = [_releasable(place) for place in places]
+    releases = sorted(map(_releasable, places), key=lambda one: not one[2])  # Directories first, as the folder does.
     requests = {ask_to_release(top, path, is_directory=is_directory): top for top, path, is_directory in releases}
     running = {top for top in set(requests.values()) if read_status(top).running}
     deadline = system.now() + RELEASE_S
@@ -112,7 +112,7 @@ def _releasable(given: Path) -> tuple[Path, str, bool]:
     path, rules = fold(place.relative_to(top).as_posix()), Rules(read_lists(top))
     status, is_directory = read_status(top), place.is_dir() and not place.is_symlink()
     if path in (kept := status.kept_out):
-        is_directory = path in status.kept_directories
+        is_directory = path in (status.kept_directories or ())
     if not (os.path.lexists(place) or path in kept):
         raise BadInputError(f"{given} does not exist")
     for at in filter(None, (path, *above(path))):

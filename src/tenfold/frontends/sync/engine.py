@@ -69,7 +69,7 @@ class Engine:
         self._written: set[str] = set()
         """Those of the dirty paths that the watcher has named, on a disk whose stamps may hide a write."""
         self._woken = asyncio.Event()
-        self._status = Status(files=-1)
+        self._status = Status(files=-1, kept_directories=[])
         self._began_s, self._planning_since = time.time(), -math.inf
         self._unrecorded = self._unshown = ""
         """Why the last pass could not be recorded, or its status be written."""

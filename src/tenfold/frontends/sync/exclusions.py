@@ -16,8 +16,9 @@ The lines that others have taken out still hold, on both sides (`withdrawn.py`).
 """
 
 import os
+import stat
 import time
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
@@ -51,7 +52,9 @@ MOST_GONE = 10_000
 So are as many identities whose paths have been taken by others.
 """
 PRIVATE = "it is the folder of a device, which has its keys"
-_FILE, _RELEASES, _OF_DIRECTORY = "left-out", "release-*", "-directory"
+_FILE, _RELEASES = "left-out", "release-*"
+_ENDINGS = {"directory": True, "file": False}
+"""Of a request's name, with whether it is for a directory."""
 
 
 class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -83,11 +86,30 @@ class Spare(NamedTuple):
     is_needed: bool
 
 
+class _Request(NamedTuple):
+    file: Path
+    path: str
+    is_directory: bool | None
+    """If that is not known, it ends no line."""
+
+
 def ask_to_release(top: Path, path: str, *, is_directory: bool = False) -> Path:
     """Returns a file that lasts until the process that syncs the folder has taken this up, now or when it starts."""
-    request = top / OWN_FOLDER / _RELEASES.replace("*", os.urandom(8).hex() + _OF_DIRECTORY * is_directory)
-    _write(request, os.fsencode(path))
+    name = f"{time.time_ns()}-{os.urandom(8).hex()}-{'directory' if is_directory else 'file'}"
+    _write(request := top / OWN_FOLDER / _RELEASES.replace("*", name), os.fsencode(path))
     return request
+
+
+def _read_requests(top: Path) -> list[_Request]:
+    """Directories first, and otherwise as they were made."""
+    requests = []
+    for file in sorted((top / OWN_FOLDER).glob(_RELEASES)):
+        path = os.fsdecode(file.read_bytes())
+        if (is_directory := _ENDINGS.get(file.name.rpartition("-")[2])) is None:  # Release 0.4.0 wrote it.
+            with suppress(OSError):
+                is_directory = stat.S_ISDIR(os.lstat(top / path).st_mode)
+        requests.append(_Request(file, path, is_directory))
+    return sorted(requests, key=lambda one: not one.is_directory)
 
 
 def _write(file: Path, data: bytes) -> None:
@@ -101,10 +123,15 @@ def _write(file: Path, data: bytes) -> None:
 
 
 class Exclusions:
-    """A scan calls `begin`, then `judge` for each thing, directories before what they hold, and then `end`."""
+    """A scan calls `begin`, then `judge` for each thing, directories before what they hold, and then `end`.
 
-    def __init__(self, top: Path, synced: Mapping[str, Synced], spare: Spare | None = None) -> None:
-        self._spare = spare
+    `has_unseen` tells whether the scans have failed to judge something.
+    """
+
+    def __init__(
+        self, top: Path, synced: Mapping[str, Synced], has_unseen: Callable[[], bool], spare: Spare | None = None
+    ) -> None:
+        self._spare, self._has_unseen = spare, has_unseen
         self._top, self._file, self._synced = top, top / OWN_FOLDER / _FILE, synced
         try:
             stored = msgspec.msgpack.decode(self._file.read_bytes(), type=_Stored)
@@ -140,8 +167,10 @@ class Exclusions:
         self._elsewhere: set[str] = set()
         """The paths whose things this scan has found under another."""
         self._released: set[str] = set()
-        self._begun: dict[Path, str] = {}
-        """Requests, with their paths, whose withdrawn lines end once this scan has noted all else that they name."""
+        self._begun: list[_Request] = []
+        """Those whose withdrawn lines end once this scan has noted all else that they name."""
+        self.put_off: set[Path] = set()
+        """The requests that would end a line while something is unseen. Each scan tries them again."""
         self._requests: list[Path] = []
         """Those that are done, but for `save`."""
         self.hideouts = stored.hideouts if stored else {}
@@ -158,7 +187,8 @@ class Exclusions:
         return _Stored()
 
     def requests(self) -> list[Path]:
-        return list(self._file.parent.glob(_RELEASES))
+        """Those that call for a scan."""
+        return [file for file in self._file.parent.glob(_RELEASES) if file not in self.put_off]
 
     def rule_that_keeps(self, path: str, is_directory: bool) -> str:
         """The rule that once left it out, if it stays out though no list says so."""
@@ -170,15 +200,25 @@ class Exclusions:
         """Returns whether the lists have changed, or something was released, so that all must be looked at again."""
         self._likeness = self._likeness or self._likeness_if_needed()
         has_changed = self._read_lists()
-        for request, path in (due := self._begun).items():
-            self._withdrawn.release(path, request.name.endswith(_OF_DIRECTORY))
-            self._requests.append(request)
-        self._begun = {one: os.fsdecode(one.read_bytes()) for one in self.requests() if one not in self._requests}
-        for path in (*due.values(), *self._begun.values()):
-            self._released.add(path)
-            self._note(path, None)
+        asked = [one for one in _read_requests(self._top) if one.file not in self._requests]
+        ending = {one.file for one in asked if self._ends_line(one)}
+        self.put_off = ending if ending and (self.rules.fault or self._has_unseen()) else set()
+        due = [one for one in self._begun if one.file not in self.put_off]
+        for one in due:
+            self._requests.append(one.file)
+            if self._ends_line(one):
+                self._withdrawn.release(one.path, bool(one.is_directory))
+                if one.is_directory:  # No scan has entered it, and the others' lines may name what it holds.
+                    break
+        self._begun = [one for one in asked if one.file not in self.put_off and one.file not in self._requests]
+        for one in (*due, *self._begun):
+            self._released.add(one.path)
+            self._note(one.path, None)
             self._unsaved = self._outdated = True
         return has_changed or bool(due or self._begun)
+
+    def _ends_line(self, request: _Request) -> bool:
+        return request.is_directory is not None and bool(self._withdrawn.rule_for(request.path, request.is_directory))
 
     def _read_lists(self) -> bool:
         if (lists := read_lists(self._top)) == self.rules.lists:
@@ -285,7 +325,7 @@ class Exclusions:
             if one.identity and path not in present:  # Nothing that comes later is to be taken for it.
                 self._note(path, msgspec.structs.replace(one, identity=""))
                 self._strays[one.identity] = one.rule
-        self._likeness, self._has_scanned, self._begun = None, True, {}
+        self._likeness, self._has_scanned, self._begun = None, True, []
         self._former, self._has_former, self._moved, self._elsewhere = None, True, {}, set()
         if self._outdated:
             listed = {path for path, one in self._noted.items() if self.rules.rule_for(path, one.is_directory)}

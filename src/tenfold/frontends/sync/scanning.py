@@ -41,6 +41,7 @@ _TICK_S = 0.02
 """The clock that gives files their times may be this far behind."""
 _JUNCTION = 0xA0000003
 """How Windows marks a directory that leads elsewhere."""
+_UNREADABLE = "it cannot be read"
 _KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: Kind.SYMLINK}
 
 
@@ -63,7 +64,7 @@ class LocalTree:
     ) -> None:
         self.top, self._is_being_written = top, is_being_written
         self.nodes: dict[str, Local] = {}
-        self.exclusions = Exclusions(top, synced, spare)
+        self.exclusions = Exclusions(top, synced, self._has_unseen, spare)
         self.scanned_s = 0.0
         """When the last full scan began."""
         self._watcher = watcher or Watcher(top)
@@ -146,6 +147,11 @@ class LocalTree:
             self.scanned_s = began_s
             self._watcher.scanned_all()
         self.exclusions.save()
+
+    def _has_unseen(self) -> bool:
+        """A file that only could not be opened has been judged, and has an identity."""
+        unread = (node for node in self.nodes.values() if node.skip.startswith(_UNREADABLE))
+        return any(node.kind is Kind.DIRECTORY or not node.identity for node in unread)
 
     def _scan(self, wanted: set[str]) -> None:
         if TOP in wanted:
@@ -291,4 +297,4 @@ class LocalTree:
 
 
 def _unreadable(error: OSError) -> str:
-    return f"it cannot be read: {error.strerror}"
+    return f"{_UNREADABLE}: {error.strerror}"

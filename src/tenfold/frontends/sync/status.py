@@ -22,6 +22,7 @@ from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_withi
 
 CHECKING = "check both sides"
 UNSEEN = "the folder has changed since it was last scanned"
+PUT_OFF = "a release waits until the list and every directory can be read"
 _FILE = "status.json"
 _NO_RULE = "it is a socket, a pipe, a database's side file, or this device's own folder"
 
@@ -39,8 +40,8 @@ class Status(msgspec.Struct):
     kept_out: dict[str, str] = {}
     """What no rule leaves out any more, and stays out until it is released. With the rule that once did."""
     warnings: list[str] = []
-    kept_directories: list[str] = []
-    """Which of the kept out are directories. Some may be on the grid only."""
+    kept_directories: list[str] | None = None
+    """Which of the kept out are directories. Some may be on the grid only. `read_status` fills in a None."""
     time_s: int = 0
     running: bool = False
     state: State = State.BEHIND
@@ -66,6 +67,10 @@ def read_status(top: Path) -> Status:
         status = msgspec.json.decode((top / OWN_FOLDER / _FILE).read_bytes(), type=Status)
     except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
         raise BadInputError(f"{top} has not been synced, or is emptied or not mounted") from None
+    if status.kept_directories is None:  # As release 0.4.0 wrote it, which kept out only what the folder has.
+        status.kept_directories = [
+            path for path in status.kept_out if os.path.isdir(top / path) and not os.path.islink(top / path)
+        ]
     with open(top / OWN_FOLDER / LOCK_FILE, "ab") as lock:
         try:
             system.lock_or_raise(lock.fileno())
@@ -148,7 +153,7 @@ def describe(
         _in_order(problems),
         _in_order({path: rule for path, rule in left_out.items() if path not in kept}),
         _in_order(kept),
-        list(map(printable, rules.warnings)),
+        list(map(printable, rules.warnings)) + [PUT_OFF] * bool(tree.exclusions.put_off),
         sorted(printable(path) for path in kept if out[path] is Kind.DIRECTORY),
         fingerprint=0 if waits or problems else fingerprint.of_scan(local),
     )
