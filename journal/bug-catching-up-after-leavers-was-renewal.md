@@ -20,3 +20,5 @@ In 81 simulated runs, with restarts, power cuts, pauses and slow links during th
 **Why nothing changed.** The word is true for that moment. Hiding it would also hide a renewal that fails, and the case's first bug showed in just that way.
 
 **Tests.** `tests/simulation/test_renewal.py` and `tests/repair/test_leaving.py`.
+
+**Second opinion**, from a developer who wrote neither the case nor this entry: agreed. A rerun had 116 spells, none over 0.3 s and none left open, in up to 15% of readings; the case should count a server as stuck only if it stays so over readings several seconds apart.
