@@ -92,6 +92,15 @@ def test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash(root, 
         os.close(folder)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a directory does not know where its name is")
+def test_nor_to_a_mounts_top(root, shared_grid, start_mount):
+    make_tree(root)
+    mount = start_mount(shared_grid.home, str((root / "tree").cap()))
+    (root / "tree").remove(recursive=True)
+    with pytest.raises(OSError):
+        (mount / "new").write_text("text")
+
+
 @pytest.mark.xfail(strict=True, reason="a directory with two names is a symlink under both, so that rm -r stays out")
 def test_a_tree_that_is_moved_off_the_mount_includes_a_directory_with_another_name(root, here, tmp_path):
     make_tree(root)
