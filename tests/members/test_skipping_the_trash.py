@@ -208,6 +208,7 @@ async def test_two_names_that_are_removed_for_good_at_once_cause_no_warning(seed
     assert (await home.shown(cap), caplog.messages) == (None, [])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the register does not say who can reach a name")
 async def test_a_name_goes_to_the_trash_though_a_colleague_has_linked_its_file():
     home = await Household.make("mkdir team", "mkdir sams", "put team/f text")
     await home.do("ln team/f sams/f", member="sam")

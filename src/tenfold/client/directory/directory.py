@@ -30,7 +30,7 @@ from tenfold.client.directory.moving import InUse, Kept, Moved, Terms, Trail
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.pointers import hand_over, lasting_cap, may_have_strays, with_strays
-from tenfold.client.directory.register import Register, doubt_name, has_other_names
+from tenfold.client.directory.register import doubt_name, has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
 from tenfold.client.directory.rows import Arrival, Rows, removal_time_us
 from tenfold.client.directory.session import new_token
@@ -355,8 +355,6 @@ class Directory(Upkeep):
                 heir, entry, rest, ends = await hand_over(rows, entry, heir, copied=known)
                 await rows.set(heir.name, heir := heir.but(mover=0) if heir.turning else heir)
             if rest and not ends and await self._is_worth_keeping(entry):
-                if entry.register and entry.kind is Kind.FILE and not entry.mover:
-                    await Register(self.session, entry).doubt_if_a_colleagues()
                 await rows.trash(entry if rest is entry else entry.without_caps())
             elif rest:
                 hold = entry.kind is Kind.FILE and in_use(rest)

@@ -29,7 +29,6 @@ from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
-from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
 
 log = logging.getLogger(__name__)
@@ -60,7 +59,7 @@ class Use(enum.Enum):
 class Register:
     def __init__(self, session: Session, entry: Entry) -> None:
         self.file = session.file(WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8))))
-        self._session, self._entry = session, entry
+        self._entry = entry
 
     async def tokens(self) -> list[int]:
         return [token for token in await self._listed() if token >= 0]
@@ -135,19 +134,6 @@ class Register:
 
         with suppress(NotFoundError):
             await self.file.update(doubt)
-
-    async def doubt_if_a_colleagues(self) -> None:
-        """For a name that is going to the trash. Those that a colleague has made may be out of this member's reach."""
-
-        def doubt(raw: bytes) -> bytes:
-            tokens = _decode(raw)
-            if (left := [token for token in tokens if token >= 0 or ~token not in tokens]) == tokens:
-                raise NotFoundError
-            return msgspec.msgpack.encode(left)
-
-        with suppress(NotFoundError, BygoneError, RefusedError, MalformedDirectoryError), preparing():
-            if owner_of((await self.file.own_header()).deed).key != self._session.peers.identity.admission.key:
-                await self.file.update(doubt)
 
     async def confirmed(self) -> set[int]:
         """The tokens of the names that are known to be in use."""
