@@ -18,6 +18,8 @@ A cache now also drops a copy that it has failed to send.
 - Mode `x` removed a stale local copy first. That could be another program's open file, which then sent the wrong bytes.
 - `filecache::` was made to hold its files until its transaction ended. Its records do not know of such a file, so reading it back fetched the old content over it, and that was saved.
 
+The wrapping of compressors did harm too, as a third tester found: at exit a cached file passed for an append, so half of a compressed text was saved after a crash. Both places now ask one function whether a file replaces.
+
 **Still open.** `filecache::` sends each file as it is closed, so a transaction that fails later has saved it. That has an expected failure.
 
 **Tests.** Those of modes in `tests/members/test_fsspec_caching.py`, and those from `test_a_caches_transaction_that_fails_leaves_no_trace` on in `test_fsspec_libraries.py`. They failed without the fix, or with the part that was undone.

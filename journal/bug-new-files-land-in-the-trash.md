@@ -6,8 +6,10 @@ Found as a lead by an independent tester of the clients. After `tenfold rm -r ho
 
 **Fix.** Before it adds a name under a directory that has lost its own, the mount looks for that directory in the trash beside its old name. If it is there, and has no other name, the call fails with `ESTALE`.
 
+**A first fix did harm,** as another tester found. It also judged by former ancestors, so a directory that had been moved or restored out of a removed tree took no new names. Only the lowest directory that has lost its name now counts.
+
 **Cost.** In a working directory that another device has moved, each new name takes a listing of the former parent and of its trash.
 
-**Limits.** A tree that was first moved to another directory and removed there is not noticed, nor is the mount's own top. Saves to files that exist still reach them in the trash.
+**Limits.** A tree that was first moved to another directory and removed there is not noticed, nor is the mount's own top, which has an expected failure. Saves to files that exist still reach them in the trash.
 
 **Test.** `tests/mount/test_trash.py`, `test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash`, which fails without the fix.

@@ -9,3 +9,5 @@
 **Fix:** For a deleted file the name is read again. If it is gone or leads elsewhere, the file is left out, like one that is made after the listing.
 
 **Test:** `tests/simulation/test_checked_trees.py`, `test_a_deleted_file_is_an_error_only_while_it_has_its_name`.
+
+**A first fix did harm,** as another tester found. A directory that was unshared during the walk was passed over with all that is in it, so a lost file went unreported. A directory whose name has a successor now stays an error: `test_a_directory_that_is_unshared_meanwhile_is_not_passed_over`.

@@ -426,6 +426,17 @@ def test_but_not_one_that_fails_or_is_dropped(fs, cached, path):  # noqa: F811
     assert fs.cat(path) == b"old"
 
 
+def test_nor_compressed_text_that_is_open_at_a_crash(fs, path, shared_grid):  # noqa: F811
+    program = """
+import fsspec, sys
+opener = fsspec.open('simplecache::tenfold://' + sys.argv[2], 'wt', compression='gzip', tenfold={'home': sys.argv[1]})
+opener.open().write('half')
+raise KeyError
+"""
+    crash = subprocess.run([sys.executable, "-c", program, shared_grid.home, path], capture_output=True, check=False)
+    assert b"KeyError" in crash.stderr and fs.cat(path) == b"old"
+
+
 def test_a_generic_copy_takes_directories_and_fsspecs_options(fs, top, tmp_path):  # noqa: F811
     (tmp_path / "d").mkdir(), (tmp_path / "f").write_bytes(b"new")
     sources, targets = ([f"{folder}/{name}" for name in "df"] for folder in (tmp_path, top))

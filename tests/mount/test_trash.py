@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import sqlite3
 import subprocess
 from contextlib import closing
@@ -60,6 +61,22 @@ def test_a_log_that_its_database_has_done_with_is_not_restored_beside_it(root, h
         assert database.execute("select * from t").fetchall() == [(1,)]
 
 
+def test_a_live_log_that_its_own_program_removes_with_the_tree_comes_back(root, here):
+    (folder := here / "tree").mkdir()
+    with closing(sqlite3.connect(folder / "db", isolation_level=None)) as database:
+        database.executescript("pragma locking_mode = exclusive; pragma journal_mode = wal; create table t (n)")
+        sh("touch -c -d 2001-01-01 db db-wal", folder)
+        shutil.rmtree(folder)
+        assert sorted(one.path for one in root.trash()) == ["tree", "tree/db", "tree/db-wal"]
+
+
+def test_so_does_a_log_that_the_program_has_not_opened(root, here):
+    with closing(duckdb.connect(str(here / "db"))):
+        (root / "db.wal").create(b"a colleague's")
+        os.remove(here / "db.wal")
+        assert [one.path for one in root.trash()] == ["db.wal"]
+
+
 def test_one_that_anyone_else_removes_goes_to_the_trash(root, here):
     (root / "travel").create(b"no database"), (root / "travel-journal").create(b"my diary")
     with open(here / "travel", "r+b") as locked:
@@ -90,6 +107,22 @@ def test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash(root, 
         assert succeeds()
     finally:
         os.close(folder)
+
+
+@pytest.mark.parametrize("how", ["moved", "restored"])
+def test_one_that_has_left_a_removed_tree_takes_new_names(root, here, how):
+    make_tree(root)
+    folder = os.open(here / "tree/sub", os.O_RDONLY)
+    try:
+        if how == "moved":
+            (root / "tree/sub").rename(root / "sub")
+        (root / "tree").remove(recursive=True)
+        if how == "restored":
+            (root / "tree/sub").restore()
+        os.mkdir("new", dir_fd=folder)
+    finally:
+        os.close(folder)
+    assert (root / ("sub/new" if how == "moved" else "tree/sub/new")).find()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a directory does not know where its name is")

@@ -86,3 +86,21 @@ async def test_a_deleted_file_is_an_error_only_while_it_has_its_name(world, caps
     error = await outcome(device.run(_tree(device.grid, Namespace(cap=str(top.cap), json=True), late)))
     rows = json.loads(capsys.readouterr().out)["files"]
     assert bool(error) == any("error" in row for row in rows) == (change == "deleted by its cap")
+
+
+@simulated(converges=False)
+async def test_a_directory_that_is_unshared_meanwhile_is_not_passed_over(world, capsys):
+    """What is in it may not have been seen."""
+
+    async def late(peers, index):
+        if index == old.index:
+            await path.unshare()
+            await asyncio.sleep(10)
+        return await check(peers, index)
+
+    device = world.device()
+    top = await device.run(device.grid.create(directory=True))
+    await device.run((path := device.grid.path(top.cap) / "sub").mkdir())
+    old = (await device.run(path.entry())).cap
+    assert await outcome(device.run(_tree(device.grid, Namespace(cap=str(top.cap), json=True), late)))
+    assert [row["path"] for row in json.loads(capsys.readouterr().out)["files"] if "error" in row] == ["sub"]

@@ -12,7 +12,7 @@ from tenfold.client.api import health
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.belongings import REMOVED, Part, visit_parts
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
@@ -143,9 +143,10 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
 
 
 async def _has_lost_name(path: GridPath, entry: Entry) -> bool:
+    """A directory that has a successor stays an error, since what is in that has not been seen."""
     with suppress(TenfoldError):
         now = await path.find()
-        return not now or now.cap != entry.cap
+        return not now or (now.cap != entry.cap and now.kind is not Kind.DIRECTORY)
     return False
 
 

@@ -13,7 +13,7 @@ from fsspec.core import OpenFile
 
 from tenfold.frontends.fsspec.archives import Member, finish_late, is_on_grid, wait_for_late_saves
 from tenfold.frontends.fsspec.caches import grid_behind
-from tenfold.frontends.fsspec.writing import Compressing
+from tenfold.frontends.fsspec.writing import Compressing, replaces
 from tenfold.frontends.streams import Replacement
 
 _open_streams: WeakSet[io.BufferedIOBase] = WeakSet()
@@ -87,7 +87,7 @@ def _buffer_of(text: io.TextIOWrapper) -> object:
 
 
 def _saves_in_place(stream: io.BufferedIOBase) -> bool:
-    return not isinstance(stream.stream if isinstance(stream, Compressing) else stream, Replacement)
+    return not replaces(stream.stream if isinstance(stream, Compressing) else stream)
 
 
 def _is_due(archive: Any) -> bool:

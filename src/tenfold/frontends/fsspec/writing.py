@@ -63,6 +63,11 @@ class _Updater(_Flushing, io.BufferedRandom):
         return count
 
 
+def replaces(file: object) -> bool:
+    """Whether closing the file puts a whole new content in the place of the old."""
+    return isinstance(file, Replacement) or is_cached_replacement(file)
+
+
 class Compressing(io.BufferedIOBase):
     """A compressor leaves the file under it open, and so unsaved. This closes both."""
 
@@ -94,7 +99,7 @@ class Compressing(io.BufferedIOBase):
 
     def abandon(self, _: object = None) -> None:
         """As `Replacement`'s. Appends are saved, as they would be to a local file."""
-        if not (isinstance(self.stream, Replacement) or is_cached_replacement(self.stream)):
+        if not replaces(self.stream):
             self.close()
         elif not self.closed:
             with suppress(OSError, ValueError):

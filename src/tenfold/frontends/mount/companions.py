@@ -10,6 +10,7 @@ import contextlib
 from collections.abc import AsyncIterator
 from fcntl import F_WRLCK
 
+from tenfold.client.directory.names import fold
 from tenfold.errors import TenfoldError
 from tenfold.frontends.mount.channel import Channel, process_of
 from tenfold.frontends.mount.handles import Handle, OpenFile
@@ -40,15 +41,31 @@ class Companions:
         """Whether a lock that keeps no writer out covers this file, which must then not even be seen to grow."""
         return any(not handle.node.writable for handle in self._named_in(node.parent, node.entry.name))
 
+    def note_open(self, opened: Handle) -> None:
+        for handle in self._named_in(opened.node.parent, name := opened.node.entry.name):
+            if (ending := name.removeprefix(handle.node.entry.name)) in _LOGS and handle.process == opened.process:
+                handle.logs[ending] = opened.node.cap.index
+
     def is_spent_log(self, caller: int, folder: Node, name: str) -> bool:
-        """Whether a database is removing its own log. If that were restored, it would be played into newer pages."""
-        return any(
-            (lock.kind, lock.flock, lock.last) == (F_WRLCK, 0, _LOGS.get(name.removeprefix(handle.node.entry.name)))
-            and 0 != lock.process == process_of(caller)
-            for handle in self._named_in(folder, name)
-            for lock in handle.shared.ranges.locks
-            if handle.node.parent is folder
-        )
+        """Whether a database is removing its own log. If that were restored, it would be played into newer pages.
+
+        A database that has lost its name may still need its log, which is then being removed along with it.
+        """
+        log = folder.children.get(fold(name))
+        for handle in self._named_in(folder, name):
+            ending, database = name.removeprefix(handle.node.entry.name), handle.node
+            named = folder.children.get(database.key)
+            is_own = log and log.entry.cap and handle.logs.get(ending) == log.entry.cap.index
+            if (
+                is_own
+                and named
+                and named.entry.names_same(database.entry)
+                and 0 != handle.process == process_of(caller)
+            ):
+                held = [(lock.handle, lock.kind, lock.flock, lock.last) for lock in handle.shared.ranges.locks]
+                if (handle.id, F_WRLCK, 0, _LOGS[ending]) in held:
+                    return True
+        return False
 
     @contextlib.asynccontextmanager
     async def looking(self, folder: Node | None, name: str) -> AsyncIterator[None]:

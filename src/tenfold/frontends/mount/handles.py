@@ -80,6 +80,8 @@ class Handle:
     ahead: ReadAhead | None = None
     process: int = 0
     """The one that opened it."""
+    logs: dict[str, bytes] = field(default_factory=dict)
+    """By their names' endings, the indexes of the logs that its process has opened beside it under a lock."""
     appends: bool = False
     """It writes only to the end, and past the kernel's cache, so the file may grow under it."""
     unheard: bool = False

@@ -213,14 +213,15 @@ class Names:
     async def _refuse_if_removed(self, folder: Node) -> None:
         """A program may still work in a tree that is in the trash. What it put there would expire unseen.
 
-        The lookup of the new name has just found out which directories no longer have their names.
+        The lookup of the new name has just found out which directories no longer have their names. Only the lowest
+        counts: it may have left those above it before they were removed.
         """
-        for above in folder.upwards():
-            if (parent := above.parent) and isinstance(parent.cap, WriteCap) and not above.attached:
-                for item in await self._items_in(parent.cap):
-                    is_removed = item.label and item.entry.counted and item.entry.cap == above.entry.cap
-                    if is_removed and not await self._nodes.directory(parent).has_other_names(item.entry):
-                        raise os_error(errno.ESTALE)  # The kernel then tries what has the path now.
+        left = next((above for above in folder.upwards() if not above.attached), None)
+        if left and (parent := left.parent) and isinstance(parent.cap, WriteCap):
+            for item in await self._items_in(parent.cap):
+                is_removed = item.label and item.entry.counted and item.entry.cap == left.entry.cap
+                if is_removed and not await self._nodes.directory(parent).has_other_names(item.entry):
+                    raise os_error(errno.ESTALE)  # The kernel then tries what has the path now.
 
     async def _items_in(self, directory: WriteCap) -> list[Item]:
         """A directory that was only moved stays usable while the trash beside its old name cannot be read."""

@@ -276,6 +276,7 @@ class Operations:
 
     async def _opened(self, handle: Handle, flags: int, caller: int) -> bytes:
         node, handle.process, handle.appends = handle.node, process_of(caller), self._bypasses_cache(flags)
+        self._companions.note_open(handle)
         if handle.other_nodes:
             await self.files.pages.renew(handle.shared.nodes_on(handle.view))
         if flags & os.O_TRUNC:
