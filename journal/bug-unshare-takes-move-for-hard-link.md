@@ -8,6 +8,6 @@
 
 **Fix:** Rows in the tree are [freed anyway](bug-unshare-spares-replaced-file.md). For the files that are left, one walk of the member's trees frees those outside it, and the search then takes the files.
 
-**Not a bug:** A move into the tree that is cut off just before its last save really leaves two names, and says that it may have. `unshare` refuses that file until the name outside is removed.
+**Not a bug:** A move into the tree that is cut off just before its last save really leaves two names, and says that it may have. `unshare` refuses that file until the move is repeated, or the name outside is removed for good.
 
 **Test:** `tests/members/test_unfinished_unsharing.py`, `test_what_a_dead_move_has_left_does_not_pass_for_a_hard_link` and the next.

@@ -196,6 +196,12 @@ async def test_files_that_are_moved_meanwhile_are_not_traced_to_directories_that
 
 
 async def test_if_there_are_too_many_to_trace_they_all_lose_their_caps(monkeypatch):
+    def note_searched(self):
+        gathered.append(self.is_gathering)
+        plain(self)
+
+    gathered, plain = [], latecomers.Latecomers.note_searched
+    monkeypatch.setattr(latecomers.Latecomers, "note_searched", note_searched)
     monkeypatch.setattr(latecomers, "_SPARE_READS", 3)
     monkeypatch.setattr(latecomers, "_READS_PER_FILE", 0)
     for steps in itertools.count(0, 3):
@@ -208,9 +214,10 @@ async def test_if_there_are_too_many_to_trace_they_all_lose_their_caps(monkeypat
                 await home.do(f"put d/a/b/{name} mail", f"mv d/a/b/{name} d/{name}")
             caps = [await home.cap(f"d/{name}") for name in "wxyz"]
             if await home.cap("d/a/b") != deep:
-                return
+                break
         assert not unsharing.error and not any([await home.shown(cap) for cap in (old, *caps)])
         assert await home.files() == {"d/a/b/old": "text"} | {f"d/{name}": "mail" for name in "wxyz"}
+    assert any(gathered)
 
 
 @pytest.mark.parametrize("every", [16, 20])
@@ -224,6 +231,19 @@ async def test_it_ends_though_mail_goes_on_arriving(monkeypatch, every):
             if await unsharing.advance(every):
                 break
     assert not unsharing.error and count < 199 and len(await home.files()) == count + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each folder that it closes starts the searches anew")
+async def test_and_though_whole_folders_do(monkeypatch):
+    monkeypatch.setattr(latecomers, "_SPARE_READS", 3)
+    monkeypatch.setattr(latecomers, "_READS_PER_FILE", 0)
+    home = await Household.make("mkdir d/a", "mkdir d/b")
+    async with home.asleep("unshare d", 0) as unsharing:
+        for count in range(200):
+            await home.do(f"mkdir m{count}", f"put m{count}/f mail", f"mv m{count} d/{'ab'[count % 2]}/m{count}")
+            if await unsharing.advance(16):
+                break
+    assert not unsharing.error and count < 199
 
 
 async def test_a_file_that_moves_on_after_a_search_has_found_it_is_found_again(monkeypatch):
