@@ -9,6 +9,8 @@ Found by independent testers of the clients and of the connector, with no fault.
 | The same in a transaction of `simplecache::` | A transaction does not collect files whose mode has an `r` | It is refused, as it is without a cache |
 | After a failed transaction, `simplecache::` went on showing its file | It does not discard its copies | They are discarded |
 | After a refused transaction of `simplecache::`, no later file was sent | The failure left the cache in its transaction | It is ended |
+| `open_files(..., compression="gzip")` saved plain bytes | A cache opens such files together, past their compressors | They are opened one by one |
+| A transaction of `simplecache::` sent a file that was still open, often empty | It does not check | It is refused, as it is without a cache |
 | `cache.open(path, "wb", compression="gzip")` sent nothing, or in a transaction an empty file | The compressor does not close the cache's file | It is wrapped, as for the grid's own files |
 
 A cache now also drops a copy that it has failed to send.

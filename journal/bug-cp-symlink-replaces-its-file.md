@@ -11,3 +11,5 @@ Found as a lead by an independent tester of the clients. With `s -> f`, `tenfold
 **The option that lost** was to refuse every symlink over a file. Repeated backups of trees in which a file has become a symlink would then fail for good.
 
 **Tests.** `tests/members/test_copying_symlinks.py`. All fail without the fix.
+
+**A first fix did harm,** as another tester found. A symlink that was then refused, as for a target that is not UTF-8, had already sent the file to the trash. It is now checked first: `test_one_that_is_refused_leaves_the_file`.

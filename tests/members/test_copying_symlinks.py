@@ -41,3 +41,11 @@ def test_any_other_file_that_it_replaces_goes_to_the_trash(root, tree, cli, tmp_
         cli("cp", "-r", f"{source}/.", f"{tree}/b")
     assert (root / "b/f").entry().target == target
     assert [(one.path, one.size) for one in root.trash()] == [("b/f", 4)]
+
+
+@pytest.mark.parametrize("target", [b"caf\xe9", b"x" * 2000], ids=["not UTF-8", "long"])
+def test_one_that_is_refused_leaves_the_file(root, tree, fails, tmp_path, target):
+    (source := tmp_path / "source").mkdir()
+    os.symlink(target, os.fsencode(source / "f"))
+    fails(2, "cp", "-r", f"{source}/.", f"{tree}/b")
+    assert (root / "b/f").open().read() == b"text"

@@ -11,6 +11,7 @@ from functools import partial
 import fsspec
 import numpy
 import pytest
+from fsspec.core import OpenFile, OpenFiles
 from fsspec.generic import GenericFileSystem, rsync
 from fsspec.implementations.zip import ZipFileSystem
 
@@ -426,7 +427,20 @@ def test_but_not_one_that_fails_or_is_dropped(fs, cached, path):  # noqa: F811
     assert fs.cat(path) == b"old"
 
 
-def test_nor_compressed_text_that_is_open_at_a_crash(fs, path, shared_grid):  # noqa: F811
+def test_cached_files_with_a_common_block_are_compressed(fs, cached, path):  # noqa: F811
+    with OpenFiles([OpenFile(cached, path, "wb", compression="gzip")], mode="wb", fs=cached) as files:
+        files[0].write(b"new")
+    assert gzip.decompress(fs.cat(path)) == b"new"
+
+
+def test_a_caches_transaction_sends_no_file_that_is_still_open(fs, path):  # noqa: F811
+    cache = fsspec.filesystem("simplecache", fs=fs, skip_instance_cache=True)
+    with pytest.raises(tenfold.BadInputError, match="not closed"), cache.transaction:
+        cache.open(path, "wb").write(b"half")
+    assert fs.cat(path) == b"old"
+
+
+def test_nor_is_compressed_text_saved_that_is_open_at_a_crash(fs, path, shared_grid):  # noqa: F811
     program = """
 import fsspec, sys
 opener = fsspec.open('simplecache::tenfold://' + sys.argv[2], 'wt', compression='gzip', tenfold={'home': sys.argv[1]})

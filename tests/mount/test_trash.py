@@ -43,13 +43,26 @@ def test_journals_and_editors_saves_stay_out_of_the_trash(root, here):
     assert (root / "note").open().read() == b"new"
 
 
-@pytest.mark.parametrize(("mode", "log"), [("delete", "db-journal"), ("wal", "db-wal"), ("duckdb", "db.wal")])
+_UNSYNCED_WAL = "delete; pragma locking_mode = exclusive; pragma journal_mode = wal; pragma synchronous = off"
+"""With no `-shm`, whose unlocking would have the database saved."""
+_UNSYNCED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="until the database is saved it needs its log")
+
+
+@pytest.mark.parametrize(
+    ("mode", "log"),
+    [
+        ("delete", "db-journal"),
+        ("wal", "db-wal"),
+        ("duckdb", "db.wal"),
+        pytest.param(_UNSYNCED_WAL, "db-wal", marks=_UNSYNCED),
+    ],
+)
 def test_a_log_that_its_database_has_done_with_is_not_restored_beside_it(root, here, mode, log):
     (folder := here / "tree").mkdir()
     connect = duckdb.connect if mode == "duckdb" else sqlite3.connect
     with closing(connect(str(folder / "db"))) as database:
         if mode != "duckdb":
-            database.execute(f"pragma journal_mode = {mode}")
+            database.executescript(f"pragma journal_mode = {mode}")
         database.execute("create table t (n int)")
         database.execute("insert into t values (1)")
         os.utime(folder / log, (0, 1))  # As if it had lived long.
@@ -68,6 +81,13 @@ def test_a_live_log_that_its_own_program_removes_with_the_tree_comes_back(root, 
         sh("touch -c -d 2001-01-01 db db-wal", folder)
         shutil.rmtree(folder)
         assert sorted(one.path for one in root.trash()) == ["tree", "tree/db", "tree/db-wal"]
+
+
+def test_so_does_the_log_of_a_database_whose_changes_are_not_saved_yet(root, here):
+    with closing(sqlite3.connect(here / "db", isolation_level=None)) as database:
+        database.executescript(f"pragma journal_mode = {_UNSYNCED_WAL}; create table t (n)")
+        sh("touch -c -d 2001-01-01 db-wal", here.path)
+    assert "db-wal" in [one.path for one in root.trash()]
 
 
 def test_so_does_a_log_that_the_program_has_not_opened(root, here):

@@ -21,6 +21,7 @@ def test_a_checkout_whose_path_is_not_ascii_works_in_the_c_locale(tmp_path):
     (checkout / "src" / "marker.py").touch()
     shutil.copy(ROOT / "Makefile", checkout)
     (checkout / "pyproject.toml").touch()
+    (checkout / "constraints.txt").touch()
     (checkout / "scripts").mkdir()
     subprocess.run([sys.executable, "-m", "venv", "--without-pip", checkout / ".venv"], check=True)
     for name, text in (".venv/bin/pip", PIP), ("scripts/install-system-packages", "#!/bin/sh\n"):

@@ -324,8 +324,11 @@ class GridEnd:
 
     async def make_symlink(self, item: Item) -> None:
         if self._entry and self._entry.kind is Kind.FILE:  # The symlink may yet lead to it, by way of a mount.
+            above = await self._above()
+            # A symlink that no entry can hold is refused while the file is still there.
+            Entry(self.name, Kind.SYMLINK, 0, target=item.target, mtime_ns=item.mtime_ns).pack(above.cap.write_cap())
             with suppress(NoSuchEntryError):
-                await (await self._above()).remove(self.name, seen=self._entry, wait=True)
+                await above.remove(self.name, seen=self._entry, wait=True)
         if not (self._entry and (self._entry.target, self._entry.mtime_ns) == (item.target, item.mtime_ns)):
             await (await self._above()).symlink(self.name, item.target, mtime_ns=item.mtime_ns, replace=True)
 

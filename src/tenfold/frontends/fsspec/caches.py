@@ -114,12 +114,12 @@ def adapt_caches() -> None:
         plain_exit(file, *raised)
 
     def enter_all(openers: OpenFiles) -> Any:
-        """A cache would replace the files in modes `a` and `x`, and send nothing in mode `r+`."""
-        return [opener.__enter__() for opener in openers] if _edit_grid(openers) else plain_enter_all(openers)
+        """A cache would replace the files in modes `a` and `x`, send nothing in mode `r+`, and compress none."""
+        return [opener.__enter__() for opener in openers] if _go_one_by_one(openers) else plain_enter_all(openers)
 
     def leave_all(openers: OpenFiles, *raised: Any) -> None:
         """A cache sends these files before it closes them."""
-        if _edit_grid(openers):
+        if _go_one_by_one(openers):
             with ExitStack() as closing:
                 for opener in openers:
                     closing.callback(opener.__exit__, *raised)
@@ -142,6 +142,8 @@ def adapt_caches() -> None:
                 with suppress(FileNotFoundError):
                     file.discard()
         try:
+            if commit and not all(file.closed for file in transaction.files):
+                raise BadInputError("a file of this transaction was not closed, so none was saved")
             plain_complete(transaction, commit)
         except BaseException:
             complete(transaction, commit=False)
@@ -199,9 +201,9 @@ def _check_not_in_transaction(cache: CachingFileSystem, mode: str) -> None:
         raise BadInputError("a file that is changed in place cannot be part of a transaction")
 
 
-def _edit_grid(openers: OpenFiles) -> bool:
-    mode = set(openers.mode)
-    return leads_to_grid(openers.fs) and bool(mode & {"a", "x"} or {"r", "+"} <= mode)
+def _go_one_by_one(openers: OpenFiles) -> bool:
+    mode, compressed = set(openers.mode), any(opener.compression for opener in openers)
+    return leads_to_grid(openers.fs) and bool(mode & {"a", "x"} or {"r", "+"} <= mode or compressed)
 
 
 class _Appended(LocalTempFile):  # type: ignore[misc]

@@ -49,19 +49,15 @@ class Companions:
     def is_spent_log(self, caller: int, folder: Node, name: str) -> bool:
         """Whether a database is removing its own log. If that were restored, it would be played into newer pages.
 
-        A database that has lost its name may still need its log, which is then being removed along with it.
+        A database may still need its log if it has lost its name, or has changes that are yet to be saved.
         """
         log = folder.children.get(fold(name))
         for handle in self._named_in(folder, name):
             ending, database = name.removeprefix(handle.node.entry.name), handle.node
             named = folder.children.get(database.key)
             is_own = log and log.entry.cap and handle.logs.get(ending) == log.entry.cap.index
-            if (
-                is_own
-                and named
-                and named.entry.names_same(database.entry)
-                and 0 != handle.process == process_of(caller)
-            ):
+            is_whole = named and named.entry.names_same(database.entry) and not handle.view.changed_ns
+            if is_own and is_whole and 0 != handle.process == process_of(caller):
                 held = [(lock.handle, lock.kind, lock.flock, lock.last) for lock in handle.shared.ranges.locks]
                 if (handle.id, F_WRLCK, 0, _LOGS[ending]) in held:
                     return True
