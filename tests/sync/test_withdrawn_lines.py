@@ -1,6 +1,7 @@
 """A line that someone else takes out of the list still holds on this device, until the member ends it."""
 
 import json
+import os
 import shutil
 
 import pytest
@@ -156,6 +157,31 @@ def test_a_line_does_not_end_while_the_list_holds_back_new_directories(a, root, 
     (a / LIST).unlink()
     assert PUT_OFF not in a.once()
     assert SECRET not in on_grid().values() and "theirs.key" in a.files()
+
+
+@pytest.mark.parametrize("name", [os.fsdecode(b"caf\xe9"), "cafe\u0301"], ids=["not UTF-8", "a twin"])
+def test_nor_while_a_directory_is_passed_over_for_its_name(a, root, on_grid, name):
+    (root / LIST).put(b""), (root / "theirs.key").create(b"theirs")
+    a.once()
+    a.write({"caf\xe9/x": b"x", f"{name}/bank.key": SECRET})
+    run("sync", "--release", a / "theirs.key")
+    a.once(code=1)
+    (a / name).rename(a / "mended")
+    a.once()
+    assert SECRET not in on_grid().values() and "theirs.key" in a.files()
+
+
+def test_listing_a_file_again_ends_its_waiting_release(a, root, on_grid):
+    a.write({"mine.key": b"harmless"}), a.once()
+    (root / LIST).put(b""), a.once()
+    (unseen := a / os.fsdecode(b"\xe9")).mkdir()
+    run("sync", "--release", a / "mine.key")
+    assert PUT_OFF in a.once(code=1)
+    a.write({LIST: b"*.key\n", "mine.key": SECRET}), a.once(code=1)
+    (root / LIST).put(b"#"), a.once(code=1)
+    unseen.rmdir()
+    a.once()
+    assert "mine.key" not in on_grid()
 
 
 def test_a_directory_is_released_as_one_with_the_status_and_the_request_of_release_040(a, root, on_grid):

@@ -38,6 +38,7 @@ from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     Local,
     Synced,
+    above,
     birth_of,
     child_of,
     is_within,
@@ -201,6 +202,8 @@ class Exclusions:
         self._likeness = self._likeness or self._likeness_if_needed()
         has_changed = self._read_lists()
         asked = [one for one in _read_requests(self._top) if one.file not in self._requests]
+        self._requests += [one.file for one in asked if one not in self._begun and self._is_listed_again(one)]
+        asked = [one for one in asked if one.file not in self._requests]
         ending = {one.file for one in asked if self._ends_line(one)}
         self.put_off = ending if ending and (self.rules.fault or self._has_unseen()) else set()
         due = [one for one in self._begun if one.file not in self.put_off]
@@ -216,6 +219,13 @@ class Exclusions:
             self._note(one.path, None)
             self._unsaved = self._outdated = True
         return has_changed or bool(due or self._begun)
+
+    def _is_listed_again(self, request: _Request) -> bool:
+        """A listed thing cannot be released, so its member has thought better of a request that was waiting."""
+        if self.rules.fault or request.is_directory is None:
+            return False
+        directories = (self.rules.rule_for(at, True) for at in filter(None, above(request.path)))
+        return bool(self.rules.rule_for(request.path, request.is_directory)) or any(directories)
 
     def _ends_line(self, request: _Request) -> bool:
         return request.is_directory is not None and bool(self._withdrawn.rule_for(request.path, request.is_directory))

@@ -41,7 +41,6 @@ _TICK_S = 0.02
 """The clock that gives files their times may be this far behind."""
 _JUNCTION = 0xA0000003
 """How Windows marks a directory that leads elsewhere."""
-_UNREADABLE = "it cannot be read"
 _KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: Kind.SYMLINK}
 
 
@@ -149,9 +148,9 @@ class LocalTree:
         self.exclusions.save()
 
     def _has_unseen(self) -> bool:
-        """A file that only could not be opened has been judged, and has an identity."""
-        unread = (node for node in self.nodes.values() if node.skip.startswith(_UNREADABLE))
-        return any(node.kind is Kind.DIRECTORY or not node.identity for node in unread)
+        """A file that has a problem has still been judged, if it has an identity."""
+        failed = (node for node in self.nodes.values() if node.skip not in ("", LEFT_OUT, OTHER_DISK))
+        return any(node.kind is Kind.DIRECTORY or not node.identity for node in failed)
 
     def _scan(self, wanted: set[str]) -> None:
         if TOP in wanted:
@@ -297,4 +296,4 @@ class LocalTree:
 
 
 def _unreadable(error: OSError) -> str:
-    return f"{_UNREADABLE}: {error.strerror}"
+    return f"it cannot be read: {error.strerror}"
