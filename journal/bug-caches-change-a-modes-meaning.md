@@ -22,6 +22,8 @@ A cache now also drops a copy that it has failed to send.
 
 The wrapping of compressors did harm too, as a third tester found: at exit a cached file passed for an append, so half of a compressed text was saved after a crash. Both places now ask one function whether a file replaces.
 
+A fourth found that the program's own exit handler could then send the abandoned part. It is now discarded, with a warning, as without a cache.
+
 **Still open.** `filecache::` sends each file as it is closed, so a transaction that fails later has saved it. That has an expected failure.
 
 **Tests.** Those of modes in `tests/members/test_fsspec_caching.py`, and those from `test_a_caches_transaction_that_fails_leaves_no_trace` on in `test_fsspec_libraries.py`. They failed without the fix, or with the part that was undone.

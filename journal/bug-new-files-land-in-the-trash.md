@@ -10,6 +10,7 @@ Found as a lead by an independent tester of the clients. After `tenfold rm -r ho
 
 **Cost.** In a working directory that another device has moved, each new name takes a listing of the former parent and of its trash.
 
-**Limits.** A tree that was first moved to another directory and removed there is not noticed, nor is the mount's own top, which has an expected failure. Saves to files that exist still reach them in the trash.
+**Limits.** A working directory that has a second name is refused too once the tree that it was entered by is removed, until the program enters it anew. That has an expected failure.
+ A tree that was first moved to another directory and removed there is not noticed, nor is the mount's own top, which has an expected failure. Saves to files that exist still reach them in the trash.
 
 **Test.** `tests/mount/test_trash.py`, `test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash`, which fails without the fix.

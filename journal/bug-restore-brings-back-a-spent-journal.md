@@ -8,7 +8,7 @@ Found by an independent tester of the clients, with no fault. After `rm -r` and 
 
 **A first fix did harm,** as another tester found. The process and its lock were not enough: `rmtree` by a program with the database open deleted the live log, and DuckDB's close deleted a colleague's at the same name.
 The database must now still have its name, and the log must be one that this process has opened. With `synchronous=off` the log went before the database was saved, and a full quota then refused that save. So a database with unsaved changes keeps its log in the trash too.
-A program that holds such a lock and removes its live log before its database still loses the log.
+A program that holds such a lock and removes its live log before its database loses the log, which 0.4.0 kept. That has an expected failure. The fix stays, since the old bug needed only `rm -r` and a restore.
 
 **The option that lost** was to tell at the restore, by the times of the removals. A journal that ended with the last commit looks like one that `rm` took just before its database, and the two need opposite answers.
 

@@ -451,6 +451,18 @@ raise KeyError
     assert b"KeyError" in crash.stderr and fs.cat(path) == b"old"
 
 
+def test_or_that_an_exit_handler_closes_after_it_has_been_given_up(fs, path, shared_grid):  # noqa: F811
+    program = """
+import atexit, fsspec, sys
+opener = fsspec.open('simplecache::tenfold://' + sys.argv[2], 'wt', compression='gzip', tenfold={'home': sys.argv[1]})
+opener.open().write('new')
+atexit.register(opener.close)
+opener.fs.fs.open(sys.argv[2]).close()
+"""
+    ended = subprocess.run([sys.executable, "-c", program, shared_grid.home, path], capture_output=True, check=False)
+    assert fs.cat(path) == b"old" and b"not saved" in ended.stderr
+
+
 def test_a_generic_copy_takes_directories_and_fsspecs_options(fs, top, tmp_path):  # noqa: F811
     (tmp_path / "d").mkdir(), (tmp_path / "f").write_bytes(b"new")
     sources, targets = ([f"{folder}/{name}" for name in "df"] for folder in (tmp_path, top))

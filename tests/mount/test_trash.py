@@ -90,6 +90,15 @@ def test_so_does_the_log_of_a_database_whose_changes_are_not_saved_yet(root, her
     assert "db-wal" in [one.path for one in root.trash()]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own checkpoint makes the same calls")
+def test_so_does_a_live_log_that_its_program_removes_first(root, here):
+    with closing(duckdb.connect(str(here / "db"))) as database:
+        database.execute("create table t (n int)")
+        os.utime(here / "db.wal", (0, 1))
+        os.remove(here / "db.wal")
+        assert [one.path for one in root.trash()] == ["db.wal"]
+
+
 def test_so_does_a_log_that_the_program_has_not_opened(root, here):
     with closing(duckdb.connect(str(here / "db"))):
         (root / "db.wal").create(b"a colleague's")
@@ -129,20 +138,27 @@ def test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash(root, 
         os.close(folder)
 
 
-@pytest.mark.parametrize("how", ["moved", "restored"])
+_BY_OLD_PATH = pytest.mark.xfail(
+    strict=True, raises=OSError, reason="the mount goes by the path that it was entered by"
+)
+
+
+@pytest.mark.parametrize("how", ["moved", "restored", pytest.param("linked", marks=_BY_OLD_PATH)])
 def test_one_that_has_left_a_removed_tree_takes_new_names(root, here, how):
     make_tree(root)
     folder = os.open(here / "tree/sub", os.O_RDONLY)
     try:
         if how == "moved":
             (root / "tree/sub").rename(root / "sub")
+        elif how == "linked":
+            (root / "sub").link(root / "tree/sub")
         (root / "tree").remove(recursive=True)
         if how == "restored":
             (root / "tree/sub").restore()
         os.mkdir("new", dir_fd=folder)
     finally:
         os.close(folder)
-    assert (root / ("sub/new" if how == "moved" else "tree/sub/new")).find()
+    assert (root / ("tree/sub/new" if how == "restored" else "sub/new")).find()
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a directory does not know where its name is")

@@ -17,6 +17,7 @@ from tenfold.client.read.snapshot import Stat
 from tenfold.errors import BadInputError, NotFoundError
 
 R = TypeVar("R", bound="Reader")
+NEVER_CLOSED = "a tenfold:// file was never closed, so it was not saved"
 
 
 class Reader(Positioned):
@@ -193,7 +194,7 @@ class Replacement(io.BufferedIOBase):
         if not self.closed and hasattr(self, "_content"):
             self.discard()
             if not self._failure:
-                self._failure = BadInputError("a tenfold:// file was never closed, so it was not saved")
+                self._failure = BadInputError(NEVER_CLOSED)
                 warnings.warn(str(self._failure), RuntimeWarning, stacklevel=1)
 
     __del__ = _dealloc_warn = abandon

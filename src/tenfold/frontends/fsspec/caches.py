@@ -4,6 +4,7 @@ import functools
 import hashlib
 import os
 import sys
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from typing import Any, NamedTuple
@@ -22,7 +23,7 @@ from fsspec.spec import AbstractFileSystem
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import windows_of
 from tenfold.errors import BadInputError
-from tenfold.frontends.streams import close_after, is_new_failure, refuse_to_save
+from tenfold.frontends.streams import NEVER_CLOSED, close_after, is_new_failure, refuse_to_save
 
 
 def layers(system: Any) -> Iterator[Any]:
@@ -78,6 +79,15 @@ def is_cached(file: Any) -> bool:
 
 def is_cached_replacement(file: Any) -> bool:
     return is_cached(file) and file.mode[0] in "wx"
+
+
+def abandon_cached(file: LocalTempFile) -> None:
+    """For one whose compressor has been given up. Closing it later must not send what that had written so far."""
+    if not file.closed:
+        file.closed = True
+        with suppress(FileNotFoundError):
+            file.discard()
+        warnings.warn(NEVER_CLOSED, RuntimeWarning, stacklevel=1)
 
 
 def adapt_caches() -> None:

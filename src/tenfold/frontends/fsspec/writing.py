@@ -11,7 +11,7 @@ from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import Data
 from tenfold.errors import BadInputError
-from tenfold.frontends.fsspec.caches import is_cached_replacement
+from tenfold.frontends.fsspec.caches import abandon_cached, is_cached_replacement
 from tenfold.frontends.streams import Editor, Replacement, close_after
 
 WRITE_BUFFER_BYTES = 64 * 1024
@@ -106,6 +106,8 @@ class Compressing(io.BufferedIOBase):
                 self._compressor.close()
             if isinstance(self.stream, Replacement):
                 self.stream.abandon()
+            else:
+                abandon_cached(self.stream)
             super().close()
 
     __del__ = _dealloc_warn = abandon

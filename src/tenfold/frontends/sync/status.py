@@ -22,7 +22,7 @@ from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_withi
 
 CHECKING = "check both sides"
 UNSEEN = "the folder has changed since it was last scanned"
-PUT_OFF = "a release waits until the list and every directory can be read"
+PUT_OFF = "a release waits until the list and every directory can be read, and no name has a Unicode twin"
 _FILE = "status.json"
 _NO_RULE = "it is a socket, a pipe, a database's side file, or this device's own folder"
 
