@@ -11,4 +11,7 @@ are back, or their volunteers give them up.
 
 A later tester found the same after an upgrade: release 0.4.0 did not log that. A group is now also reported if all ten holders await a disk and none knows of an older file.
 
+That gives a false alarm, as another tester found, if a group lost seven disks, was revived, and later had its other three replaced while nobody removed `progress/substitute*`.
+The alarm names that step, and it ends the alarm. The fix stays, since a false "all is well" is worse. This has an expected failure.
+
 **Test.** `tests/simulation/test_long_substitutions.py`

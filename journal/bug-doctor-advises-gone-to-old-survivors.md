@@ -9,3 +9,5 @@
 **Fix.** It also counts the view's councillors that answer.
 
 **Test.** `tests/operations/test_verdicts.py`: `test_survivors_on_release_0_4_0_need_not_say_that_their_poll_has_failed`.
+
+**Not traced.** Another tester saw the same advice with six of 10 to 12 lost and the survivors on 0.4.0, before and after the fix. With six of 12 lost on this release, `doctor` said that `--gone` is not enough although saves worked.

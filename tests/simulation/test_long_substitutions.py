@@ -124,6 +124,19 @@ async def test_ten_missing_disks_are_reported_although_release_0_4_0_began_the_e
     assert (await losses(world)).blank == (missing == 10)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like ten that went missing under 0.4.0")
+@simulated(converges=False)
+async def test_but_not_seven_whose_files_were_revived_and_three_that_were_replaced_later(world):
+    old, _, _, disks = await saved_meanwhile(world, 7)
+    device = world.device(timeout_s=30)
+    await device.run(device.grid.file(old.cap).revive(b"old"))
+    for server in [server for server in world.servers if server not in disks]:
+        await asyncio.sleep(30)
+        await empty(world, [server])
+    await asyncio.sleep(60)
+    assert not (await losses(world)).blank
+
+
 @pytest.mark.parametrize("missing", [7, 8, 9])
 @simulated(converges=False)
 async def test_an_edit_that_failed_while_disks_were_missing_does_not_block_its_file_afterwards(world, missing):
