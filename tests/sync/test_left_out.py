@@ -414,3 +414,29 @@ def test_in_random_trees_releases_take_turns_and_end_no_line_over_what_is_unseen
         if rng.random() < 0.5:
             folder.restart()
         assert folder.offered() == {path.encode() for path in mine.keys() - out if not mine[path] and is_reached(path)}
+
+
+@pytest.mark.parametrize(
+    ("path", "content"),
+    [("d/bank.key", SECRET), ("bank.key", SECRET * 500), ("bank.key", SECRET)],
+    ids=["far", "large", "alike"],
+)
+def test_deleting_a_synced_file_of_a_withdrawn_line_lets_no_new_one_in(a, root, on_grid, path, content):
+    a.write({"sample.key": b"sample"}), a.once()
+    a.write({LIST: b"*.key\n", "x": b"x"}), a.once()
+    (root / LIST).put(b""), a.once()
+    (a / "sample.key").unlink(), a.write({path: content})
+    a.once(), a.once()
+    assert on_grid() == {LIST: b"", "x": b"x", "sample.key": b"sample"}
+
+
+def test_a_synced_file_of_a_withdrawn_line_that_is_renamed_stays_out_until_it_is_released(a, root, on_grid):
+    a.write({"team.key": b"first"}), a.once()
+    a.write({LIST: b"*.key\n", "x": b"x"}), a.once()
+    (root / LIST).put(b""), a.once()
+    a.shell("mv team.key final.key && sed -i s/first/mine/ final.key")
+    a.once()
+    assert "final.key" in a.status()["kept_out"] and "final.key" not in on_grid()
+    run("sync", "--release", a / "final.key")
+    a.once()
+    assert on_grid()["final.key"] == b"mine"
