@@ -403,7 +403,8 @@ def test_an_upload_whose_client_gave_up_is_saved_once(start_dav, make_grid, name
     servers.pause(0, 1, 2, 3)
     with traffic(dav.process.pid) as moved, ThreadPoolExecutor() as pool:
         dav.begin("PUT", f"link/{name}", data).close()
-        wait_for(lambda: dav("DELETE", f"link/{name}").status == 409)
+        # An upload that is still being read gives 409 too, and the second could then overtake it.
+        wait_for(lambda: (answer := dav("DELETE", f"link/{name}")).status == 409 and b"is being saved" in answer.body)
         again = pool.submit(dav, "PUT", f"link/{name}", data)
         servers.resume(0, 1, 2, 3)
         assert again.result().status == 204
