@@ -31,6 +31,7 @@ class Tag(IntEnum):
     FORMER = 136
     TRASH = 140
     LEASE = 150
+    SIDE = 151
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

@@ -17,6 +17,9 @@ from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap
 
 FREEING_AT_ONCE = 64
+RIDE_S = 0.5
+"""How long a chore's change waits for another edit to go along with."""
+RETRY_S = 60.0
 CLOSE_PATIENCE_S = 3.0
 """A closing session works on until its chores have made no progress for this long."""
 INTERRUPTED_S = 1.0
@@ -174,3 +177,7 @@ class Chores:
                     break
         finally:
             await stop([finished, *(task for work in self._work.values() for task in work.tasks)])
+
+
+async def ended(chores: list[Chore], wait: bool) -> list[TenfoldError | None]:
+    return [await asyncio.shield(chore) for chore in chores if wait]

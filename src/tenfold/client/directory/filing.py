@@ -4,12 +4,15 @@ The row is dropped only after that, so the key is always somewhere. A name is fi
 still there, and the row is dropped before the name is restored. So a late session cannot file what is in use again.
 """
 
+import asyncio
 from contextlib import suppress
 from functools import partial
 
 from tenfold.base.waiting import together
+from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
@@ -47,6 +50,23 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
     if kept:
         filed_us = await session.servers_clock.now_us(directory.index) or 0
         await together([add_all(), session.trash.note(directory)], 2)
+
+
+def file_after(holder: Holder, row: Entry, delay_s: float) -> Chore:
+    """Names that are removed at about the same time go to the trash in one save."""
+
+    async def file() -> None:
+        await chores.pause(holder.cap, delay_s)
+        async with chores.making.setdefault(trash_cap(holder.cap.write_cap()), asyncio.Lock()):
+            if rows := chores.unfiled.pop(holder.cap, []):
+                holder.session.trash.expire_soon()
+                await file_rows(holder.session, holder.cap.write_cap(), rows)  # Without room, they stay held.
+                for filed in rows:
+                    holder.later(filed.name, dropped)
+
+    chores = holder.session.chores
+    chores.unfiled.setdefault(holder.cap, []).append(row)
+    return chores.start(holder.cap, row.name, file)
 
 
 async def file_and_drop(session: Session, directory: WriteCap, rows: list[Entry]) -> None:

@@ -20,67 +20,47 @@ stamps on the path to its destination, so that path still leads there afterwards
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
-from typing import NamedTuple
 
-from tenfold.client.directory import nesting
-from tenfold.client.directory.chores import Chore
+from tenfold.client.directory import nesting, pointing, unlinking
+from tenfold.client.directory.chores import Chore, ended
+from tenfold.client.directory.closing import has_nothing_to_restore, stop_closing
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import (
     BeingUnsharedError,
+    EntryExistsError,
     IntoItselfError,
     NoSuchEntryError,
-    NotKeptError,
     finishing,
     preparing,
 )
-from tenfold.client.directory.pointers import bring_along, hand_over
-from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, doubt_name, first_register
+from tenfold.client.directory.pointers import (
+    Moved,
+    SameFile,
+    Terms,
+    bring_along,
+    is_name_of,
+    lasting_cap,
+    take_name,
+)
+from tenfold.client.directory.pointing import await_pointers
+from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, first_register
 from tenfold.client.directory.removing import with_pointers_packed
 from tenfold.client.directory.rows import Arrival, Rows
-from tenfold.client.directory.session import Session, new_token
+from tenfold.client.directory.session import new_token
 from tenfold.client.directory.table import Table
+from tenfold.client.directory.unlinking import release
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.caps import WriteCap
-from tenfold.format.crypto import KEY_BYTES
 
 ATTEMPTS = 3
 
-InUse = Callable[[Entry], bool]
 Trail = Callable[[], Awaitable[list[Entry]]]
-
-
-class Kept(NamedTuple):
-    """What the trash has of a name that is about to be taken. See `replacing.py`."""
-
-    entry: Entry | None = None
-    sequence: int = 0
-    """Of the version that was copied."""
-
-
-class Terms(NamedTuple):
-    """What becomes of a file that has the new name."""
-
-    replace: bool
-    keep_cap: bool
-    in_use: InUse
-    if_version: str = ""
-    kept: Kept | None = None
-    """If given, only this may be replaced."""
-
-
-class SameFile(Exception):
-    """The two names are hard links of one file. As in POSIX, both stay."""
-
-
-class Moved(NamedTuple):
-    entry: Entry
-    displaced: Entry | None
 
 
 @dataclass
@@ -90,6 +70,72 @@ class _Stamp:
     """What the entry was before, if this has given it its register, which is neither made nor named elsewhere yet."""
 
 
+async def rename(
+    source: Upkeep,
+    name: str,
+    target: Upkeep,
+    new_name: str,
+    terms: Terms,
+    *,
+    trail: Trail | None,
+    program: Hashable,
+    wait: bool,
+) -> Entry | None:
+    """See `Directory.rename`."""
+    target.cap.write_cap()
+    freeing: list[Chore] = []
+
+    async def move() -> Moved:
+        if target.cap != source.cap:
+            return await Move(source, name, target, new_name).run(terms, trail, freeing)
+        moved = await source.edit(lambda rows: move_within(rows, name, new_name, terms), freeing=freeing)
+        await pointing.note_move(source, program, name, moved.entry)
+        await await_pointers(source, moved.entry)
+        return moved
+
+    try:
+        _, displaced = await move()
+    except SameFile:
+        return None
+    except EntryExistsError:
+        # One directory may take the place of another that is empty.
+        displaced = await target.get(new_name) if terms.replace else None
+        if not (displaced and displaced.kind is Kind.DIRECTORY):
+            raise
+        moved = await source.get(name)
+        if not moved:
+            raise NoSuchEntryError(f"{name!r} does not exist") from None
+        if moved.names_same(displaced) and not moved.counted:
+            raise IntoItselfError(name) from None  # A link must not take the place of what it leads to.
+        if target.cap != source.cap and await nesting.lies_in(source.session, [Entry.for_cap("", target.cap)], moved):
+            raise IntoItselfError(name) from None
+        await unlinking.remove(target, new_name, seen=displaced, final=await has_nothing_to_restore(source, displaced))
+        with finishing(f"the empty directory {new_name!r} is removed, but {name!r} may not have taken its place"):
+            await move()
+    release(source, displaced, terms.in_use)
+    await ended(freeing, wait)
+    return displaced
+
+
+async def further_name(destination: Upkeep, name: str, source: Upkeep, source_name: str) -> Entry:
+    """See `Directory.link`. An entry that is not counted is only returned, for the caller to add."""
+    destination.cap.write_cap()
+    entry = await source.get(source_name)
+    if entry is None:
+        raise NoSuchEntryError(f"{source_name!r} does not exist")
+    cap = entry.cap if entry.counted else None
+    if isinstance(cap, WriteCap) and not await nesting.lies_in(
+        destination.session, [Entry.for_cap("", destination.cap)], entry
+    ):
+        with suppress(IntoItselfError):  # Someone may have moved this directory there meanwhile.
+            return await link(source, source_name, destination, name)
+    cap = await lasting_cap(destination.session, entry) or entry.cap
+    entry = entry.without_caps().but(name=name, cap=cap, owned=False, mover=0, register=0)
+    entry = entry.but(token=0 if cap else new_token(destination.session), given=False, borrowed_key=b"", digest=b"")
+    entry = entry.but(state=State.NAMED, until_s=0) if entry.state is State.CLOSING else entry
+    return entry
+
+
 async def move_within(rows: Rows, name: str, new_name: str, terms: Terms) -> Moved:
     entry = await rows.found(name)
     await rows.set(name, None)
@@ -97,35 +143,6 @@ async def move_within(rows: Rows, name: str, new_name: str, terms: Terms) -> Mov
     if rest:
         await rows.discard(rest, hold=terms.in_use(rest))
     return moved
-
-
-async def await_pointers(directory: Upkeep, entry: Entry) -> None:
-    """Whoever has the cap must see the new file by the time the call that replaced the old one returns."""
-    with finishing(f"{entry.name!r} is replaced, but its cap may show the old content for a while"):
-        if entry.turning and (error := await asyncio.shield(directory.point(entry))):
-            raise error
-
-
-async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entry | None]:
-    """Also returns what the same edit must discard."""
-    old = await rows.check(entry, replace=terms.replace)
-    linked = old and old.kind is Kind.FILE and old.counted and entry.counted and old.names_same(entry)
-    if old and linked and not old.mover:  # With a stamp, it is an end of an unfinished move, and cannot be relied on.
-        raise SameFile
-    copied = 0
-    if old and terms.kept and not (old.names_same(entry) or entry.is_link_to(old)):
-        if not _is_name_of(terms.kept.entry, old):
-            raise NotKeptError(old.name)
-        copied = terms.kept.sequence
-    if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
-        if (old := await rows.put(entry, replace=terms.replace)) and not old.names_same(entry):
-            await doubt_name(rows.session, old)
-        return Moved(entry, old), old.but(replaced_at=(copied,)) if old and copied else old
-    heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name), terms.if_version, copied)
-    if rest and not rest.names_same(entry):
-        await doubt_name(rows.session, rest)
-    await rows.set(heir.name, heir)
-    return Moved(heir, displaced), rest
 
 
 async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
@@ -192,7 +209,7 @@ class Move:
             """Returns what is left of the old name, unless that stays."""
             old = await rows.get(self._name)
             new = await look(destination, self._new_name) if old and old.mover == token else None
-            if old and new and (_is_name_of(new, stamped) or stamped.is_link_to(new)):
+            if old and new and (is_name_of(new, stamped) or stamped.is_link_to(new)):
                 return await _drop(rows, old.but(turning=False), destination, self._new_name)
             return None
 
@@ -242,7 +259,7 @@ class Move:
         now, kept = await rows.get(entry.name), held and await rows.row(held.name)
         if not now or now.mover != entry.mover or (held and not (kept and kept.state is held.state)):
             return False
-        if not (_is_name_of(await look(self._source, self._name), stamped) or await self._has_lost(stamped, entry)):
+        if not (is_name_of(await look(self._source, self._name), stamped) or await self._has_lost(stamped, entry)):
             return False
         await _drop(rows, now.without_caps(), self._source, self._name)
         if held:
@@ -394,24 +411,11 @@ async def _keep_open(source: Upkeep, directory: Entry) -> None:
         await stop_closing(source.session, directory)
 
 
-async def stop_closing(session: Session, directory: Entry) -> None:
-    """Whoever is removing an empty directory deletes only the version that they saw, so any save stops them."""
-    nothing = Entry.for_cap("-", WriteCap(session.peers.host.random.randbytes(KEY_BYTES)), owned=True)
-    try:
-        await Upkeep(session, directory.write_cap).edit(lambda rows: rows.discard(nothing))
-    except NotFoundError:
-        raise NoSuchEntryError(f"{directory.name!r} does not exist") from None
-
-
 async def look(holder: Upkeep, name: str) -> Entry | None:
     """The row as it is stored. This starts no chore."""
     with suppress(NotFoundError):
         return (await Table(holder.session, holder.cap).get_each([name]))[0][0]
     return None
-
-
-def _is_name_of(found: Entry | None, entry: Entry) -> bool:
-    return bool(found and found.names_same(entry) and found.counted == entry.counted)
 
 
 async def _drop(rows: Rows, entry: Entry, holder: Upkeep, name: str) -> Entry:

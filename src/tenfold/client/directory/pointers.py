@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import MAX_POINTERS, Entry, Kind
-from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.register import FIRST, Register, has_other_names
+from tenfold.client.directory.errors import NotKeptError, preparing
+from tenfold.client.directory.register import FIRST, Register, doubt_name, has_other_names
 from tenfold.client.directory.removing import strays_of
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
@@ -23,6 +23,40 @@ from tenfold.format import pointer
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+
+InUse = Callable[[Entry], bool]
+
+
+def unused(entry: Entry) -> bool:
+    return False
+
+
+class Kept(NamedTuple):
+    """What the trash has of a name that is about to be taken. See `replacing.py`."""
+
+    entry: Entry | None = None
+    sequence: int = 0
+    """Of the version that was copied."""
+
+
+class Terms(NamedTuple):
+    """What becomes of a file that has the new name."""
+
+    replace: bool
+    keep_cap: bool
+    in_use: InUse
+    if_version: str = ""
+    kept: Kept | None = None
+    """If given, only this may be replaced."""
+
+
+class SameFile(Exception):
+    """The two names are hard links of one file. As in POSIX, both stay."""
+
+
+class Moved(NamedTuple):
+    entry: Entry
+    displaced: Entry | None
 
 
 class Handover(NamedTuple):
@@ -40,6 +74,32 @@ class Unsettled(Exception):
 
     def __init__(self, entry: Entry) -> None:
         self.entry = entry
+
+
+async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entry | None]:
+    """Also returns what the same edit must discard."""
+    old = await rows.check(entry, replace=terms.replace)
+    linked = old and old.kind is Kind.FILE and old.counted and entry.counted and old.names_same(entry)
+    if old and linked and not old.mover:  # With a stamp, it is an end of an unfinished move, and cannot be relied on.
+        raise SameFile
+    copied = 0
+    if old and terms.kept and not (old.names_same(entry) or entry.is_link_to(old)):
+        if not is_name_of(terms.kept.entry, old):
+            raise NotKeptError(old.name)
+        copied = terms.kept.sequence
+    if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
+        if (old := await rows.put(entry, replace=terms.replace)) and not old.names_same(entry):
+            await doubt_name(rows.session, old)
+        return Moved(entry, old), old.but(replaced_at=(copied,)) if old and copied else old
+    heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name), terms.if_version, copied)
+    if rest and not rest.names_same(entry):
+        await doubt_name(rows.session, rest)
+    await rows.set(heir.name, heir)
+    return Moved(heir, displaced), rest
+
+
+def is_name_of(found: Entry | None, entry: Entry) -> bool:
+    return bool(found and found.names_same(entry) and found.counted == entry.counted)
 
 
 async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "", copied: int = 0) -> Handover:

@@ -13,9 +13,10 @@ from typing import IO
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import NotKeptError, preparing
-from tenfold.client.directory.moving import ATTEMPTS, Kept
+from tenfold.client.directory.moving import ATTEMPTS
 from tenfold.client.directory.overdraft import May, Sections, making
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.pointers import Kept
 from tenfold.client.directory.rows import Rows, removal_time_us
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.local.scratch import scratch_file

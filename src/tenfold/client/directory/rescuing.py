@@ -8,15 +8,14 @@ A replaced file's conflicts stay with it if it becomes a pointer, and go to its 
 """
 
 from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager, suppress
+from contextlib import suppress
 from functools import partial
-from typing import Protocol
 
 from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind
+from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.names import conflict_name
-from tenfold.client.directory.rows import Arrival, Rows
-from tenfold.client.directory.session import Session
+from tenfold.client.directory.rows import Rows
 from tenfold.client.write import once
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
@@ -25,16 +24,6 @@ from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-
-
-class Holder(Protocol):
-    session: Session
-
-    async def get(self, name: str) -> Entry | None: ...
-
-    async def edit(self, function: Callable[[Rows], Awaitable[None]]) -> None: ...
-
-    def expecting(self, entry: Entry) -> AbstractAsyncContextManager[Arrival]: ...
 
 
 class Rescue:

@@ -12,8 +12,9 @@ from pathlib import Path
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import HIDDEN, Entry, State, check_time
 from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.moving import Terms, await_pointers, take_name
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.pointers import Terms, take_name
+from tenfold.client.directory.pointing import await_pointers
 from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
 from tenfold.client.directory.upkeep import STALLED_UPLOAD_S

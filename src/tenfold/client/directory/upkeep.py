@@ -21,18 +21,17 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
-from tenfold.client.directory import pointers
-from tenfold.client.directory.chores import FREEING_AT_ONCE, Chore, Hold, Rider
+from tenfold.client.directory import pointers, pointing
+from tenfold.client.directory.chores import FREEING_AT_ONCE, RIDE_S, Chore, Hold, Rider
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.contested import Contested, check_uncontested
-from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.filing import dropped, file_and_drop, file_rows
+from tenfold.client.directory.filing import file_after, file_and_drop
+from tenfold.client.directory.freeing import free
 from tenfold.client.directory.mending import mended, needs_mending
 from tenfold.client.directory.overdraft import Sections
-from tenfold.client.directory.register import LastName
-from tenfold.client.directory.removing import Before, Removal, given_up
-from tenfold.client.directory.rescuing import Rescue
+from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import (
     HOLD_S,
     LONGEST_UPLOAD_HOLD_S,
@@ -47,16 +46,13 @@ from tenfold.client.directory.rows import (
 )
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import is_bound_for_trash
 from tenfold.client.local.source import Data
 from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 
 T = TypeVar("T")
 
-RIDE_S = 0.5
-"""How long a chore's change waits for another edit to go along with."""
-RETRY_S = 60.0
 STALLED_UPLOAD_S = 86_400
 """An upload that has not arrived takes no space, so it is given this long to outlast an outage."""
 
@@ -67,9 +63,9 @@ class Upkeep:
         self._shows_unmade = shows_unmade
         self.session = session
         self.cap = cap
-        self._table = Table(session, cap)
+        self.table = Table(session, cap)
         self._chores = session.chores
-        self.file = self._table.file
+        self.file = self.table.file
 
     # ---- Reading ----
 
@@ -78,7 +74,7 @@ class Upkeep:
 
     async def get_each(self, names: list[str]) -> list[Entry | None]:
         """The entries of several names, as of one version."""
-        found, hidden = await self._table.get_each(names)
+        found, hidden = await self.table.get_each(names)
         self._watch_each(hidden)
         return [entry and await self._settled(entry) for entry in found]
 
@@ -87,7 +83,7 @@ class Upkeep:
         return (await self.entries_with_version())[0]
 
     async def entries_with_version(self) -> tuple[list[Entry], str]:
-        version, entries, hidden = await self._table.listing()
+        version, entries, hidden = await self.table.listing()
         self._watch_each(hidden)
         return await self._settled_each(entries), version
 
@@ -106,7 +102,7 @@ class Upkeep:
             return await function(rows)
 
         try:
-            result, written, hidden = await self._table.edit(edit)
+            result, written, hidden = await self.table.edit(edit)
         except pointers.Unsettled as unsettled:
             with suppress(TenfoldError):
                 await self.session.trash.settle_names(unsettled.entry)
@@ -127,7 +123,7 @@ class Upkeep:
                 if freeing is not None:
                     freeing.append(chore)
             elif is_bound_for_trash(row):
-                chore = self._file_after(row, 0 if row.register else RIDE_S)
+                chore = file_after(self, row, 0 if row.register else RIDE_S)
                 if freeing is not None and row.register:  # Its other names must show the new count.
                     freeing.append(chore)
             elif row.hidden and row.name not in self._chores.holds:
@@ -176,24 +172,7 @@ class Upkeep:
 
     def point(self, entry: Entry) -> Chore:
         """Has an entry's pointers lead to its file. The move that brought the entry here must be past undoing."""
-
-        def pointed(now: Entry | None) -> Entry | None:
-            same = now and (now.cap, now.turn) == (entry.cap, entry.turn)
-            return now.but(turning=False, replaced_at=()) if now and same else now
-
-        async def point() -> None:
-            try:
-                await pointers.point(self.session, entry, partial(Rescue, self, entry.name))
-            except TenfoldError:
-                del pointing[key]
-                self._chores.start(self.cap, entry.name, partial(self._point_after, entry, RETRY_S))
-                raise
-            self.later(entry.name, pointed).add_done_callback(lambda _: pointing.pop(key))
-
-        pointing, key = self._chores.pointing, (entry.cap, entry.turn)
-        if key not in pointing:
-            pointing[key] = self._chores.start(self.cap, entry.name, point)
-        return pointing[key]
+        return pointing.point(self, entry)
 
     async def mend(self, entry: Entry) -> None:
         """If 0.2.0 has left another file's key in the entry, this sends the whole file."""
@@ -243,15 +222,15 @@ class Upkeep:
             if row.state is not State.HELD or not 0 < self._left_s(row) < 2 * HOLD_S[row.state]:
                 await self._discard(row, partial(_given_up_if, row))
 
-        _, entries, hidden = await self._table.listing()
+        _, entries, hidden = await self.table.listing()
         if hidden:
             await file_and_drop(self.session, self.cap.write_cap(), list(filter(is_bound_for_trash, hidden)))
             await each([row for row in hidden if not is_bound_for_trash(row)], tidy, FREEING_AT_ONCE)
-            _, entries, _ = await self._table.listing()  # An expected file may have got its name meanwhile.
+            _, entries, _ = await self.table.listing()  # An expected file may have got its name meanwhile.
         if isinstance(self.cap, WriteCap) and any(map(_is_unfinished, entries)):
-            await each([entry for entry in entries if entry.turning], self._take_over_pointing)
+            await each([entry for entry in entries if entry.turning], partial(pointing.take_over, self))
             await each([entry for entry in entries if entry.counted and needs_mending(entry)], self.mend)
-            _, entries, _ = await self._table.listing()
+            _, entries, _ = await self.table.listing()
         return await self._settled_each(entries)
 
     # ---- Chores ----
@@ -296,7 +275,7 @@ class Upkeep:
         with suppress(UnavailableError):
             if await is_superseded(self.session, entry):
                 return entry.superseded()
-        (now,), _ = await self._table.get_each([entry.name])
+        (now,), _ = await self.table.get_each([entry.name])
         return now
 
     async def _finish(self, entry: Entry) -> None:
@@ -306,26 +285,9 @@ class Upkeep:
         elif entry.turning:
             # Its own session is most likely at it. A move must not be cut short by a session that cannot wait.
             if await self._chores.pause(self.cap, HOLD_S[State.DISCARDED]) or not entry.mover:
-                await self._take_over_pointing(entry)
+                await pointing.take_over(self, entry)
         elif not entry.borrowed_key or await self._chores.pause(self.cap, RIDE_S):
             await self.mend(entry)
-
-    async def _point_after(self, entry: Entry, delay_s: float) -> None:
-        if await self._chores.pause(self.cap, delay_s):
-            await self._take_over_pointing(entry)
-
-    async def _take_over_pointing(self, seen: Entry) -> None:
-        """An unfinished move could still put the old file back. It no longer does once its stamp is gone."""
-
-        def without_stamp(now: Entry | None) -> Entry | None:
-            return now.but(mover=0) if now and now.turning else now
-
-        name = seen.name.partition(HIDDEN)[0]
-        (entry,), _ = await self._table.get_each([name])
-        if entry and entry.turning and entry.mover and (entry.cap, entry.turn) not in self._chores.pointing:
-            entry = await self.edit(lambda rows: rows.swap(name, without_stamp))
-        if entry and entry.turning and (error := await asyncio.shield(self.point(entry))):
-            raise error
 
     async def _fill_soon(self, entry: Entry) -> None:
         """Whoever named the file has a moment to give it content, which saves an empty version."""
@@ -370,7 +332,7 @@ class Upkeep:
         began_at = now()
         for hold in holds:
             hold.due = began_at + hold_s(self.session, state) / 3
-        await self._table.edit(renew)
+        await self.table.edit(renew)
         self._chores.renewal_s = now() - began_at
 
     def _watch_each(self, hidden: list[Entry]) -> None:
@@ -379,25 +341,9 @@ class Upkeep:
             if self._chores.has(self.cap, row.name) or now < self._chores.put_off.get(row.name, now):
                 continue
             if is_bound_for_trash(row):
-                self._file_after(row, HOLD_S[State.DISCARDED])
+                file_after(self, row, HOLD_S[State.DISCARDED])
             else:
                 self._chores.start(self.cap, row.name, partial(self._watch, row, self._left_s(row)))
-
-    def _file_after(self, row: Entry, delay_s: float) -> Chore:
-        """Names that are removed at about the same time go to the trash in one save."""
-
-        async def file() -> None:
-            await chores.pause(self.cap, delay_s)
-            async with chores.making.setdefault(trash_cap(self.cap.write_cap()), asyncio.Lock()):
-                if rows := chores.unfiled.pop(self.cap, []):
-                    self.session.trash.expire_soon()
-                    await file_rows(self.session, self.cap.write_cap(), rows)  # Without room, they stay held.
-                    for filed in rows:
-                        self.later(filed.name, dropped)
-
-        chores = self._chores
-        chores.unfiled.setdefault(self.cap, []).append(row)
-        return chores.start(self.cap, row.name, file)
 
     async def _watch(self, row: Entry, delay_s: float) -> None:
         """A session that is about to end cannot wait for the row's time, but a discarded row needs no waiting."""
@@ -406,7 +352,7 @@ class Upkeep:
 
     async def _take_over(self, row: Entry) -> None:
         """Frees the file of another session's row, unless that has changed since it was seen."""
-        (now,), _ = await self._table.get_each([row.name])
+        (now,), _ = await self.table.get_each([row.name])
         if row.name in self._chores.holds:  # It was seen before the edit that made it had returned.
             return
         if now == row:
@@ -419,38 +365,13 @@ class Upkeep:
     async def _discard(self, row: Entry, change: Change) -> None:
         check = partial(check_uncontested, self.session, self.cap, row)
         with suppress(Contested, NotFoundError):  # Whoever deleted the directory has freed its rows.
-            now, _, _ = await self._table.edit(lambda rows: rows.swap(row.name, change), check=check)
+            now, _, _ = await self.table.edit(lambda rows: rows.swap(row.name, change), check=check)
             if now and now.state is State.DISCARDED:
                 await self.free(now)
 
     async def free(self, row: Entry) -> None:
         """Frees the file of a discarded row, and then drops the row."""
-        try:
-            if row.turning:  # A replaced file stays until no pointer leads to it.
-                await self._take_over_pointing(row)
-            free = partial(Removal(self.session).free, row, frozenset([self.cap]), self._rescuer)
-            other_is_gone = self._chores.moved_out.pop(row.name, None)
-            try:
-                await free(unless_last=bool(other_is_gone))
-            except LastName:
-                if other_is_gone and await other_is_gone():
-                    return await self.edit(partial(_trash_instead, row))
-                await free()
-        except TenfoldError:
-            if row.replaced_at:
-                self._chores.put_off[row.name] = asyncio.get_running_loop().time() + RETRY_S
-            self._chores.start(self.cap, row.name, partial(self._retry, row))
-            raise
-        self._chores.put_off.pop(row.name, None)
-        self.later(row.name, lambda _: None)
-
-    def _rescuer(self, row: Entry) -> Before:
-        rescue = Rescue(self, row.name, row.replaced_at[0]) if row.replaced_at else None
-        return partial(rescue.before_deleting, row.write_cap) if rescue else None
-
-    async def _retry(self, row: Entry) -> None:
-        if await self._chores.pause(self.cap, RETRY_S):
-            await self.free(row)
+        await free(self, row)
 
     def _left_s(self, row: Entry) -> int:
         return max(0, row.until_s - self._now_s())
@@ -463,13 +384,6 @@ async def drop_unmade(seen: Entry, rows: Rows) -> None:
     """For a new entry whose file is deleted, as by a maker who gave up."""
     if (now := await rows.get(seen.name)) and now.cap == seen.cap:
         await rows.remove(now)
-
-
-async def _trash_instead(seen: Entry, rows: Rows) -> None:
-    """A move gave this name up for another, which someone has removed since."""
-    if (row := await rows.row(seen.name)) and row.state is State.DISCARDED:
-        await rows.set(row.name, None)
-        await rows.trash(row.but(name=row.name.partition(HIDDEN)[0], digest=b""))
 
 
 def _is_unfinished(entry: Entry) -> bool:

@@ -1,0 +1,46 @@
+"""The chore that frees the file of a discarded row, and then drops the row. See `removing.py`."""
+
+import asyncio
+from functools import partial
+
+from tenfold.client.directory import pointing
+from tenfold.client.directory.chores import RETRY_S
+from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.holder import Holder
+from tenfold.client.directory.register import LastName
+from tenfold.client.directory.removing import Removal
+from tenfold.client.directory.rows import Rows
+from tenfold.errors import TenfoldError
+
+
+async def free(holder: Holder, row: Entry) -> None:
+    try:
+        if row.turning:  # A replaced file stays until no pointer leads to it.
+            await pointing.take_over(holder, row)
+        free = partial(Removal(holder.session).free, row, frozenset([holder.cap]), partial(pointing.rescuer, holder))
+        other_is_gone = holder.session.chores.moved_out.pop(row.name, None)
+        try:
+            await free(unless_last=bool(other_is_gone))
+        except LastName:
+            if other_is_gone and await other_is_gone():
+                return await holder.edit(partial(_trash_instead, row))
+            await free()
+    except TenfoldError:
+        if row.replaced_at:
+            holder.session.chores.put_off[row.name] = asyncio.get_running_loop().time() + RETRY_S
+        holder.session.chores.start(holder.cap, row.name, partial(_retry, holder, row))
+        raise
+    holder.session.chores.put_off.pop(row.name, None)
+    holder.later(row.name, lambda _: None)
+
+
+async def _retry(holder: Holder, row: Entry) -> None:
+    if await holder.session.chores.pause(holder.cap, RETRY_S):
+        await free(holder, row)
+
+
+async def _trash_instead(seen: Entry, rows: Rows) -> None:
+    """A move gave this name up for another, which someone has removed since."""
+    if (row := await rows.row(seen.name)) and row.state is State.DISCARDED:
+        await rows.set(row.name, None)
+        await rows.trash(row.but(name=row.name.partition(HIDDEN)[0], digest=b""))

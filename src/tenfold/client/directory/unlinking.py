@@ -1,0 +1,100 @@
+"""Removing a name: whether it goes to the trash, is held while it is in use, or is freed."""
+
+from collections.abc import Hashable
+from functools import partial
+
+from tenfold.client.directory import pointing
+from tenfold.client.directory.chores import Chore, ended
+from tenfold.client.directory.closing import remove_directory, stop_closing
+from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.errors import finishing
+from tenfold.client.directory.filing import doubt_names_under
+from tenfold.client.directory.pointers import InUse, unused
+from tenfold.client.directory.pointing import await_pointers
+from tenfold.client.directory.register import doubt_name
+from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.upkeep import Upkeep
+from tenfold.errors import NotFoundError, RefusedError, UnavailableError
+
+
+class _FoundDirectory(Exception):
+    def __init__(self, entry: Entry) -> None:
+        self.entry = entry
+
+
+async def remove(
+    holder: Upkeep,
+    name: str,
+    *,
+    recursive: bool = False,
+    final: bool = False,
+    seen: Entry | None = None,
+    in_use: InUse = unused,
+    program: Hashable = None,
+    wait: bool = False,
+) -> Entry:
+    """See `Directory.remove`."""
+
+    async def unlink(rows: Rows, *, any_kind: bool) -> tuple[Entry, Entry | None]:
+        entry = await rows.found(name, seen)
+        if entry.kind is Kind.DIRECTORY and not any_kind:
+            raise _FoundDirectory(entry)
+        if entry.state is State.CLOSING and entry.counted and entry.cap != holder.cap and not final:
+            await stop_closing(holder.session, entry)
+        await rows.set(entry.name, None)
+        rest: Entry | None = entry
+        heir, ends = None, final
+        if not final and (handover := await pointing.end_save(holder, rows, program, entry)):
+            heir, entry, rest, ends = handover
+        if rest and not ends and await _is_worth_keeping(holder, entry):
+            await rows.trash(entry if rest is entry else entry.without_caps())
+        elif rest:
+            hold = entry.kind is Kind.FILE and in_use(rest)
+            if not ends and rest.sole_name and (last := holder.session.file(rest.write_cap).last_seen):
+                rest = rest.but(replaced_at=(last.sequence,))  # Other devices can go on saving to it.
+            await doubt_name(holder.session, rest)
+            await rows.discard(rest, hold=hold)
+        return entry, heir
+
+    holder.cap.write_cap()
+    freeing: list[Chore] = []
+    whole = recursive and not final
+    try:
+        if seen and seen.kind is Kind.DIRECTORY and not whole:
+            raise _FoundDirectory(seen)
+        if recursive and (tree := seen or await holder.get(name)):
+            await doubt_names_under(holder.session, tree)
+        removed, heir = await holder.edit(partial(unlink, any_kind=whole), freeing=freeing)
+        if heir:
+            await await_pointers(holder, heir)
+    except _FoundDirectory as found:
+        seen = removed = found.entry
+        if not await remove_directory(holder, seen, recursive=recursive, final=final):
+            await holder.edit(partial(unlink, any_kind=True), freeing=freeing)
+    release(holder, removed, in_use)
+    with finishing(f"{name!r} is removed, and its space will be freed later"):
+        for error in filter(None, await ended(freeing, wait)):
+            if final or not isinstance(error, RefusedError):  # Without room for a trash, the row stays held.
+                raise error
+    return removed
+
+
+def release(holder: Upkeep, entry: Entry | None, in_use: InUse) -> None:
+    """The file may have been closed while its name was being removed."""
+    if entry and entry.cap and in_use is not unused:
+        holder.session.chores.release(entry.cap, in_use)
+
+
+async def _is_worth_keeping(holder: Upkeep, entry: Entry) -> bool:
+    """A directory may hold older things, however young it is."""
+    is_young = entry.kind is not Kind.DIRECTORY and holder.session.chores.births.is_recent(
+        entry, holder.session.peers.host.wall_us()
+    )
+    if not entry.counted or (entry.state is State.NAMED and not is_young):
+        return not is_young
+    file = holder.session.file(entry.write_cap)
+    try:
+        stat = await file.stat()
+    except UnavailableError as error:
+        return not isinstance(error, NotFoundError)
+    return not (is_young and file.is_all_own(stat))
