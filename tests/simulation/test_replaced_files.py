@@ -7,8 +7,9 @@ from unittest import mock
 import pytest
 
 from tenfold.client.directory import pointers
+from tenfold.client.read.following import FileReplacedError
 from tenfold.client.write import once
-from tenfold.errors import OutcomeUnknownError, UnavailableError
+from tenfold.errors import OutcomeUnknownError, UnavailableError, UnvouchedError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Write
@@ -49,6 +50,32 @@ async def test_a_later_edit_does_not_pass_one_that_waits_at_the_replaced_file(wo
     slow.release()
     await asyncio.gather(first, second)
     assert await file.read() == b"AB"
+
+
+@simulated(converges=False)
+async def test_a_file_that_is_opened_as_itself_never_reaches_its_successor(world):
+    log = await Log().make(world)
+    file = log.device.grid.file(log.cap)
+    alone = file.itself()
+    await asyncio.gather(*(log.device.run(one.append(text)) for one, text in ((alone, b"a"), (file, b"b"))))
+    assert await log.device.run(alone.read()) == b"ab"
+    await log.rotate()
+    for call in alone.append(b"c"), alone.read(), anext(alone.watch()):
+        with pytest.raises(FileReplacedError):
+            await log.device.run(call)
+    assert await log.device.run(file.read()) == b""
+
+
+@simulated(converges=False)
+async def test_a_successor_that_may_be_on_missing_disks_is_not_called_deleted(world):
+    log = await Log().make(world)
+    await log.rotate()
+    successor = log.device.grid.file((await log.device.run((log.folder / "log").entry())).cap)
+    file = log.device.grid.file(log.cap)
+    with mock.patch.object(successor._finder, "find", side_effect=UnvouchedError):
+        for call in file.read(), anext(file.watch()):
+            with pytest.raises(UnvouchedError):
+                await log.device.run(call)
 
 
 @pytest.mark.parametrize("by_name", [False, True])

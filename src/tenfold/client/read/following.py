@@ -4,6 +4,7 @@ The pointer is asked every time, because it is pointed at a newer file by each s
 """
 
 import asyncio
+import copy
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from typing import Self, TypeVar
@@ -32,6 +33,13 @@ class ReplacedError(Exception):
         self.header = header
 
 
+class FileReplacedError(DeletedError):
+    """What a file that does not follow pointers says of itself, once it is one."""
+
+    def __init__(self) -> None:
+        super().__init__("the file has been replaced")
+
+
 def check_not_replaced(header: Header) -> None:
     if header.section(Tag.SUCCESSOR):
         raise ReplacedError(header)
@@ -44,6 +52,14 @@ class Follower:
         self._peers = finder.peers
         self._open = opener
         self._successor: Self | None = None
+        self._only: Self | None = None
+        """If this object never follows a pointer, the one that it was made from."""
+
+    def itself(self) -> Self:
+        """The same file, as a descriptor has it: once it is replaced, reads and edits raise `FileReplacedError`."""
+        alone = copy.copy(self)
+        alone._only, alone._successor = self._only or self, None
+        return alone
 
     @property
     def content_cap(self) -> Cap:
@@ -60,20 +76,22 @@ class Follower:
 
     async def _following(self, step: Callable[[Self], Awaitable[T]]) -> T:
         """Runs `step` on this file, and then on its successor if it raises ReplacedError."""
-        trail, gone = [self], set[Cap]()
+        trail, gone = [self], dict[Cap, NotFoundError]()
         while True:
             file = trail[-1]
             try:
                 return await step(file)
             except ReplacedError as replaced:
+                if self._only:
+                    raise FileReplacedError from None
                 self._successor = self._led_to(file, replaced.header, trail)
                 if self._successor.cap in gone:
-                    raise DeletedError("the file has been deleted") from None
+                    raise gone[self._successor.cap] from None  # It may only be on disks that are missing.
                 trail.append(self._successor)
-            except NotFoundError:
+            except NotFoundError as error:
                 if file is self:
                     raise
-                gone.add(file.cap)  # Most likely it has just been replaced, and the pointer leads elsewhere by now.
+                gone[file.cap] = error  # Most likely it has just been replaced, and the pointer leads elsewhere by now.
                 del trail[1:]
 
     def _led_to(self, file: Self, header: Header, trail: list[Self]) -> Self:
@@ -99,6 +117,8 @@ class Follower:
                 resumed = True
                 yield snapshot
                 snapshot = await anext(versions)
+            if self._only:
+                raise FileReplacedError
             while True:
                 successor = self._successor = self._led_to(self, snapshot.header, [])
                 turned = asyncio.ensure_future(anext(versions))
