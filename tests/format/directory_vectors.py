@@ -58,7 +58,7 @@ def directory():
         listed("old, half moved", "f", 0o600, write, **timed),
     ]
     bad = [
-        ("format 3", "unknown-format", leaf({"a": plain}, 3)),
+        ("format 4", "unknown-format", leaf({"a": plain}, 4)),
         ("format 0", "malformed", leaf({"a": plain}, 0)),
         ("keys out of order", "malformed", leaf({"b": plain, "a": plain})),
         ("a key without a value", "malformed", page(0, ["a", "b"], [plain])),

@@ -134,7 +134,7 @@ async def test_a_roster_in_a_store(frozen):
 
 
 def test_a_directory(shared_grid):
-    page = b"TFD\3unknown".ljust(4096, b"\0")
+    page = b"TFD\4unknown".ljust(4096, b"\0")
     with connect_blocking(shared_grid.home) as grid:
         directory = grid.create(directory=True)
         directory.edit(lambda draft: draft.write(0, page))

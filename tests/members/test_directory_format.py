@@ -51,7 +51,7 @@ async def test_it_agrees_with_a_dict_and_has_no_gaps_while_growing_and_shrinking
             if step % 100 == 0 and model:
                 assert await scan(content) == sorted(model.items())
                 assert sorted(reachable(content)) == list(range(content.size // CHUNK_BYTES))
-    assert content.size == 0
+    assert (content.size, await scan(content)) == (CHUNK_BYTES, [])
 
 
 async def test_a_small_directory_is_one_chunk():
@@ -92,7 +92,7 @@ def test_a_stored_name_cannot_lead_out_of_its_directory(name):
 
 async def test_a_newer_format_is_refused_by_name():
     await change(content := Content(), [("a", VALUE)])
-    content.data[3] = 3
+    content.data[3] = 4
     with pytest.raises(TenfoldError, match="newer release"):
         await BTree(content).get("a")
 

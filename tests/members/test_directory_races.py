@@ -10,7 +10,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind, State
 from tenfold.client.directory.removing import lease_cap
 from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
-from tests.members.memory import MemoryGrid, World
+from tests.members.memory import EMPTY_ROOT, MemoryGrid, World
 
 SEEDS = 200
 
@@ -80,7 +80,7 @@ class Tree:
             assert await self.names() == {name: what for name, what in before.items() if name.split("/")[0] in left}
         await grid.chores.close()
         assert self.world.stored == {self.top.index}
-        assert self.world.versions[self.top.index][0] == b""
+        assert self.world.versions[self.top.index][0] == EMPTY_ROOT
 
 
 async def append(place):

@@ -13,7 +13,7 @@ from tenfold.client.directory.filing import file_rows
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
 from tenfold.errors import ConflictError, DeletedError, OutcomeUnknownError, RefusedError, TenfoldError
-from tests.members.memory import MemoryGrid, World
+from tests.members.memory import EMPTY_ROOT, MemoryGrid, World
 
 LONG = "e\u0301" * 127
 START = {"a": None, "a/x": b"x", "a/s": "x", "a/d": None, "a/d/y": b"y", "a/d/z": b"z", "b": None, f"b/{LONG}": b"l"}
@@ -272,7 +272,7 @@ async def test_a_link_is_kept_and_emptying_never_enters_it():
 async def test_a_read_cap_leads_to_nothing_that_was_removed():
     tree = await Tree.make(0, f"rm b/{LONG}")
     directory = (await tree.entries())["b"].cap
-    assert tree.world.versions[directory.index][0] == b""
+    assert tree.world.versions[directory.index][0] == EMPTY_ROOT
     reading = tree.session().path(directory.read_cap())
     for call in (reading.trash, reading.empty_trash, (reading / LONG).restore):
         with pytest.raises(RefusedError):

@@ -23,7 +23,7 @@ def rows(content, at=0, height=None):
     """The (key, value) pairs under a page, in order."""
     page = content[4096 * at : 4096 * (at + 1)]
     require(len(page) == 4096 and page[:3] == b"TFD" and page[3] > 0, "malformed")
-    require(page[3] <= 2, "unknown-format")
+    require(page[3] <= 3, "unknown-format")
     own_height, keys, values, children = unpack(page[6 : 6 + number(page[4:6])])
     require(height in (None, own_height) and keys == sorted(set(keys), key=str.encode), "malformed")
     require((len(values), len(children)) == ((0, len(keys) + 1) if own_height else (len(keys), 0)), "malformed")

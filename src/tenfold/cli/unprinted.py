@@ -13,9 +13,9 @@ from pathlib import Path
 from typing import IO
 
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.chores import INTERRUPTED_S
 from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
 from tenfold.client.local.fingerprints import Fingerprinted
 from tenfold.client.local.source import Data, Progress

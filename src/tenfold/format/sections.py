@@ -21,6 +21,7 @@ class Tag(IntEnum):
     EDITORS = 1
     EXTENTS = 2
     SUCCESSOR = 3
+    HEIR = 4
     CHANGE_LOG = 128
     OVERDRAFT = 129
     REVIVAL = 130
@@ -29,7 +30,11 @@ class Tag(IntEnum):
     CONFLICTS = 133
     ANCESTORS = 134
     FORMER = 136
+    CALLED_OFF = 137
+    VERDICT = 138
     TRASH = 140
+    EMPTIED = 141
+    SEAL = 142
     LEASE = 150
     SIDE = 151
 

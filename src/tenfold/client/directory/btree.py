@@ -1,16 +1,19 @@
 """A sorted map from text to bytes, kept in a file as a B+ tree.
 
-Page 0 is the root, and an empty map is an empty file. A lookup reads one page for each level. A change writes the
+Page 0 is the root, and a new map is an empty file. A lookup reads one page for each level. A change writes the
 leaf, and its ancestors only when pages split or merge. The file has no gaps: the last page moves into a freed one.
 A `BTree` stands for one version of the file. It collects its changes in memory until `flush`, because atomicity and
 races are the business of the edit that it runs in.
+
+Every reader, of any release, starts at the root, so the root's format is that of the whole file. The first change to
+a file of an earlier format therefore writes the root too, and a map that has been emptied keeps its root.
 """
 
 from bisect import bisect_left, bisect_right
 from typing import NamedTuple, Protocol
 
 from tenfold.client.directory.errors import MalformedDirectoryError
-from tenfold.client.directory.pages import ROOM_BYTES, Page
+from tenfold.client.directory.pages import ROOM_BYTES, Page, is_current
 from tenfold.format.chunks import CHUNK_BYTES
 
 ROOT = 0
@@ -61,6 +64,7 @@ class BTree:
         self._count = source.size // CHUNK_BYTES or 1
         self._pages: dict[int, Page] = {} if source.size else {ROOT: Page(0, [], [], [])}
         self._changed: set[int] = set()
+        self._has_old_root = False
 
     async def get(self, key: str) -> bytes | None:
         _, leaf, at = (await self._descend(key))[-1]
@@ -86,7 +90,9 @@ class BTree:
     async def flush(self, sink: Sink) -> None:
         if not self._changed:
             return
-        count = self._count if self._pages[ROOT].keys else 0
+        if self._has_old_root:
+            self._changed.add(ROOT)
+        count = self._count
         if count * CHUNK_BYTES < self._source.size:
             await sink.truncate(count * CHUNK_BYTES)
         for number in sorted(self._changed):
@@ -97,7 +103,9 @@ class BTree:
         if number >= self._count:
             raise MalformedDirectoryError("a branch points past the end")
         if number not in self._pages:
-            self._pages[number] = Page.parse(await self._source.read(number * CHUNK_BYTES, CHUNK_BYTES))
+            raw = await self._source.read(number * CHUNK_BYTES, CHUNK_BYTES)
+            self._pages[number] = Page.parse(raw)
+            self._has_old_root |= number == ROOT and not is_current(raw)
         page = self._pages[number]
         if parent and page.height != parent.height - 1:
             raise MalformedDirectoryError("a page is at the wrong height")

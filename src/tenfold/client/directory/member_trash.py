@@ -14,6 +14,7 @@ from functools import partial
 from typing import Protocol
 
 from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, State
@@ -23,7 +24,7 @@ from tenfold.client.directory.recounting import disown_moved, recount
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import notes_cap
 from tenfold.client.directory.removing import Removal
-from tenfold.client.directory.rows import Presence, Rows, presence
+from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash import discard, finish_freeing, half_freed, seems_due, split_by_age, unexpired

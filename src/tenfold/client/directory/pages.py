@@ -10,13 +10,18 @@ from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
 
-FORMAT = 2
-"""Pages of format 1 are laid out the same way. Only their entries differ."""
+FORMAT = 3
+"""Pages of earlier formats are laid out the same way. Only their entries differ."""
 MAGIC = b"TFD"
 MAX_HEIGHT = 15
 
 _START = struct.Struct(">3sBH")
 ROOM_BYTES = CHUNK_BYTES - _START.size
+
+
+def is_current(raw: bytes) -> bool:
+    """Whether a stored page has this release's format."""
+    return raw[len(MAGIC)] == FORMAT
 
 
 class Page(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

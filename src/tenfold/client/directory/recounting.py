@@ -12,6 +12,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 
+from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import DEFAULT_MODES, HIDDEN, Entry, State
 from tenfold.client.directory.errors import NoSuchEntryError
@@ -19,7 +20,7 @@ from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.pointers import lasting_cap
 from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, first_register
-from tenfold.client.directory.rows import Presence, Rows, presence
+from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import Label, trash_cap

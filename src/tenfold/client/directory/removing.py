@@ -12,13 +12,14 @@ from contextlib import suppress
 from functools import partial
 
 from tenfold.base.waiting import together
+from tenfold.client.directory.asking import Presence, is_superseded, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NotEmptyError
 from tenfold.client.directory.filing import file_rows
 from tenfold.client.directory.nesting import ring_of
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
+from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap

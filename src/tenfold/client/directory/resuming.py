@@ -9,6 +9,7 @@ import time
 from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 
+from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import HIDDEN, Entry, State, check_time
 from tenfold.client.directory.errors import preparing
@@ -16,7 +17,7 @@ from tenfold.client.directory.names import fold
 from tenfold.client.directory.pointers import Terms, take_name
 from tenfold.client.directory.pointing import await_pointers
 from tenfold.client.directory.removing import given_up
-from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
+from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
 from tenfold.client.local.fingerprints import Fingerprinted
 from tenfold.client.local.tickets import Ticket, ticket_name

@@ -1,21 +1,21 @@
 """The rows of one directory, as one edit sees and changes them."""
 
-import enum
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
 from tenfold.client.api.file import File
+from tenfold.client.directory import rules
+from tenfold.client.directory.asking import outcome_of
 from tenfold.client.directory.btree import BTree
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
 from tenfold.client.directory.names import clean_name, fold
+from tenfold.client.directory.rules import Outcome, Pending
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import PRECAUTION, Label, closed_row, row_for
-from tenfold.errors import DeletedError, NotFoundError, UnavailableError, UnvouchedError
-from tenfold.format import pointer
+from tenfold.errors import UnavailableError
 from tenfold.format.caps import Cap, WriteCap
-from tenfold.format.sections import Tag
 
 Change = Callable[[Entry | None], Entry | None]
 
@@ -30,40 +30,6 @@ def hold_s(session: Session, state: State) -> int:
     """An upload over a slow line is held for longer, so that renewing it takes a twentieth of the time at most."""
     paced_s = min(int(_HOLD_PER_RENEWAL * session.chores.renewal_s), LONGEST_UPLOAD_HOLD_S)
     return max(HOLD_S[state], paced_s if state is State.EXPECTED else 0)
-
-
-class Presence(enum.Enum):
-    ABSENT = enum.auto()
-    EXISTS = enum.auto()
-    DELETED = enum.auto()
-
-
-async def presence(file: File) -> Presence:
-    try:
-        await file.stat()
-    except NotFoundError as error:
-        return Presence.DELETED if isinstance(error, DeletedError) else Presence.ABSENT
-    return Presence.EXISTS
-
-
-async def is_unmade(file: File) -> bool:
-    """Raises if it may have been on disks that are lost. An empty first version would outrank it when they return."""
-    try:
-        await file.stat()
-    except UnvouchedError:
-        raise
-    except NotFoundError as error:
-        return not isinstance(error, DeletedError)
-    return False
-
-
-async def is_superseded(session: Session, entry: Entry) -> bool:
-    """Whether the entry's file has been closed in favour of its copy. See `unsharing.py`."""
-    if entry.cap and entry.next_cap:
-        with suppress(NotFoundError):
-            header = await session.file(entry.cap).own_header()
-            return header.section(Tag.SUCCESSOR) == pointer.closed(entry.next_cap)
-    return False
 
 
 async def removal_time_us(session: Session, directory: Cap) -> int:
@@ -94,15 +60,27 @@ class Rows:
         self._cap = cap
 
     async def get(self, name: str) -> Entry | None:
+        """A row whose change is decided is first rewritten. A new name needs no asking: it is taken either way."""
         entry = await self.row(fold(name))
-        if entry and await is_superseded(self.session, entry):
-            entry = await self.supersede(entry)
-        closing = entry and entry.state is State.CLOSING
-        if entry and closing and await presence(self.session.file(entry.write_cap)) is Presence.DELETED:
-            await self.remove(entry)
-            await self.keep_trash_of(entry)
-            return None
+        for change in rules.pending(entry) if entry else ():
+            if entry and change is not Pending.MAKING:
+                outcome = await outcome_of(self.session, entry, change)
+                if outcome is not Outcome.OPEN:
+                    await self.rewrite(entry, change, outcome)
+                    return await self.get(name)
         return entry
+
+    async def rewrite(self, row: Entry, change: Pending, outcome: Outcome) -> None:
+        """Puts what a row counts as in its place, and keeps the keys of what its change has left over."""
+        await self.set(row.name, rules.counts_as(row, change, outcome))
+        match change, outcome:
+            case Pending.UNSHARING, Outcome.DONE:
+                await self.discard(row.but(next_cap=None))
+            case Pending.CLOSING, Outcome.DONE:
+                await self.discard(row)
+                await self.keep_trash_of(row)
+            case Pending.MAKING, Outcome.OFF:
+                await self.discard(row)
 
     async def found(self, name: str, same_as: Entry | None = None) -> Entry:
         entry = await self.get(name)
@@ -172,9 +150,8 @@ class Rows:
 
     async def supersede(self, entry: Entry) -> Entry:
         """Gives the name to the copy of a file that has been closed."""
-        await self.discard(entry.but(next_cap=None))
-        await self.set(entry.name, entry := entry.superseded())
-        return entry
+        await self.rewrite(entry, Pending.UNSHARING, Outcome.DONE)
+        return entry.superseded()
 
     async def receive(self, arrival: Arrival) -> Entry:
         """Takes over a file that was expected. The same edit must give the entry a name."""

@@ -8,6 +8,7 @@ from functools import partial
 from itertools import pairwise
 
 from tenfold.client.directory import moving
+from tenfold.client.directory.asking import Presence, is_unmade, presence
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -18,7 +19,7 @@ from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import given_up
-from tenfold.client.directory.rows import Presence, Rows, is_unmade, presence
+from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import KEPT_S, Label, is_bound_for_trash

@@ -26,6 +26,7 @@ from typing import NamedTuple
 
 from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory import ancestry
+from tenfold.client.directory.asking import Presence, is_superseded, presence
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
@@ -40,7 +41,7 @@ from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.pointers import with_strays
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import Relinking
-from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
+from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import Label, earlier_row, is_bound_for_trash, trash_cap

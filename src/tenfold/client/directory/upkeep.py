@@ -1,18 +1,6 @@
 """A directory that finishes what was begun in it, by this session or by one that died.
 
-| Row | What is left to do |
-|---|---|
-| `NEW` | Make the file, and clear the state; or drop the row, if its maker has given up and deleted the file |
-| `CLOSING`, and deleted | Drop the row |
-| `EXPECTED`, `HELD` | Its own session renews it. Once that has stopped, discard it |
-| `HELD`, with a label | File it in the trash, and then drop the row |
-| `DISCARDED` | Free the file, and then drop the row |
-| `turning` | Have its pointers lead to its file, and clear the mark |
-| `next_cap`, and its file is closed | Give the copy the name, and discard the old file |
-| Left by 0.2.0, with another file's key | Mend it |
-
-Clocks only decide when another session steps in. It discards a row by an edit, and a file gets its name by an edit
-that finds the row still expected, so one of the two fails. A wrong clock can cost an upload, never a file with a name.
+`rules.py` says what each row counts as and what it needs. This starts the chores that do it.
 """
 
 import asyncio
@@ -21,7 +9,8 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
-from tenfold.client.directory import pointers, pointing
+from tenfold.client.directory import pointers, pointing, rules
+from tenfold.client.directory.asking import Presence, outcome_of, presence
 from tenfold.client.directory.chores import FREEING_AT_ONCE, RIDE_S, Chore, Hold, Rider
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.contested import Contested, check_uncontested
@@ -32,23 +21,13 @@ from tenfold.client.directory.freeing import free
 from tenfold.client.directory.mending import mended, needs_mending
 from tenfold.client.directory.overdraft import Sections
 from tenfold.client.directory.removing import given_up
-from tenfold.client.directory.rows import (
-    HOLD_S,
-    LONGEST_UPLOAD_HOLD_S,
-    Arrival,
-    Change,
-    Presence,
-    Rows,
-    hold_s,
-    is_superseded,
-    is_unmade,
-    presence,
-)
+from tenfold.client.directory.rows import HOLD_S, LONGEST_UPLOAD_HOLD_S, Arrival, Change, Rows, hold_s
+from tenfold.client.directory.rules import Outcome, Pending, Step
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import is_bound_for_trash
 from tenfold.client.local.source import Data
-from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
+from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 
 T = TypeVar("T")
@@ -240,49 +219,48 @@ class Upkeep:
         settled = dict(zip(unsure, await each(unsure, self._settled), strict=True))
         return list(filter(None, (settled.get(entry, entry) for entry in entries))) if unsure else entries
 
-    async def _settled(self, entry: Entry) -> Entry | None:
-        """The entry, unless it is one whose file has to be asked, and that turns out not to be there."""
-        if not (entry.cap and _is_unfinished(entry)):
-            return entry
-        file, writable = self.session.file(entry.cap), isinstance(entry.cap, WriteCap)
-        if entry.state is State.NAMED:
-            if writable and not self._chores.has(self.cap, entry.name):
-                self._chores.start(self.cap, entry.name, partial(self._finish, entry))
-            return await self._current_of(entry) if entry.next_cap else entry
-        try:
-            if entry.state is State.CLOSING:
-                if await presence(file) is Presence.EXISTS:
-                    return entry
-                if writable and not self._chores.has(self.cap, entry.name):
-                    self._chores.start(self.cap, entry.name, lambda: self.edit(lambda rows: rows.get(entry.name)))
-                return None
-            if entry.until_s and await presence(file) is Presence.DELETED:
-                if writable and not self._chores.has(self.cap, entry.name):
-                    self._chores.start(self.cap, entry.name, lambda: self.edit(partial(drop_unmade, entry)))
-                return None
-            if not file.last_seen and (entry.cap in self._chores.new_keys or await is_unmade(file)):
-                if not writable:
-                    return entry if self._shows_unmade else None
-                await self._fill_unasked(entry)
-        except TenfoldError:
-            return entry  # One file that is out of reach must not hide the directory.
-        if writable and not self._chores.has(self.cap, entry.name):
-            self._mark_made(entry)
-        return entry.but(state=State.NAMED)
+    async def _settled(self, row: Entry) -> Entry | None:
+        """What a named row counts as. With the write cap, this also starts what is left to do."""
+        for change in rules.pending(row):
+            if (entry := await self._counted(row, change)) != row:
+                return entry and await self._settled(entry)
+        if row.state is State.NAMED and (row.turning or needs_mending(row)):
+            self._start(row, partial(self._finish, row))
+        return row
 
-    async def _current_of(self, entry: Entry) -> Entry | None:
-        """The old file may also have been closed and deleted since its row was read."""
-        with suppress(UnavailableError):
-            if await is_superseded(self.session, entry):
-                return entry.superseded()
-        (now,), _ = await self.table.get_each([entry.name])
-        return now
+    async def _counted(self, row: Entry, change: Pending) -> Entry | None:
+        outcome = Outcome.OPEN
+        with suppress(TenfoldError):  # One file that is out of reach must not hide the directory.
+            outcome = await outcome_of(self.session, row, change)
+            if rules.next_step(change, outcome) is Step.MAKE_FILE:
+                if not isinstance(row.cap, WriteCap):
+                    return row if self._shows_unmade else None
+                await self._fill_unasked(row)
+                outcome = Outcome.DONE
+        if rules.next_step(change, outcome) is Step.REWRITE:
+            self._rewrite_soon(row, change, outcome)
+        elif change is Pending.UNSHARING:  # The old file may have been closed and deleted since its row was read.
+            return (await self.table.get_each([row.name]))[0][0]
+        return rules.counts_as(row, change, outcome)
+
+    def _rewrite_soon(self, row: Entry, change: Pending, outcome: Outcome) -> None:
+        if change is not Pending.MAKING:
+            self._start(row, lambda: self.edit(lambda rows: rows.get(row.name)))
+        elif outcome is Outcome.OFF:
+            self._start(row, lambda: self.edit(partial(drop_unmade, row)))
+        elif self._is_unattended(row):
+            self._mark_made(row)
+
+    def _start(self, row: Entry, chore: Callable[[], Awaitable[object]]) -> None:
+        if self._is_unattended(row):
+            self._chores.start(self.cap, row.name, chore)
+
+    def _is_unattended(self, row: Entry) -> bool:
+        return isinstance(self.cap, WriteCap) and not self._chores.has(self.cap, row.name)
 
     async def _finish(self, entry: Entry) -> None:
         """A command that only looks is not kept waiting for a whole file to be sent."""
-        if await is_superseded(self.session, entry):
-            await self.edit(lambda rows: rows.get(entry.name))
-        elif entry.turning:
+        if entry.turning:
             # Its own session is most likely at it. A move must not be cut short by a session that cannot wait.
             if await self._chores.pause(self.cap, HOLD_S[State.DISCARDED]) or not entry.mover:
                 await pointing.take_over(self, entry)
@@ -340,14 +318,14 @@ class Upkeep:
         for row in hidden:
             if self._chores.has(self.cap, row.name) or now < self._chores.put_off.get(row.name, now):
                 continue
-            if is_bound_for_trash(row):
+            if rules.hidden_step(row) is Step.FILE_IN_TRASH:
                 file_after(self, row, HOLD_S[State.DISCARDED])
             else:
                 self._chores.start(self.cap, row.name, partial(self._watch, row, self._left_s(row)))
 
     async def _watch(self, row: Entry, delay_s: float) -> None:
         """A session that is about to end cannot wait for the row's time, but a discarded row needs no waiting."""
-        if await self._chores.pause(self.cap, delay_s) or row.state is State.DISCARDED:
+        if await self._chores.pause(self.cap, delay_s) or rules.hidden_step(row) is Step.FREE:
             await self._take_over(row)
 
     async def _take_over(self, row: Entry) -> None:
@@ -383,11 +361,11 @@ class Upkeep:
 async def drop_unmade(seen: Entry, rows: Rows) -> None:
     """For a new entry whose file is deleted, as by a maker who gave up."""
     if (now := await rows.get(seen.name)) and now.cap == seen.cap:
-        await rows.remove(now)
+        await rows.rewrite(now, Pending.MAKING, Outcome.OFF)
 
 
 def _is_unfinished(entry: Entry) -> bool:
-    return entry.state is not State.NAMED or entry.turning or bool(entry.next_cap) or needs_mending(entry)
+    return bool(rules.pending(entry)) or entry.turning or needs_mending(entry)
 
 
 def _given_up_if(seen: Entry, row: Entry | None) -> Entry | None:

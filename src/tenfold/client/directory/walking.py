@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NamedTuple
 
+from tenfold.client.directory.asking import Presence, is_superseded, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.filing import file_and_drop
@@ -17,7 +18,6 @@ from tenfold.client.directory.missing_trash import check_never_made
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import settle
-from tenfold.client.directory.rows import Presence, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Listing, Table
 from tenfold.client.directory.trashed import EARLIER, Label, entry_for, is_bound_for_trash, trash_cap

@@ -1,0 +1,70 @@
+"""Asking the file that decides a row's change. `rules.py` says what follows from the answer."""
+
+import enum
+from contextlib import suppress
+
+from tenfold.client.api.file import File
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.rules import Outcome, Pending
+from tenfold.client.directory.session import Session
+from tenfold.errors import DeletedError, NotFoundError, UnvouchedError
+from tenfold.format import pointer
+from tenfold.format.sections import Tag
+
+
+async def outcome_of(session: Session, row: Entry, change: Pending) -> Outcome:
+    """Any cap of the directory will do. Raises if the deciding file is unavailable."""
+    match change:
+        case Pending.UNSHARING:
+            return Outcome.DONE if await is_superseded(session, row) else Outcome.OPEN
+        case Pending.CLOSING:
+            is_gone = row.cap and await presence(session.file(row.cap)) is Presence.DELETED
+            return Outcome.DONE if is_gone else Outcome.OPEN
+        case Pending.MAKING:
+            return await _making(session, row)
+
+
+async def _making(session: Session, row: Entry) -> Outcome:
+    """A maker who gives up sets `until_s` before deleting the file. A file that was deleted later keeps its name."""
+    if not row.cap:
+        return Outcome.DONE
+    file = session.file(row.cap)
+    if row.until_s and await presence(file) is Presence.DELETED:
+        return Outcome.OFF
+    if not file.last_seen and (row.cap in session.chores.new_keys or await is_unmade(file)):
+        return Outcome.OPEN
+    return Outcome.DONE
+
+
+class Presence(enum.Enum):
+    ABSENT = enum.auto()
+    EXISTS = enum.auto()
+    DELETED = enum.auto()
+
+
+async def presence(file: File) -> Presence:
+    try:
+        await file.stat()
+    except NotFoundError as error:
+        return Presence.DELETED if isinstance(error, DeletedError) else Presence.ABSENT
+    return Presence.EXISTS
+
+
+async def is_unmade(file: File) -> bool:
+    """Raises if it may have been on disks that are lost. An empty first version would outrank it when they return."""
+    try:
+        await file.stat()
+    except UnvouchedError:
+        raise
+    except NotFoundError as error:
+        return not isinstance(error, DeletedError)
+    return False
+
+
+async def is_superseded(session: Session, entry: Entry) -> bool:
+    """Whether the entry's file has been closed in favour of its copy. See `unsharing.py`."""
+    if entry.cap and entry.next_cap:
+        with suppress(NotFoundError):
+            header = await session.file(entry.cap).own_header()
+            return header.section(Tag.SUCCESSOR) == pointer.closed(entry.next_cap)
+    return False
