@@ -12,11 +12,12 @@ from typing import Self, TypeVar
 from tenfold.base.tasks import stop
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.errors import DeletedError, NotFoundError, TenfoldError, UnavailableError
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.format.verdict import Verdict, verdict_of
 from tenfold.peers.patience import Patience
 from tenfold.peers.survey import NO_HINT, Hint
 
@@ -69,6 +70,15 @@ class Follower:
     async def own_header(self) -> Header:
         """The current version, even if that is a pointer."""
         return (await self._finder.current()).header
+
+    async def verdict(self, number: bytes) -> Verdict:
+        """On the ticket with this file's cap and that number. Raises `UnvouchedError` if it may be on lost disks."""
+        try:
+            return verdict_of(self._finder.deletion or (await self._finder.find())[0].header, number)
+        except UnvouchedError:
+            raise
+        except NotFoundError:
+            return Verdict.OPEN
 
     @property
     def _last(self) -> Self:

@@ -1,0 +1,41 @@
+"""The one save that decides a change to several files, such as a move between two directories.
+
+Each of those files first records a *ticket*: the cap of a further file, and a random number. That file's only version
+is its deletion. If this shows the number, the change is done; any other deletion has called it off. Until there is
+one, the change is open and has no effect.
+
+Servers keep a deletion for good and charge nobody for it. So a verdict needs no quota, leaves nothing to free, and is
+still there for whoever reads an old ticket. It is in the header, so a verify cap shows it.
+"""
+
+import enum
+from typing import NamedTuple
+
+from tenfold.format.caps import Cap
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+
+NUMBER_BYTES = 8
+
+
+class Verdict(enum.Enum):
+    OPEN = enum.auto()
+    DONE = enum.auto()
+    OFF = enum.auto()
+
+
+class Ticket(NamedTuple):
+    cap: Cap
+    """The write cap can give the verdict, and has no other power."""
+    number: bytes
+    """Keeps a change from taking an earlier one's verdict for its own, should the key be used twice."""
+
+
+def sections_for(number: bytes, *, done: bool) -> dict[int, bytes]:
+    return {Tag.VERDICT: number} if done else {}
+
+
+def verdict_of(header: Header, number: bytes) -> Verdict:
+    if not header.deleted:
+        return Verdict.OPEN
+    return Verdict.DONE if header.section(Tag.VERDICT) == number else Verdict.OFF
