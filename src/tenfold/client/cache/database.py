@@ -77,7 +77,7 @@ class Database:
             # Closing a descriptor of an existing file would drop the locks of this process's other connections.
             with contextlib.suppress(FileExistsError):
                 os.close(os.open(self._path, os.O_CREAT | os.O_EXCL, 0o600))
-            connection = sqlite3.connect(self._path, _BUSY_S, isolation_level=None)
+            connection = sqlite3.connect(self._path, timeout=_BUSY_S, isolation_level=None)
             tables = (f"CREATE TABLE IF NOT EXISTS {table} (key BLOB PRIMARY KEY, value BLOB);" for table in TABLES)
             connection.executescript("PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL;" + "".join(tables))
             self._connection = connection
