@@ -309,9 +309,8 @@ def test_the_caching_file_systems(filesystem, alias, shared_grid, tmp_path, cach
     assert filesystem.cat(f"{alias}sub/file") == DATA
 
 
-@pytest.mark.parametrize("release", ["2026.6.0", "2027.1.0"])
-def test_an_unfit_release_of_fsspec_is_refused(shared_grid, monkeypatch, release):
-    monkeypatch.setattr(fsspec, "__version__", release)
+def test_too_old_a_release_of_fsspec_is_refused(shared_grid, monkeypatch):
+    monkeypatch.setattr(fsspec, "__version__", "2026.6.0")
     with pytest.raises(tenfold.TenfoldError, match="can lose changes"):
         fsspec.filesystem("tenfold", home=str(shared_grid.home), skip_instance_cache=True)
 

@@ -1,5 +1,6 @@
 """Behind fsspec's caches, an open file is one version, and each mode keeps its meaning."""
 
+import os
 import random
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
@@ -95,14 +96,61 @@ def test_nor_one_that_is_made_while_it_is_open(fs, cache, top):  # noqa: F811
     assert (fs.cat(f"{top}/late"), cache.cat(f"{top}/late")) == (b"theirs", b"theirs")
 
 
-@pytest.mark.parametrize("in_transaction", [False, True])
-def test_an_edit_of_a_cached_file_is_saved_or_refused(fs, cache, path, in_transaction):  # noqa: F811
-    with cache.open(path) as file:
-        file.read()
-    with ExitStack() as stack:
-        if in_transaction:
-            stack.enter_context(pytest.raises(BadInputError, match="transaction"))
-            stack.enter_context(cache.transaction)
-        with cache.open(path, "r+b") as file:
-            file.write(b"O")
-    assert fs.cat(path) == (b"old" if in_transaction else b"Old")
+@pytest.mark.parametrize(("mode", "saved"), [("wb", b"O"), ("r+b", b"Old"), ("ab", b"oldO")])
+def test_a_cache_shows_what_was_written_through_it(fs, cache, path, mode, saved):  # noqa: F811
+    with cache.open(path, mode) as file:
+        file.write(b"O")
+        assert cache.cat_file(path) == b"old"
+    assert fs.cat(path) == cache.cat_file(path) == saved
+
+
+@pytest.mark.parametrize("start", [lambda one: one.transaction.__enter__(), lambda one: one.start_transaction()])
+def test_a_caches_transaction_is_refused_and_holds_back_no_later_file(fs, cache, path, start):  # noqa: F811
+    with pytest.raises(BadInputError, match="no transactions"):
+        start(cache)
+    cache.pipe(path, b"new")
+    assert fs.cat(path) == b"new"
+
+
+def test_the_transaction_behind_a_cache_takes_what_is_written_through_it(fs, cache, path):  # noqa: F811
+    with pytest.raises(KeyError), fs.transaction:
+        cache.pipe(path, b"abandoned")
+        raise KeyError
+    with fs.transaction:
+        cache.pipe(path, b"new")
+        assert fs.cat(path) == cache.cat_file(path) == b"old"
+    assert fs.cat(path) == cache.cat_file(path) == b"new"
+
+
+def test_a_cache_in_front_of_another_file_system_is_as_it_was(fs, tmp_path):  # noqa: F811
+    cache = fsspec.filesystem("simplecache", target_protocol="file", skip_instance_cache=True)
+    with cache.transaction:
+        with cache.open(str(tmp_path / "file"), "wb") as file:
+            os.write(file.fileno(), b"new")
+        assert not (tmp_path / "file").exists()
+    assert (tmp_path / "file").read_bytes() == b"new"
+
+
+def test_parts_that_were_fetched_by_name_do_not_reach_an_open_file(fs, path):  # noqa: F811
+    """`fsspec.parquet` fetches them before it opens the file."""
+    parts = {(0, 1): fs.cat_file(path, 0, 1)}
+    fs.pipe(path, b"new")
+    with fs.open(path, cache_type="parts", cache_options={"data": parts}) as file:
+        assert file.read(1) + file.read() == b"new"
+
+
+@pytest.mark.parametrize("release", ["2026.9.0", "2027.2.0", "2031.1.0rc1"])
+def test_an_untested_release_refuses_only_writing_through_a_cache_of_whole_files(fs, cache, path, monkeypatch, release):  # noqa: F811
+    monkeypatch.setattr(fsspec, "__version__", release)
+    plain = fsspec.filesystem("tenfold", skip_instance_cache=True, **fs.storage_options)
+    with plain.open(path, "wb") as file:
+        file.write(OLD)
+    with cache.open(path, block_size=BLOCK) as file:
+        start = file.read(100)
+        plain.pipe(path, NEW)
+        assert start + file.read() == OLD
+    if cache.protocol in ("simplecache", "filecache"):
+        for mode in ("wb", "ab", "r+b"):
+            with pytest.raises(BadInputError, match="can only read"):
+                cache.open(path, mode)
+    assert plain.cat(path) == NEW

@@ -201,22 +201,3 @@ def test_a_query_that_pauses_while_the_file_changes_fails(fs, top, pause, reader
             for _ in range(2):  # The query's other threads must not read on.
                 with pytest.raises(tenfold.ConflictError):
                     second.read(10)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing says which query a reader belongs to")
-def test_a_query_that_pauses_while_another_reads_the_new_footer_fails(fs, top, pause):  # noqa: F811
-    """These are pyarrow's steps."""
-
-    def read(offset):
-        with fs.open(path) as file:
-            file.seek(offset % file.size)
-            file.read(100)
-
-    fs.pipe(path := f"{top}/ledger.parquet", table(5, "parquet"))
-    read(-100)
-    fs.grid.path(path).put(table(9, "parquet"))
-    pause()
-    with ThreadPoolExecutor(1) as later:
-        later.submit(read, -100).result()
-    with pytest.raises(tenfold.ConflictError):
-        read(4)

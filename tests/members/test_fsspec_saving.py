@@ -200,31 +200,6 @@ def test_an_interrupted_call_does_not_save_later(fs, top, path, tmp_path, monkey
     assert fs.cat(path) == b"confirmed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that call was waiting before this package was loaded")
-def test_nor_does_a_generic_call_that_is_the_programs_first(fs, path, shared_grid):
-    program = """
-import asyncio, contextlib, fsspec, signal, sys, threading
-from fsspec.generic import GenericFileSystem
-from tenfold.client.directory.path import GridPath
-waiting, go_on, plain_put = [], asyncio.Event(), GridPath.put
-async def put(*arguments, **options):
-    waiting.append(asyncio.current_task())
-    signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
-    await go_on.wait()
-    return await plain_put(*arguments, **options)
-async def release():
-    go_on.set()
-    await asyncio.wait(waiting)
-GridPath.put, generic = put, GenericFileSystem('options', {'tenfold': {'home': sys.argv[1]}})
-signal.signal(signal.SIGUSR1, signal.default_int_handler)
-with contextlib.suppress(KeyboardInterrupt):
-    generic.pipe_file('tenfold://' + sys.argv[2], b'abandoned')
-fsspec.filesystem('tenfold', home=sys.argv[1]).grid.thread.run(release)
-"""
-    subprocess.run([sys.executable, "-c", program, shared_grid.home, path], check=True)
-    assert fs.cat(path) == b"old"
-
-
 def test_other_file_systems_calls_keep_their_options(fs):
     async def echo(**options):
         return options

@@ -491,7 +491,7 @@ def test_a_move_or_copy_never_destroys_its_own_source(dav, root):
             ("été", unicodedata.normalize("NFD", "été")),
         ]:
             assert dav(method, source, Destination=dav.url + quote(target)).status == 403
-        assert dav(method, "été", Destination=dav.url).status == 409
+        assert dav(method, "été", Destination=dav.url).status == 403
     assert dav("DELETE", "").status == 403
     assert stored.read() == (root / "été/sub/file").open().read() == b"kept"
 

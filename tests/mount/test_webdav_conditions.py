@@ -1,7 +1,10 @@
 """WebDAV overwrites a colleague's save only for a client that has set no condition and holds no lock."""
 
 import re
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import unquote
 
 import pytest
 
@@ -195,3 +198,32 @@ def test_a_lock_on_a_new_name_holds_in_both_its_forms(server):
 def test_the_shared_directory_itself_can_be_locked(server):
     lock(server, "")
     assert server("PUT", "new", b"x").status == 423
+
+
+@pytest.mark.parametrize("method", ["PUT", "MKCOL", "MOVE", "COPY"])
+def test_a_locked_name_that_another_device_has_removed_stays_locked_in_both_forms(server, root, method):
+    (root / "source").create(b"new")
+    lock(server, "caf\xe9")
+    (root / "caf\xe9").remove()
+    for name in ("cafe%CC%81", "caf%C3%A9"):
+        if method in ("PUT", "MKCOL"):
+            assert server(method, unquote(name), b"").status == 423
+        else:
+            assert server(method, "source", Destination=server.url + name).status == 423
+
+
+def test_a_save_within_the_second_that_a_client_names_is_a_modification(server):
+    server("PUT", "doc", b"old", X_OC_Mtime="1700000000")
+    since = server("GET", "doc").headers["Last-Modified"]
+    server("PUT", "doc", b"new", X_OC_Mtime="1700000000")
+    assert server("GET", "doc", If_Modified_Since=since).body == b"new"
+    assert server("GET", "doc", If_Modified_Since="Wed, 15 Nov 2023 00:00:00 GMT").status == 304
+
+
+@pytest.mark.parametrize("release", ["4.4.1", "4.6.0", "4.50.0"])
+def test_an_untested_release_of_wsgidav_is_refused_at_the_start(shared_grid, release):
+    program = f"import sys, wsgidav; wsgidav.__version__ = '{release}'\n"
+    program += "from tenfold.cli.main import main; sys.exit(main())"
+    command = [sys.executable, "-c", program, "webdav", "nowhere:", "--home", shared_grid.home]
+    ended = subprocess.run(command, capture_output=True, text=True)
+    assert ended.returncode == 1 and f"WsgiDAV {release}: pip install" in ended.stderr

@@ -61,6 +61,9 @@ async def _webdav(arguments: argparse.Namespace) -> None:
     from tenfold.client.api.blocking import connect_blocking
 
     try:
+        from tenfold.frontends.webdav.release import check_release
+
+        check_release()  # Another release may not even import.
         from tenfold.frontends.webdav.serve import read_password, serve
     except ModuleNotFoundError:
         raise TenfoldError("WebDAV needs an extra: pip install 'tenfold[webdav]'") from None

@@ -23,7 +23,9 @@ class CachedReader(AbstractBufferedFile):  # type: ignore[misc]
         self._version, self._caching = VersionReader(system, path, place), caching
         self._turn = threading.Lock()
         """Some caches fetch from several threads."""
-        super().__init__(system, path, size=self._version.size, **caching)
+        # A cache that is made with a file system at hand fetches blocks by the file's name, past this version.
+        super().__init__(None, path, size=self._version.size, **caching)
+        self.fs = system
 
     @property
     def version(self) -> str:

@@ -9,12 +9,12 @@ import os
 import posixpath
 import unicodedata
 from collections.abc import Iterable, Sequence
+from itertools import takewhile
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
 from fsspec.asyn import AsyncFileSystem
-from fsspec.implementations.local import trailing_sep
-from fsspec.utils import other_paths, stringify_path
+from fsspec.utils import stringify_path
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.errors import NoSuchEntryError
@@ -22,6 +22,7 @@ from tenfold.errors import BadInputError
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 Pair = tuple[str, str]
+_SLASHES = ("/", os.sep)
 
 
 class Match(NamedTuple):
@@ -112,10 +113,10 @@ async def send(paths: Paths, matches: list[Match], found: list[str], target: Asy
     elif not found:
         places = []
     elif matches[0].base is not None:
-        places = other_paths(found, place, exists=len(found) == 1)
+        places = _places(found, place, inside=len(found) == 1)
     else:
-        inside = not trailing_sep(listed(paths)[0]) and (trailing_sep(given) or await target._isdir(place))
-        places = other_paths(found, place, exists=inside)
+        inside = not listed(paths)[0].endswith(_SLASHES) and (given.endswith(_SLASHES) or await target._isdir(place))
+        places = _places(found, place, inside=inside)
     return one_for_one(found, target, places)
 
 
@@ -137,6 +138,14 @@ def check_independent(pairs: Iterable[Pair]) -> None:
     for _, place in moving:
         if unicodedata.normalize("NFC", place) in sources:
             raise BadInputError(f"{posixpath.basename(place)!r} is both a source and a target; nothing was changed")
+
+
+def _places(found: list[str], place: str, *, inside: bool) -> list[str]:
+    """What the paths have in common becomes `place`, or goes `inside` it. A cap or an alias never becomes a name."""
+    levels = zip(*(path.split("/") for path in found), strict=False)
+    common = [names[0] for names in takewhile(lambda names: len(set(names)) == 1, levels)]
+    top = "/".join(common[:-1] if inside and len(common) > 1 else common)
+    return [place + path.removeprefix(top) for path in found]
 
 
 def _top(path: str, tops: set[str]) -> PurePosixPath:

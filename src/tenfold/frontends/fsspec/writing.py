@@ -1,9 +1,9 @@
 """The file objects for writing. Only a real `close` or `commit` saves, and every failure reaches the program."""
 
 import io
-from collections.abc import Callable
-from contextlib import suppress
-from typing import IO, Any
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from typing import IO, Any, Self
 
 from fsspec.transaction import Transaction
 
@@ -11,23 +11,28 @@ from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import Data
 from tenfold.errors import BadInputError
-from tenfold.frontends.fsspec.caches import abandon_cached, is_cached_replacement
+from tenfold.frontends.fsspec.archives import check_not_for_archive
+from tenfold.frontends.fsspec.caches import Hooks
 from tenfold.frontends.streams import Editor, Replacement, close_after
 
 WRITE_BUFFER_BYTES = 64 * 1024
 
 
-def open_stream(place: GridPath, mode: str, autocommit: bool, save: Callable[[Data, str], None]) -> io.BufferedIOBase:
-    """`save` takes a whole content, and "create" or "overwrite"."""
+def open_stream(
+    place: GridPath, mode: str, autocommit: bool, save: Callable[[Data, str], None], after_save: Hooks
+) -> io.BufferedIOBase:
+    """`save` takes a whole content, and "create" or "overwrite". `after_save` also follows a save that has failed."""
+    check_not_for_archive()
     mode = "".join(sorted(set(mode) - {"b"}, reverse=True))
     if mode in ("w", "w+", "x", "x+"):
         if mode[0] == "x" and place.find():
             raise EntryExistsError(f"{place} already exists")
 
         def commit(data: IO[bytes]) -> None:
-            save(data, "create" if mode[0] == "x" else "overwrite")
+            with _followed_by(after_save):
+                save(data, "create" if mode[0] == "x" else "overwrite")
 
-        return Replacement(commit, place.twin.grid.folder, autocommit=autocommit)
+        return _Replacer(commit, place.twin.grid.folder, autocommit=autocommit)
     if mode not in ("r+", "a", "a+"):
         raise BadInputError(f"{mode!r} is not a mode in which a file can be opened")
     if not autocommit:
@@ -36,15 +41,45 @@ def open_stream(place: GridPath, mode: str, autocommit: bool, save: Callable[[Da
         with suppress(FileExistsError):
             save(b"", "create")
     editor = Editor(place.open(), appending=mode != "r+")
-    return (_Appender if mode == "a" else _Updater)(editor, WRITE_BUFFER_BYTES)
+    file = (_Appender if mode == "a" else _Updater)(editor, WRITE_BUFFER_BYTES)
+    file.after_save = after_save
+    return file
 
 
-class _Flushing(io.BufferedIOBase):
+@contextmanager
+def _followed_by(hooks: Hooks) -> Iterator[None]:
+    try:
+        yield
+    finally:
+        for hook in hooks:
+            hook()
+
+
+class _NotForArchives(io.BufferedIOBase):
+    """An archive that is given an open file enters it, and leaves it when it is collected."""
+
+    def __enter__(self) -> Self:
+        try:
+            check_not_for_archive()
+        except BadInputError:
+            self.close()  # As after any failure. The archive leaves it even so, which would save it.
+            raise
+        return super().__enter__()
+
+
+class _Replacer(_NotForArchives, Replacement):
+    pass
+
+
+class _Flushing(_NotForArchives):
     """`io`'s buffers do not pass `flush` on, and after a failed write they may have nothing left to offer."""
 
+    after_save: Hooks = ()
+
     def flush(self) -> None:
-        super().flush()
-        self.raw.flush()  # type: ignore[attr-defined]
+        with _followed_by(self.after_save):
+            super().flush()
+            self.raw.flush()  # type: ignore[attr-defined]
 
 
 class _Appender(_Flushing, io.BufferedWriter):
@@ -63,12 +98,7 @@ class _Updater(_Flushing, io.BufferedRandom):
         return count
 
 
-def replaces(file: object) -> bool:
-    """Whether closing the file puts a whole new content in the place of the old."""
-    return isinstance(file, Replacement) or is_cached_replacement(file)
-
-
-class Compressing(io.BufferedIOBase):
+class Compressing(_NotForArchives):
     """A compressor leaves the file under it open, and so unsaved. This closes both."""
 
     def __init__(self, compressor: Any, stream: io.BufferedIOBase) -> None:
@@ -99,15 +129,12 @@ class Compressing(io.BufferedIOBase):
 
     def abandon(self, _: object = None) -> None:
         """As `Replacement`'s. Appends are saved, as they would be to a local file."""
-        if not replaces(self.stream):
+        if not isinstance(self.stream, Replacement):
             self.close()
         elif not self.closed:
             with suppress(OSError, ValueError):
                 self._compressor.close()
-            if isinstance(self.stream, Replacement):
-                self.stream.abandon()
-            else:
-                abandon_cached(self.stream)
+            self.stream.abandon()
             super().close()
 
     __del__ = _dealloc_warn = abandon

@@ -11,7 +11,6 @@ from tenfold.format.caps import Cap
 from tenfold.frontends.links import leads_through_a_link
 from tenfold.frontends.webdav.copying import Terms, copy
 from tenfold.frontends.webdav.errors import failure, translated
-from tenfold.frontends.webdav.gate import reveal
 from tenfold.frontends.webdav.resource import Resource
 from tenfold.frontends.webdav.uploads import key_of
 
@@ -38,7 +37,7 @@ class Arrangeable(Resource):
         self.check_writable()
         old, target = self._destination(destination, moving=True)
         seen = old._expected_versions() if old else None
-        if self.provider.locked.concerns(key_of(reveal(destination)), self.environ):
+        if self.provider.locked.concerns(key_of(destination), self.environ):
             self.environ[MOVED] = self.provider.locked.seen_of(self.versions(), self.environ)
         if old and Kind.DIRECTORY in (old.entry.kind, self.entry.kind):
             old._delete()
@@ -46,7 +45,7 @@ class Arrangeable(Resource):
         replace = self.environ["HTTP_OVERWRITE"] == "T"
         if self.entry.kind is Kind.DIRECTORY:  # Its move needs the whole path.
             try:
-                (self.provider.root / self.path).rename(self.provider.root / reveal(destination), replace=replace)
+                (self.provider.root / self.path).rename(self.provider.root / destination, replace=replace)
             except IntoItselfError as error:
                 raise failure(HTTPStatus.FORBIDDEN, str(error)) from None
         else:
@@ -76,7 +75,7 @@ class Arrangeable(Resource):
 
     def _destination(self, destination: str, *, moving: bool) -> tuple["Arrangeable | None", GridPath]:
         """What is there now, and the place. Links can make two different paths overlap."""
-        path = reveal(destination).rstrip("/")
+        path = destination.rstrip("/")
         old = self.provider.get_resource_inst(destination, self.environ)
         holder = self.provider.get_resource_inst(destination.rstrip("/").rpartition("/")[0], self.environ)
         # A rename finds this out by itself, but only after `old` has been deleted.

@@ -1,7 +1,6 @@
 """What happens to a request before and after WsgiDAV sees it."""
 
 import hmac
-import re
 import unicodedata
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
@@ -11,6 +10,7 @@ from urllib.parse import quote, unquote, urlsplit
 from wsgiref.types import StartResponse, WSGIEnvironment
 
 from wsgidav.dc.base_dc import BaseDomainController
+from wsgidav.util import get_rfc1123_time, parse_time_string
 
 from tenfold.client.directory.names import split_path
 from tenfold.client.local.source import WINDOW_BYTES
@@ -73,11 +73,6 @@ class Gate:
             yield from parts
 
 
-def reveal(path: str) -> str:
-    """A path that WsgiDAV has taken from a Destination header, as the client meant it."""
-    return re.sub("\0(..)", lambda match: chr(int(match[1], 16)), path)
-
-
 def _check(environ: WSGIEnvironment) -> HTTPStatus | None:
     """Reads every header that could turn out to be wrong, so that none does after something has been changed."""
     uploading = environ["REQUEST_METHOD"] == "PUT"
@@ -94,9 +89,11 @@ def _check(environ: WSGIEnvironment) -> HTTPStatus | None:
     environ[MTIME_NS] = None if seconds is None else parse_seconds(seconds)
     if destination := environ.get("HTTP_DESTINATION"):
         url = urlsplit(destination, allow_fragments=False)
-        # WsgiDAV unquotes before it parses, which would cut the name "a?b" down to "a" and overwrite that file.
-        path = re.sub(r"[?;\t\r\n]", lambda match: f"\0{ord(match[0]):02x}", _path(unquote(url.path, "latin-1")))
-        environ["HTTP_DESTINATION"] = url._replace(path=quote(path), query="").geturl()
+        path = _path(unquote(url.path, "latin-1"))  # Some clients leave UTF-8 unquoted.
+        environ["HTTP_DESTINATION"] = url._replace(path=quote(path)).geturl()
+    if since := parse_time_string(environ.pop("HTTP_IF_MODIFIED_SINCE", "")):
+        # HTTP's times are whole seconds, and a file may have been saved again within the one that the client names.
+        environ["HTTP_IF_MODIFIED_SINCE"] = get_rfc1123_time(since - 1)
     return None
 
 

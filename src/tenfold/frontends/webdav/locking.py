@@ -6,11 +6,29 @@ lock's holder last saw: when the lock was granted, or at its own later GET or ch
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
+from urllib.parse import quote, unquote
 from wsgiref.types import WSGIEnvironment
 
+from wsgidav.lock_man.lock_manager import LockManager
+
+from tenfold.client.directory.names import fold
 from tenfold.frontends.webdav.uploads import Key
 
 Versions = dict[Key, str]
+
+
+class Locks(LockManager):  # type: ignore[misc]
+    """All Unicode forms of a name share its locks. WsgiDAV gives a name that does not exist yet as it was sent."""
+
+    def acquire(self, *, url: str, **terms: Any) -> Any:
+        return super().acquire(url=_folded(url), **terms)
+
+    def write_transaction(self, *, url: str, **terms: Any) -> Any:
+        return super().write_transaction(url=_folded(url), **terms)
+
+    def get_indirect_url_lock_list(self, url: str, **terms: Any) -> Any:
+        return super().get_indirect_url_lock_list(_folded(url), **terms)
 
 
 @dataclass
@@ -64,3 +82,7 @@ def client_of(environ: WSGIEnvironment) -> object:
 
 def _is_under(key: Key, top: Key) -> bool:
     return key[: len(top)] == top
+
+
+def _folded(url: str) -> str:
+    return quote(fold(unquote(url)))

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
+from wsgidav import wsgidav_app
 from wsgidav.dir_browser import WsgiDavDirBrowser, _dir_browser
 from wsgidav.error_printer import ErrorPrinter
 from wsgidav.http_authenticator import HTTPAuthenticator
@@ -88,7 +89,7 @@ class _Pages(WsgiDavDirBrowser):  # type: ignore[misc]
 
 def _application(grid: Grid, cap: Cap, password: str) -> object:
     logging.getLogger("wsgidav").setLevel(logging.CRITICAL)  # It would log a password that was typed as the user name.
-    _dir_browser.ASSET_SHARE = _ASSETS
+    _dir_browser.ASSET_SHARE = wsgidav_app.ASSET_SHARE = _ASSETS
     schemes = {"accept_basic": True, "accept_digest": False, "default_to_digest": False}
     extras = ("davmount", "ms_sharepoint_support", "libre_office_support", "response_trailer")
     return WsgiDAVApp(
