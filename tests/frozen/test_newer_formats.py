@@ -16,6 +16,7 @@ from tenfold.config.keys import keep_roster
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.messages import Look, Propose
+from tenfold.protocol.wire.status_messages import Status
 from tenfold.store import manifest
 from tests.frozen.archive import store_of
 from tests.live_grid import tenfold
@@ -93,17 +94,24 @@ def test_a_running_process_does_not_replace_a_roster_that_a_later_release_has_wr
     assert path.read_bytes() == newer
 
 
+def serving(roster):
+    async def ask(server, request, **_):
+        return News(9, roster) if isinstance(request, News) else mock.Mock(Status, roster=9, disk_stalled_ms=0)
+
+    return ask
+
+
 async def test_the_roster_that_a_joining_device_is_sent(frozen):
     device = load_device(frozen.folder / "home")
     with closing(census := Census(device.identity)), pytest.raises(RefusedError, match=NEWER):
-        census.ask_all = mock.AsyncMock(return_value=[News(9, newer_roster(frozen.folder))])
-        await census.fetch_roster([], device.keys.cooperative)
+        census.ask = serving(newer_roster(frozen.folder))
+        await census.fetch_roster(device.roster.servers, device.keys.cooperative)
 
 
 async def test_the_roster_that_doctor_and_status_are_sent(frozen):
     device = load_device(frozen.folder / "home")
     with closing(census := Census(device.identity)), pytest.raises(RefusedError, match=NEWER):
-        census.ask_all = mock.AsyncMock(return_value=[News(9, newer_roster(frozen.folder))])
+        census.ask = serving(newer_roster(frozen.folder))
         await census.exchange_news(AddressBook(device.roster))
 
 

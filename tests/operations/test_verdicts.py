@@ -35,7 +35,7 @@ async def reports(world):
     roster, by_key = world.roster, {server.key: server for server in world.servers}
     short = short_groups(roster, answers).items()
     views = {group: by_key[key].server.membership.seat_of(group).view for group, key in short}
-    blockage = find_blockage(roster, answers, views)
+    blockage = find_blockage(roster, answers, views, {})
     overview = Overview.of(
         1, [(entry, statuses[entry.key]) for entry in roster.servers if entry.key not in roster.barred], blockage
     )
@@ -98,7 +98,7 @@ async def test_one_group_with_four_full_holders_takes_no_new_files(world):
 
 @pytest.mark.parametrize("left", [3, 5])
 @simulated(servers=12, group_bits=0, converges=False)
-async def test_survivors_on_release_0_4_0_need_not_say_that_their_poll_has_failed(world, monkeypatch, left):
+async def test_survivors_need_not_say_that_their_poll_has_failed(world, monkeypatch, left):
     monkeypatch.setattr("tenfold.server.status.GroupStatus", lambda *fields: GroupStatus(*fields[:4]))
     survivors = world.holders(await stored(world))[:left]
     for server in world.servers:
@@ -134,7 +134,7 @@ async def test_many_servers_that_each_renew_one_slot_are_no_problem(world):
         status = await server.run(server.server.reporter.status())
         groups = (await server.run(server.server.reporter.get_groups(None, GetGroups()))).groups
         answers[server.key] = replace(status, ready=at > 5), groups
-    [finding] = _witnesses([status for status, _ in answers.values()], find_blockage(world.roster, answers, {}))
+    [finding] = _witnesses([status for status, _ in answers.values()], find_blockage(world.roster, answers, {}, {}))
     assert "6 servers are catching up" in finding.text and finding != _problem(finding.text)
 
 

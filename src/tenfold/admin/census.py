@@ -1,23 +1,34 @@
-"""Asks many servers the same thing: how they are, for their roster, or to take a newer one."""
+"""Asks many servers the same thing: how they are, for their roster, or to take a newer one.
+
+A server that does not answer is reported as down, so the asker must not fill its own line. A roster has hundreds of
+kilobytes, and is fetched from one server at a time. The time for an answer runs from the last sign of progress.
+"""
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from tenfold.admin.groups import Blockage, find_blockage, is_hung, short_groups
+from tenfold.admin.clocks import WrongClocks
+from tenfold.admin.groups import Blockage, find_blockage, is_hung, short_groups, unpolled_groups
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.net.knock import Ports, knock
 from tenfold.net.link import Links
+from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.wire.group_messages import News, Poll, Seen
 from tenfold.protocol.wire.messages import Message, Refused
-from tenfold.protocol.wire.status_messages import GetGroups, GetStatus, GroupStatuses, Status
+from tenfold.protocol.wire.status_messages import GetGroups, GetStatus, GetUsage, GroupStatuses, Status, Usage
 
 TIMEOUT_S = 3.0
+ROSTER_TIMEOUT_S = 30.0
+"""A server on a fast line sends a whole roster as one piece, which shows no progress until it is all there."""
+LONGEST_FETCH_S = 120.0
+"""A server that trickles its roster is given up after this."""
 AT_ONCE = 200
 ENOUGH_FOR_NEWS = 32
 
@@ -32,16 +43,44 @@ class Rival(NamedTuple):
 class Census:
     """Use with `contextlib.closing`."""
 
-    def __init__(self, identity: Identity) -> None:
-        self._identity = identity
-        self._links = Links(Host(), identity)
+    def __init__(self, identity: Identity, host: Host | None = None) -> None:
+        self._identity, self._host = identity, host or Host()
+        self._links = Links(self._host, identity)
         self._turns = asyncio.Semaphore(AT_ONCE)
+        self._answered_at = 0.0
+        self._heard: set[bytes] = set()
+        """The servers that have answered anything, however late."""
+        self._slow: set[bytes] = set()
+        """Those that have left a question unanswered for half of its time."""
 
-    async def ask(self, server: ServerEntry, request: Message) -> Message | None:
-        """The reply, the reason why the server turned the connection away, or None."""
+    async def ask(self, server: ServerEntry, request: Message, *, for_roster: bool = False) -> Message | None:
+        """The reply, the reason why the server turned the connection away, or None.
+
+        The wait goes on while other servers' replies are arriving, or the pieces of a roster.
+        """
+
+        def on_reply(reply: Message | None) -> None:
+            answer.set_result(reply)
+            if reply is not None:
+                self._answered_at = now()
+                self._heard.add(server.key)
+
+        def left_s() -> float:
+            if for_roster:
+                return min(max(began_at, asked.heard_at) + ROSTER_TIMEOUT_S, began_at + LONGEST_FETCH_S) - now()
+            return max(link.owed_since(asked), self._answered_at) + TIMEOUT_S - now()
+
+        answer: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()
         async with self._turns:
-            link = self._links.to(server)
-            return await link.ask(request, TIMEOUT_S)
+            link, now = self._links.to(server), self._host.now
+            asked, began_at = link.send(request, on_reply), now()
+            while not answer.done() and left_s() > 0.01:
+                await asyncio.wait([answer], timeout=left_s())
+            if for_roster and not answer.done():
+                link.reset()  # Or the rest of it would go on filling the line.
+            elif not for_roster and now() - began_at > TIMEOUT_S / 2:
+                self._slow.add(server.key)
+        return answer.result() if answer.done() else None
 
     async def knock(self, server: ServerEntry) -> Ports:
         async with self._turns:
@@ -69,65 +108,107 @@ class Census:
         if not (answers and roster.founded):
             return Blockage()
         servers, short = {server.key: server for server in answering}, short_groups(roster, answers)
-        polls = await asyncio.gather(*(self.ask(servers[key], Poll(group)) for group, key in short.items()))
-        views = {group: one.view for group, one in zip(short, polls, strict=True) if isinstance(one, Seen) and one.view}
-        return find_blockage(roster, answers, views)
+        seen = await asyncio.gather(*(self.ask(servers[key], Poll(group)) for group, key in short.items()))
+        views = {group: one.view for group, one in zip(short, seen, strict=True) if isinstance(one, Seen) and one.view}
+
+        async def poll(group: Group) -> tuple[Group, dict[bytes, Seen]]:
+            council = [servers[key] for key in views[group].everyone if key in servers]
+            told = zip(council, await self.ask_all(council, Poll(group, 0, views[group].mark)), strict=True)
+            return group, {server.key: one for server, one in told if isinstance(one, Seen)}
+
+        polls = await asyncio.gather(*(poll(group) for group in unpolled_groups(roster, answers) if group in views))
+        found = find_blockage(roster, answers, views, dict(polls))
+        hung = {server.key for server, status in statuses.items() if status and is_hung(status)}
+        answered_before = self._heard & {*found.servers, *found.councillors} - hung
+        most_were_slow = 2 * len(self._slow & self._heard) > len(self._heard)
+        return found._replace(doubtful=bool(answered_before) or most_were_slow)
+
+    async def wrong_clocks(self, statuses: Mapping[ServerEntry, Status | None]) -> WrongClocks:
+        async def compare(server: ServerEntry) -> None:
+            reply = await self.ask(server, GetUsage([self._identity.admission.key]))
+            if isinstance(reply, Usage):
+                ahead_s[server] = round((reply.time_us - self._host.wall_us()) / 10**6)
+
+        ahead_s: dict[ServerEntry, int] = {}
+        await asyncio.gather(*(compare(one) for one, status in statuses.items() if status and not is_hung(status)))
+        return WrongClocks.of({server: ahead_s[server] for server in statuses if server in ahead_s})
 
     async def exchange_news(self, book: AddressBook) -> None:
         """Brings the book up to date."""
-        request = News(book.roster.serial)
-        servers = Host().random.sample(listed := listed_servers(book), len(listed))
+        servers = self._host.random.sample(listed := listed_servers(book), len(listed))
         for start in range(0, len(servers), ENOUGH_FOR_NEWS):
-            replies = await self.ask_all(servers[start : start + ENOUGH_FOR_NEWS], request)
-            if news := _news(replies):
-                for item in news:
+            if statuses := await self._newest_first(servers[start : start + ENOUGH_FOR_NEWS]):
+                async for raw in self._rosters(statuses, lambda status: status.roster > book.roster.serial):
                     with _ignoring_forgeries():
-                        if item.roster:
-                            book.take_roster(item.roster)
-                    book.take_moves(item.moves)
-                return
+                        book.take_roster(raw)
+                return await self._take_moves(book, statuses)
         raise UnavailableError(f"none of the {len(servers)} servers answered")
 
     async def find_rival(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Rival | None:
         """Of servers' rosters that neither descend from this one nor lead up to it, the one that most would take."""
-        found = [(roster, b"")]
-        for server, status in statuses.items():
-            if status and not any(_would_take(status, known) for known, _ in found):
-                reply = await self.ask(server, News())
-                with _ignoring_forgeries():
-                    if isinstance(reply, News):
-                        found.append((Roster.verify(reply.roster, roster.cooperative), reply.roster))
-
-        def takers(one: Roster) -> int:
-            return sum(_would_take(status, one) for status in statuses.values())
-
-        rivals = [(takers(other), other.serial, raw) for other, raw in found if _are_rivals(roster, other)]
+        found = await self._other_rosters(statuses, roster.cooperative, [roster])
+        rivals = [(_takers(statuses, other), other.serial, raw) for other, raw in found if _are_rivals(roster, other)]
         if not rivals:
             return None
         count, serial, raw = max(rivals)
-        return Rival(serial, raw, is_stray=count < takers(roster))
+        return Rival(serial, raw, is_stray=count < _takers(statuses, roster))
 
     async def fetch_roster(self, contacts: Sequence[ServerEntry], cooperative_key: bytes) -> AddressBook:
         """The roster that can replace those of the most servers, which is the newest unless some are rivals.
 
         It comes with the changes of address that they know.
         """
-        rosters, news = [], _news(await self.ask_all(contacts, News()))
-        for item in news:
-            with _ignoring_forgeries():
-                rosters.append((Roster.verify(item.roster, cooperative_key), item.roster))
+        statuses = await self._newest_first(contacts)
+        rosters = await self._other_rosters(statuses, cooperative_key)
         if not rosters:
             raise UnavailableError(
                 f"none of the servers in this code answered ({', '.join(server.address for server in contacts)}); "
                 "try again later"
             )
-        book = AddressBook(*max(rosters, key=lambda one: sum(one[0].continues(other) for other, _ in rosters)))
-        for item in news:
-            book.take_moves(item.moves)
+        book = AddressBook(*max(rosters, key=lambda one: _takers(statuses, one[0])))
+        await self._take_moves(book, statuses)
         return book
 
     def close(self) -> None:
         self._links.close()
+
+    async def _newest_first(self, servers: Sequence[ServerEntry]) -> dict[ServerEntry, Status]:
+        """The servers that answer, by the serials of their rosters."""
+        replies = await self.ask_all(servers, GetStatus())
+        heard = [(server, reply) for server, reply in zip(servers, replies, strict=True) if isinstance(reply, Status)]
+        if sum(isinstance(reply, Refused) and reply.reason == Reason.NOT_ADMITTED for reply in replies) > len(heard):
+            raise RefusedError("the cooperative has revoked this key; see 'tenfold rekey' if it sent you a new one")
+        return dict(sorted(heard, key=lambda pair: (is_hung(pair[1]), -pair[1].roster)))
+
+    async def _rosters(
+        self, statuses: Mapping[ServerEntry, Status | None], is_wanted: Callable[[Status], bool]
+    ) -> AsyncIterator[bytes]:
+        """From one server after another, so each roster can make the rest unwanted. None is verified yet."""
+        for server, status in statuses.items():
+            reply = await self.ask(server, News(), for_roster=True) if status and is_wanted(status) else None
+            if isinstance(reply, News):
+                yield reply.roster
+
+    async def _other_rosters(
+        self, statuses: Mapping[ServerEntry, Status | None], cooperative_key: bytes, known: Sequence[Roster] = ()
+    ) -> list[tuple[Roster, bytes]]:
+        """The servers' rosters, but for those that lead up to one that is known or has been fetched."""
+
+        def is_other(status: Status) -> bool:
+            return not any(_would_take(status, one) for one in (*known, *(roster for roster, _ in found)))
+
+        found: list[tuple[Roster, bytes]] = []
+        async for raw in self._rosters(statuses, is_other):
+            with _ignoring_forgeries():
+                found.append((Roster.verify(raw, cooperative_key), raw))
+        return found
+
+    async def _take_moves(self, book: AddressBook, statuses: Mapping[ServerEntry, Status]) -> None:
+        """From enough servers that one is honest, and first from those that have caught up."""
+        asked = sorted(statuses, key=lambda server: not statuses[server].ready)[: LIARS + 1]
+        for reply in await asyncio.gather(*(self.ask(server, News(statuses[server].roster)) for server in asked)):
+            if isinstance(reply, News):
+                book.take_moves(reply.moves)
 
 
 def listed_servers(book: AddressBook) -> list[ServerEntry]:
@@ -138,6 +219,10 @@ def listed_servers(book: AddressBook) -> list[ServerEntry]:
 def _would_take(status: Status | None, roster: Roster) -> bool:
     """Whether a server has this roster, or one that it descends from."""
     return status is not None and (status.roster, status.roster_mark) in roster.line
+
+
+def _takers(statuses: Mapping[ServerEntry, Status | None], roster: Roster) -> int:
+    return sum(_would_take(status, roster) for status in statuses.values())
 
 
 def _are_rivals(one: Roster, other: Roster) -> bool:
@@ -151,11 +236,3 @@ def _ignoring_forgeries() -> Iterator[None]:
     except Refusal as refusal:
         if refusal.reason == Reason.UNKNOWN_FORMAT:  # The cooperative's signature has been checked.
             raise RefusedError(refusal.detail) from None
-
-
-def _news(replies: Sequence[Message | None]) -> list[News]:
-    news = [reply for reply in replies if isinstance(reply, News)]
-    barred = [reply for reply in replies if isinstance(reply, Refused) and reply.reason == Reason.NOT_ADMITTED]
-    if len(barred) > len(news):
-        raise RefusedError("the cooperative has revoked this key; see 'tenfold rekey' if it sent you a new one")
-    return news

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.admin.census import Census, listed_servers
+from tenfold.admin.clocks import WrongClocks, show_offset
 from tenfold.admin.groups import (
     GONE_DISK_ADVICE,
     Blockage,
@@ -75,7 +76,7 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
                 yield finding
             async for finding in _ports(census, [server for server in servers if answers[server]]):
                 yield finding
-            for finding in _blockage(book, blockage):
+            for finding in *_clocks(await census.wrong_clocks(answers)), *_blockage(book, blockage):
                 yield finding
     except (TenfoldError, OSError) as error:
         yield _problem(str(error))
@@ -100,7 +101,10 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
             if isinstance(status, Status):
                 if lacking := sorted({*book.roster.features} - {*status.features}):
                     yield _problem(f"release {status.release} lacks {', '.join(lacking)}, which the grid uses; upgrade")
-                yield await _reachability(census, others, server)
+                statuses = dict(zip(others, await census.statuses(others), strict=True))
+                yield await _reachability(census, [other for other in others if statuses[other]], server)
+                if own_s := (await census.wrong_clocks(statuses)).own_s:
+                    yield _own_clock(own_s)
     except (TenfoldError, OSError) as error:
         yield _problem(str(error))
 
@@ -199,11 +203,30 @@ def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Ite
         yield grade(no_room_advice(_names(filled, NAMED_SERVERS)))
 
 
+def _clocks(wrong: WrongClocks) -> Iterator[Finding]:
+    if wrong.own_s:
+        yield _own_clock(wrong.own_s)
+    grade = _problem if len(wrong.servers_s) > LIARS else _note
+    offsets = {server: show_offset(ahead_s) for server, ahead_s in wrong.servers_s.items()}
+    for offset in dict.fromkeys(offsets.values()):
+        names = _names([server for server in offsets if offsets[server] == offset], NAMED_SERVERS)
+        yield grade(f"the date is {offset} on {names}; their volunteers must set the clocks")
+
+
+def _own_clock(ahead_s: int) -> Finding:
+    return _problem(f"by the servers' dates, this machine's is {show_offset(ahead_s)}; set its clock")
+
+
 def _blockage(book: AddressBook, blockage: Blockage) -> Iterator[Finding]:
     def entries(keys: Sequence[bytes]) -> list[ServerEntry]:
         return [server for key in keys if (server := book.find(key) or book.roster.by_key.get(key))]
 
-    if needed := entries(blockage.servers):
+    if blockage.doubtful and (groups := blockage.groups or blockage.unsavable):
+        yield _problem(
+            f"too few servers answered in time for the files in {counted(groups, 'group')}, but this machine's line"
+            " may be to blame: other answers came late. Repeat this when the line is idle, or from another"
+        )
+    elif needed := entries(blockage.servers):
         advice = "Start them, or have the cooperative retire with --gone those that will not return"
         if blockage.unpolled:
             advice = (
@@ -313,9 +336,8 @@ async def _not_answering(server: ServerFolder) -> Finding:
     return _problem("the server is not running; start it with 'tenfold server run'")
 
 
-async def _reachability(census: Census, others: list[ServerEntry], server: ServerFolder) -> Finding:
+async def _reachability(census: Census, answering: list[ServerEntry], server: ServerFolder) -> Finding:
     """Only a call from outside shows whether a router or a firewall is in the way."""
-    answering = [other for other, status in zip(others, await census.statuses(others), strict=True) if status]
     replies = await census.ask_all(answering[:CALLERS], Reach())
     verdicts = [reply for reply in replies if isinstance(reply, Reached)]
     if not verdicts:

@@ -10,6 +10,7 @@ from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.view import View
+from tenfold.protocol.wire.group_messages import Seen
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.protocol.wire.status_messages import GroupStatus, Status
 
@@ -130,7 +131,7 @@ class Blockage(NamedTuple):
     servers: Sequence[bytes] = ()
     """The silent servers that those groups wait for, the most needed first."""
     unpolled: bool = False
-    """Too few of some council are left for a poll. Revoking the others does not mend that."""
+    """Some group has no holder left, or too few councillors for a poll. Revoking the others does not mend that."""
     unreadable: int = 0
     unsavable: int = 0
     full: int = 0
@@ -139,6 +140,8 @@ class Blockage(NamedTuple):
     """Those with fewer than seven witnesses, not counting on servers that have just started."""
     councillors: Sequence[bytes] = ()
     """The silent servers of the groups that have seven witnesses, and too few councillors up for a save."""
+    doubtful: bool = False
+    """The silent servers may be up, and their answers held up on the asker's line."""
 
 
 Answers = Mapping[bytes, tuple[Status, list[GroupStatus]]]
@@ -163,12 +166,25 @@ def _able(told: Mapping[bytes, GroupStatus], answers: Answers) -> list[bytes]:
 
 def short_groups(roster: Roster, answers: Answers) -> dict[Group, bytes]:
     """The groups in which a read, a save or a change depends on the council, each with a holder to ask for the view."""
-    able = {group: _able(told, answers) for group, told in _reports(roster, answers).items()}
-    return {group: keys[0] for group, keys in able.items() if 0 < len(keys) < TOTAL_SHARES}
+    reports = _reports(roster, answers).items()
+    return {
+        group: [*able, *told][0] for group, told in reports if told and len(able := _able(told, answers)) < TOTAL_SHARES
+    }
 
 
-def find_blockage(roster: Roster, answers: Answers, views: Mapping[Group, View]) -> Blockage:
-    """`views` are those of the `short_groups`. `protocol/membership/quorum.py` says what reads and saves need."""
+def unpolled_groups(roster: Roster, answers: Answers) -> list[Group]:
+    """Those in which a holder's last poll failed. That may be long ago, or a lie, so the council is asked again."""
+    return [group for group, told in _reports(roster, answers).items() if not all(one.polled for one in told.values())]
+
+
+def find_blockage(
+    roster: Roster, answers: Answers, views: Mapping[Group, View], polls: Mapping[Group, Mapping[bytes, Seen]]
+) -> Blockage:
+    """`views` are those of the `short_groups`, and `polls` those of the `unpolled_groups`.
+
+    The rules are the servers' own, in `protocol/membership/quorum.py`. To replace a holder they must poll the council,
+    and a majority of it must record the change. A revoked key counts toward that majority, and never toward a poll.
+    """
     needed, councillors, counts = Counter[bytes](), Counter[bytes](), Counter[str]()
     up = dict.fromkeys(answers, True)
     for group, reports in _reports(roster, answers).items():
@@ -177,17 +193,21 @@ def find_blockage(roster: Roster, answers: Answers, views: Mapping[Group, View])
         if sum(status.witness for status in told) < READ_QUORUM:
             holders = [key for status in told for key in status.holders]
             awaited += holders or roster.placement.councillors(group)[:TOTAL_SHARES]
-        unpolled = not all(status.polled for status in told)
-        if group in views:  # Release 0.4.0 does not say so.
-            unpolled |= not quorum.is_polled(views[group], up)
+        able = [answers[key][0] for key in _able(reports, answers)]
+        unpolled = not reports  # Only a holder begins a change.
+        if view := views.get(group):
+            unpolled = not quorum.is_polled(view, up)
+            if group in polls:  # This also shows who has lost a disk, and so counts for less.
+                unpolled = not quorum.is_answered(view, polls[group], roster.barred, current=True)
+            if len(able) < WRITE_QUORUM and (unpolled or not quorum.is_recorded(view, up, roster.barred)):
+                awaited += view.everyone
         gone = () if unpolled else roster.barred
         if silent := [key for key in dict.fromkeys(awaited) if key not in answers and key not in gone]:
             needed.update(silent)
             counts.update(groups=1, unpolled=unpolled)
-        able = [answers[key][0] for key in _able(reports, answers)]
         readable, savable = len(able) >= READ_QUORUM, len(able) >= WRITE_QUORUM
-        if readable and group in views:
-            view = quorum.to_poll(views[group], group, roster)
+        if readable and view:
+            view = quorum.to_poll(view, group, roster)
             readable = len(able) > WRITE_QUORUM or quorum.is_polled(view, up)
             if savable and not (savable := quorum.is_polled(view, up, spare=LIARS)):
                 councillors.update(key for key in view.everyone if key not in up and key not in roster.barred)

@@ -7,6 +7,7 @@ from typing import Self
 import msgspec
 
 from tenfold.admin.census import Census
+from tenfold.admin.clocks import show_offset
 from tenfold.admin.groups import Blockage, Losses, count_unrecoverable, is_hung, what_is_full
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
@@ -33,6 +34,8 @@ class ServerLine(msgspec.Struct):
     features: tuple[str, ...] = ()
     down_since: datetime | None = None
     """None if it answers, or if no other server saw it go."""
+    clock_ahead_s: int = 0
+    """By how much its date is wrong, or 0 if it is about right."""
 
     @classmethod
     def of(cls, server: ServerEntry, status: Status | None, silent_s: int | None = None) -> Self:
@@ -48,6 +51,8 @@ class ServerLine(msgspec.Struct):
 
     @property
     def standing(self) -> str:
+        if self.clock_ahead_s:
+            return f"{self.state}, clock {show_offset(self.clock_ahead_s)}"
         return f"down since {self.down_since.astimezone():%Y-%m-%d %H:%M %Z}" if self.down_since else self.state
 
 
@@ -149,6 +154,9 @@ async def take_overview(census: Census, book: AddressBook) -> Overview:
         answering = [server for server, status in statuses.items() if status]
         statuses.update(zip(answering, await census.statuses(answering, silent), strict=True))
     overview = Overview.of(book.roster.serial, list(statuses.items()), await census.blockage(book.roster, statuses))
+    ahead_s = {server.key.hex(): off for server, off in (await census.wrong_clocks(statuses)).servers_s.items()}
+    for line in overview.servers:
+        line.clock_ahead_s = ahead_s.get(line.id, 0)
     overview.features_on = book.roster.features
     overview.rival_rosters = await census.find_rival(book.roster, statuses) is not None
     return overview

@@ -76,6 +76,8 @@ def verdict(overview: Overview) -> tuple[str, str]:
         return "short", f"{counted(short, 'file')} short of a share"
     if busy := sum(server.state in ("catching up", "disk stalled") for server in overview.servers):
         return "short", f"{counted(busy, 'server')} not ready"
+    if wrong := [server.name for server in overview.servers if server.clock_ahead_s]:
+        return "short", f"The date is wrong on {wrong[0]}{f' and {len(wrong) - 1:,} more' if wrong[1:] else ''}"
     return "good", "All is well"
 
 
