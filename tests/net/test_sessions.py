@@ -321,15 +321,3 @@ async def test_replayed_openings_hold_few_sessions_and_displace_none_that_is_in_
             server.take(data, ("10.6.6.6", 1), lambda *packets: None)
         await ask(wire, link)
     assert (server.closed - closed, wire.sent["sessions"]) == (25, sessions)
-
-
-@pytest.mark.parametrize(("protocol", "replies"), [(3, 1), (4, 0)])
-@wired()
-async def test_what_needs_no_reply_gets_none_from_a_server_that_knows_how(wire, protocol, replies):
-    (link,), (server,), heard = wire.device(), wire.servers, []
-    with mock.patch("tests.net.wire.PROTOCOL", protocol):
-        await ask(wire, link)
-    wire.meddle = lambda data, deliver: (heard.append(data), deliver(data))
-    link.tell(body := request(wire.random, 100, 100))
-    await asyncio.sleep(1)
-    assert (server.served[1:], len(heard)) == ([body], 1 + replies)

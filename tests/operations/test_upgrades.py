@@ -1,12 +1,14 @@
 """A grid goes to the next release one server at a time, and the roster then switches its feature on."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -15,7 +17,8 @@ from tenfold.admin.overview import Overview
 from tenfold.admin.upgrades import check_enough_have
 from tenfold.config.cooperative import Cooperative, Offer
 from tenfold.protocol.membership.placement import Group
-from tests.live_grid import is_alive, tenfold, wait_for
+from tests.frozen.archive import ARCHIVES, unpack
+from tests.live_grid import LiveGrid, is_alive, tenfold, wait_for
 
 ADDITIONS = {
     "protocol/wire/features.py": 'FEATURES |= {"wave"}',
@@ -118,3 +121,41 @@ def test_a_feature_stays_off_while_one_group_could_not_save_with_it(tmp_path):
     check(holders[:3])
     with pytest.raises(api.RefusedError, match="fewer than 7 holders"):
         check(holders[:4])
+
+
+def speaking(protocol):
+    return mock.patch.multiple("tenfold.net.hello", PROTOCOL=protocol, OLDEST_PROTOCOL=3)
+
+
+def check_shut_out(grid, cap):
+    for call in grid.open(cap).read, lambda: grid.open(cap).append(b"!"), grid.create:
+        with pytest.raises(api.RefusedError, match="a release of Tenfold that does not understand this one"):
+            call()
+
+
+def test_a_new_grid_refuses_devices_of_earlier_releases(shared_grid):
+    cap = shared_grid.cli("put", "-", stdin=b"text").text
+    with speaking(4), api.connect_blocking(shared_grid.home) as grid:
+        check_shut_out(grid, cap)
+    assert shared_grid.cli("get", cap).text == "text"
+
+
+def test_an_upgraded_grid_serves_devices_of_protocol_4_until_its_keeper_shuts_them_out(tmp_path):
+    def is_refused():
+        with contextlib.suppress(api.RefusedError):
+            return not file.stat()
+        return True
+
+    unpack(ARCHIVES[-1], folder := tmp_path / "grid")
+    with LiveGrid(folder) as servers:
+        with speaking(4), api.connect_blocking(servers.home) as older:
+            file = older.create(b"text")
+            with speaking(3), api.connect_blocking(servers.home) as oldest:
+                check_shut_out(oldest, file.cap)
+            tenfold("coop", "enable", "protocol-5", "--dir", folder / "cooperative")
+            servers.cli("publish", folder / "cooperative" / "roster")
+            wait_for(is_refused, timeout_s=5)  # Its sessions are still open.
+        with speaking(4), api.connect_blocking(servers.home) as older:
+            check_shut_out(older, file.cap)
+        servers.cli("append", file.cap, "-", stdin=b" and more")
+        assert servers.cli("get", file.cap).text == "text and more"

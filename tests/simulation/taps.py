@@ -1,13 +1,11 @@
 """Listening to the simulated network, and meddling with chosen messages."""
 
-from msgspec.structs import replace
-
 from tenfold.format import validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Refusal
-from tenfold.format.statements import Header
+from tenfold.format.statements import Header, index_in
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import Announce, Commit, Done, Fetch, Records, Stored, Write
+from tenfold.protocol.wire.messages import Announce, Commit, Fetch, Noticed, Records, Standing, Stored, Write
 from tests.history.record import Holding, Violation
 from tests.history.recorder import version_of
 
@@ -62,10 +60,7 @@ class Rule:
 
 
 class LostNotices(Rule):
-    """Saves return although their notices are held back.
-
-    A device of release 0.4.0 does not wait for them, and a server of that release may lose one that it has answered.
-    """
+    """Saves return although their notices are held back, as if every holder had lied about storing them."""
 
     def __init__(self, network, sources, targets, where):
         super().__init__(network, [Announce], sources, targets, where)
@@ -74,9 +69,10 @@ class LostNotices(Rule):
         if passed := super().__call__(end, number, body):
             return passed
         end.local.world.history.lost_notices = True
-        self._frames[-1] = end, 0, messages.encode(replace(decode(end, body), stamp=None))
-        if number:
-            end.peer.inject(number, messages.encode(Done()))
+        self._frames[-1] = end, 0, body  # Nobody gets the true reply to a request without a number.
+        request = decode(end, body)
+        slot = end.local.grid.peers.groups.holders(index_in(request.notice)).servers.index(end.remote.key)
+        end.peer.inject(number, messages.encode(Noticed(Standing(slot, True, request.stamp), True, True)))
         return None
 
 

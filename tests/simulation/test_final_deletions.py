@@ -7,7 +7,7 @@ import pytest
 from tenfold.errors import DeletedError, OutcomeUnknownError
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Notice, Version
-from tenfold.protocol.wire.messages import Announce, Done, Write
+from tenfold.protocol.wire.messages import Announce, Write
 from tenfold.protocol.wire.sync_messages import Changed
 from tests.history.record import Call, Outcome
 from tests.simulation.by_hand import Hand
@@ -150,5 +150,5 @@ async def test_only_a_signed_notice_of_that_very_deletion_makes_it_final(world):
     ):
         assert (await hand.ask(server, request)).reason == reason
     assert await reads(world, file) == b"ledger"
-    assert await hand.ask(server, Announce(notice, deletion.raw)) == Done()
+    assert (await hand.ask(server, Announce(notice, deletion.raw))).stored
     assert (await server.state(base.index)).final_deletion() == deletion

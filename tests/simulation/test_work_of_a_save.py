@@ -2,15 +2,10 @@
 
 import asyncio
 
-import pytest
-from msgspec.structs import replace
-
 from tenfold.format.statements import Notice
 from tenfold.protocol.membership.rollback import Memory
-from tenfold.protocol.wire.messages import Announce, Look, Write, encode
-from tenfold.server.serving import notices
+from tenfold.protocol.wire.messages import Announce, Look, Write
 from tests.simulation.by_hand import Hand
-from tests.simulation.taps import decode, kind_of
 from tests.simulation.world import simulated
 
 
@@ -21,25 +16,10 @@ async def settled_file(world):
     return file, world.holders(file)[0]
 
 
-def send_notices_unawaited(world):
-    """As release 0.4.0 does."""
-
-    class Unawaited:
-        def __call__(self, end, number, body):
-            return encode(replace(decode(end, body), stamp=None)) if kind_of(body) == Announce.__name__ else body
-
-        def stop(self):
-            world.network.taps.remove(self)
-
-    world.network.taps.append(Unawaited())
-
-
-@pytest.mark.parametrize("rounds", [1, 2])
 @simulated()
-async def test_a_run_of_saves_takes_one_sync_and_one_change_for_each_round(world, rounds):
+async def test_a_run_of_saves_takes_one_sync_and_one_change_for_each_round(world):
     file, holder = await settled_file(world)
-    if rounds == 1:
-        send_notices_unawaited(world)
+    rounds = 2
     store = holder.server.store
     for _ in range(2):  # The log of an idle store is short, and each time that it grows costs a sync.
         changes, syncs = store.change_number, holder.drive.counts["sync"]
@@ -47,24 +27,7 @@ async def test_a_run_of_saves_takes_one_sync_and_one_change_for_each_round(world
             await file.write(step, b"x")
             await asyncio.sleep(0.9)
     assert store.change_number - changes == 3 * rounds and holder.drive.counts["sync"] - syncs <= 3 * rounds + 1
-    await asyncio.sleep(6)
-    assert len((await holder.state(file.cap.index)).copies) == 1, "the last notice is checked in the end"
-
-
-@simulated()
-async def test_notices_that_share_a_timer_are_each_checked_in_their_own_time(world):
-    device, holder = world.device(), world.servers[0]
-    send_notices_unawaited(world)
-    files = [await device.create(bytes(40_000)) for _ in range(3)]
-    await asyncio.sleep(20)
-    for file in files:
-        await file.write(0, b"x")
-        await asyncio.sleep(1)
-    await asyncio.sleep(notices.WAIT_S - 3.5)
-    for checked in range(4):
-        copies = [len(holder.server.store.head(file.cap.index).copies) for file in files]
-        assert copies == [1] * checked + [2] * (3 - checked)
-        await asyncio.sleep(1)
+    assert len((await holder.state(file.cap.index)).copies) == 1
 
 
 @simulated()

@@ -6,9 +6,7 @@ from collections import Counter
 import pytest
 
 from tenfold.format.chunks import MAX_CHUNKS
-from tenfold.format.statements import Notice
 from tenfold.format.tree import around
-from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import FileState
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import ForgottenError
@@ -327,28 +325,6 @@ def test_a_meta_value_reaches_the_disk_and_leaves_nothing_running():
         assert machine.drive.counts["sync"] == 1 and not store._volume.tasks
         machine.cut_power()
         assert (await machine.start()).get_meta(b"key") == b"value"
-
-    simulate(scenario)
-
-
-def test_a_lazy_change_causes_no_sync_and_is_not_waited_for_but_does_reach_the_disk():
-    async def work(store, file, drive):
-        state = await store.load(file.index)
-        store.save(file.index, accept.with_notice(state, Notice.sign(file.signer, state.high)), lazy=True)
-        await store.durable(file.index)
-        await asyncio.sleep(0.5)
-        assert not drive.counts and store.durable_change < store.change_number
-        synced = asyncio.Event()
-        store.on_sync(synced.set)
-        await synced.wait()
-
-    async def scenario(machine):
-        store, file = await cold_store(machine, chunks=20)
-        await machine.run(work(store, file, machine.drive))
-        number = store.change_number
-        machine.cut_power()
-        store = await machine.start()
-        assert store.head(file.index).notice and store.durable_change == number
 
     simulate(scenario)
 

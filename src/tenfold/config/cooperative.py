@@ -23,6 +23,7 @@ from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.merging import merged, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
 from tenfold.protocol.membership.roster import Identity, Key, Roster, ServerEntry
+from tenfold.protocol.wire.features import FEATURES
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 KEY_FILE = "cooperative-key.json"
@@ -70,7 +71,7 @@ class Cooperative:
         with locked(path):
             if (path / KEY_FILE).exists():
                 raise BadInputError(f"{path} already holds a cooperative; its key was left as it is")
-            cooperative._issue(servers=servers)
+            cooperative._issue(servers=servers, features=tuple(sorted(FEATURES)))
             cooperative._keep_members([])
             write_record(path / KEY_FILE, _Secret(signer.seed))
         return cooperative

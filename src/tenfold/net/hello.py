@@ -4,11 +4,12 @@ import functools
 import os
 
 from tenfold.format import crypto
-from tenfold.format.deed import Pass
+from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net import packets
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.features import oldest_device_protocol
 from tenfold.protocol.wire.messages import OLDEST_PROTOCOL, PROTOCOL, Hello
 
 _decode = messages.Decoder(Hello)
@@ -42,8 +43,15 @@ def check(body: bytes, binding: bytes, roster: Roster) -> tuple[Pass, bytes, int
     except Refusal as refusal:
         raise Refusal(Reason.NOT_ADMITTED, refusal.detail) from None
     device_key = first.device[0] if first.device else b""
-    roster.check_admitted(admission, device_key)
+    check_admitted(roster, admission, device_key, protocol)
     return admission, device_key, protocol
+
+
+def check_admitted(roster: Roster, admission: Pass, device_key: bytes, protocol: int) -> None:
+    """Whether a caller whose `Hello` was accepted may go on under this roster."""
+    roster.check_admitted(admission, device_key)
+    if admission.role == Role.MEMBER and protocol < (oldest := oldest_device_protocol(roster.features)):
+        raise Refusal(Reason.UNKNOWN_FORMAT, f"this grid's devices must speak protocol {oldest}; upgrade Tenfold")
 
 
 @functools.lru_cache(4096)

@@ -199,7 +199,7 @@ class Parts:
         else:
             self.meta[key] = value
 
-    def save(self, file: File, state: FileState, delta: Delta | None, *, lazy: bool) -> None:
+    def save(self, file: File, state: FileState, delta: Delta | None) -> None:
         log, number = self.log, self.log.change + 1
         loggable, records, bare = file.can_replay(state, delta), b"", None
         if delta:
@@ -223,9 +223,8 @@ class Parts:
         logged = self._admit(size, loggable=loggable)
         self.apply(file, number, state, delta, len(item))
         if logged:
-            frame = log.append(file.index, item, records, size)
-            file.frame = file.frame if lazy else frame
-        elif not lazy:
+            file.frame = log.append(file.index, item, records, size)
+        else:
             file.needs = self._need_checkpoint()
         self.saves += 1
         self.volume.owed_steps += STEPS_PER_SAVE

@@ -1,8 +1,18 @@
-"""What a release adds that older servers would refuse. docs/upgrading.md has the whole procedure.
+"""What a release adds that a grid cannot use while too many run an older one. docs/upgrading.md has the procedure.
 
-A release names each such addition here, and answers it from the start. It sends it only while the name is in
-`Roster.features`, which the cooperative sees to once enough servers report it.
+A release names each such addition here. It takes effect only while the name is in `Roster.features`, which the
+cooperative sees to once enough servers report it. A new grid has them all from the start.
 """
 
-FEATURES: frozenset[str] = frozenset()
-"""Protocol 3 as first released needs none."""
+from collections.abc import Container
+
+from tenfold.protocol.wire.messages import OLDEST_PROTOCOL
+
+PROTOCOL_5 = "protocol-5"
+"""Servers refuse devices before release 0.6.0. They still work with servers of 0.5.0."""
+
+FEATURES: frozenset[str] = frozenset([PROTOCOL_5])
+
+
+def oldest_device_protocol(switched_on: Container[str]) -> int:
+    return 5 if PROTOCOL_5 in switched_on else OLDEST_PROTOCOL

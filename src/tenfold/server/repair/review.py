@@ -58,7 +58,6 @@ class Reviews:
 
     def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, feed: Feed) -> None:
         self._store = shares.store
-        self._notices = shares.notices
         self._now = shares.peers.host.now
         self._started_at = self._now()
         self._membership = membership
@@ -146,7 +145,6 @@ class Reviews:
 
     def _want_if_news(self, index: bytes, summary: bytes) -> None:
         """With no summary, go by this server's own."""
-        self._notices.settle(index)
         seat = self._membership.seat(index)
         if seat.share is None:
             return
@@ -212,7 +210,6 @@ class Reviews:
         ranked = []
         for index, own, theirs in differences:
             unpacked = {packed: Summary.unpack(packed) for packed in theirs.values() if packed != own}
-            self._notices.settle(index)
             state = self._store.head(index)
             if any(is_news(summary, state, share) for summary in unpacked.values()):
                 unpacked[own] = Summary.unpack(own)
