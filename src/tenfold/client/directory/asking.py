@@ -5,16 +5,21 @@ from contextlib import suppress
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.rules import Outcome, Pending
 from tenfold.client.directory.session import Session
-from tenfold.errors import DeletedError, NotFoundError, UnvouchedError
+from tenfold.errors import BygoneError, DeletedError, NotFoundError, UnvouchedError
 from tenfold.format import pointer
 from tenfold.format.sections import Tag
+from tenfold.format.verdict import Ticket
 
 
 async def outcome_of(session: Session, row: Entry, change: Pending) -> Outcome:
     """Any cap of the directory will do. Raises if the deciding file is unavailable."""
     match change:
+        case Pending.MOVING:
+            assert row.move
+            return await session.file(row.move.ticket.cap).verdict(row.move.ticket.number)
         case Pending.UNSHARING:
             return Outcome.DONE if await is_superseded(session, row) else Outcome.OPEN
         case Pending.CLOSING:
@@ -22,6 +27,17 @@ async def outcome_of(session: Session, row: Entry, change: Pending) -> Outcome:
             return Outcome.DONE if is_gone else Outcome.OPEN
         case Pending.MAKING:
             return await _making(session, row)
+
+
+async def verdict_on(session: Session, ticket: Ticket, *, call_off: bool = False) -> Outcome | None:
+    """None if it may be on lost disks. After `call_off`, which takes the write cap, it stands for good."""
+    file = session.file(ticket.cap)
+    try:
+        outcome = await file.verdict(ticket.number)
+    except (UnvouchedError, BygoneError):
+        return None
+    with preparing():
+        return await file.decide(ticket.number, done=False) if call_off else outcome
 
 
 async def _making(session: Session, row: Entry) -> Outcome:

@@ -1,12 +1,13 @@
 """The rows of one directory, as one edit sees and changes them."""
 
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
 from tenfold.client.api.file import File
 from tenfold.client.directory import rules
-from tenfold.client.directory.asking import outcome_of
+from tenfold.client.directory.asking import outcome_of, verdict_on
 from tenfold.client.directory.btree import BTree
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
@@ -16,6 +17,8 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import PRECAUTION, Label, closed_row, row_for
 from tenfold.errors import UnavailableError
 from tenfold.format.caps import Cap, WriteCap
+
+log = logging.getLogger(__name__)
 
 Change = Callable[[Entry | None], Entry | None]
 
@@ -74,6 +77,8 @@ class Rows:
         """Puts what a row counts as in its place, and keeps the keys of what its change has left over."""
         await self.set(row.name, rules.counts_as(row, change, outcome))
         match change, outcome:
+            case Pending.MOVING, Outcome.DONE if row.move and row.move.heir:
+                await self.discard(row)
             case Pending.UNSHARING, Outcome.DONE:
                 await self.discard(row.but(next_cap=None))
             case Pending.CLOSING, Outcome.DONE:
@@ -91,13 +96,25 @@ class Rows:
         return entry
 
     async def row(self, key: str) -> Entry | None:
-        """Whatever is stored under a key, hidden or not."""
+        """Whatever is under a key, hidden or not. A move of that name is first finished, or else called off."""
+        row = await self.stored(key)
+        if not (row and row.move):
+            return row
+        if outcome := await verdict_on(self.session, row.move.ticket, call_off=True):
+            await self.rewrite(row, Pending.MOVING, outcome)
+        else:
+            log.warning("%r is now only a link: whether it was moved may be recorded on lost disks", row.name)
+            for entry in rules.without_verdict(row):
+                await self.set(entry.name, entry)
+        return await self.stored(key)
+
+    async def stored(self, key: str) -> Entry | None:
         raw = await self._tree.get(key)
         return None if raw is None else Entry.parse(key, raw, self._cap)
 
     async def set(self, name: str, entry: Entry | None) -> None:
         """Frees nothing: an entry that loses its name must be given another, or discarded."""
-        old = None if HIDDEN in name else await self.row(fold(name))
+        old = None if HIDDEN in name else await self.stored(fold(name))
         if entry:
             entry = entry.but(name=name if entry.hidden or old else clean_name(name))
             self.written.append(entry)
@@ -112,6 +129,11 @@ class Rows:
         if new != old:
             await self.set(new.name if new else key, new)
         return new
+
+    async def swap_unless_moving(self, key: str, change: Change) -> None:
+        """For a chore, which is no reason to call a move off."""
+        if not ((row := await self.stored(fold(key))) and row.move):
+            await self.swap(key, change)
 
     async def hide(self, entry: Entry, state: State) -> Entry:
         return await self.renew(entry.hide(self.session.peers.host.random.randbytes(4).hex(), state, 0))
@@ -187,4 +209,5 @@ class Rows:
 
 def _shown(entry: Entry | None) -> object:
     """What a directory's modification time is about."""
+    entry = rules.sides_of_move(entry)[0] if entry and entry.move else entry
     return (entry.name, entry.cap, entry.target) if entry and entry.state is not State.CLOSING else None

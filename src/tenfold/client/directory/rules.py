@@ -9,6 +9,9 @@ the same answer, so the change takes effect at that one save. Anyone who may wri
 
 | Change | The row has | It is done once | Until then the row counts as | Afterwards as |
 |---|---|---|---|---|
+| `MOVING` | a ticket, and is leaving | the verdict says so | itself | nothing |
+| | and is arriving | | nothing | itself |
+| | and is replaced | | itself | its heir |
 | `UNSHARING` | `next_cap` | its file is closed in favour of the copy | itself | the copy |
 | `CLOSING` | that state | its directory is deleted | itself | nothing |
 | `MAKING` | the state `NEW` | its file exists; it is off if that is deleted | an empty file | itself; nothing if off |
@@ -27,22 +30,21 @@ that finds the row still expected, so one of the two fails. A wrong clock can co
 
 import enum
 
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import Entry, Role, State
+from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.trashed import is_bound_for_trash
+from tenfold.format.verdict import Verdict
 
 
 class Pending(enum.Enum):
+    MOVING = enum.auto()
     UNSHARING = enum.auto()
     CLOSING = enum.auto()
     MAKING = enum.auto()
 
 
-class Outcome(enum.Enum):
-    """What the deciding file says of a change."""
-
-    OPEN = enum.auto()
-    DONE = enum.auto()
-    OFF = enum.auto()
+Outcome = Verdict
+"""What the deciding file says of a change."""
 
 
 class Step(enum.Enum):
@@ -58,6 +60,7 @@ class Step(enum.Enum):
 def pending(row: Entry) -> list[Pending]:
     """The changes that leave a named row in doubt, in the order in which they are asked about."""
     marks = (
+        (Pending.MOVING, row.move),
         (Pending.UNSHARING, row.next_cap),
         (Pending.CLOSING, row.state is State.CLOSING),
         (Pending.MAKING, row.state is State.NEW),
@@ -68,6 +71,9 @@ def pending(row: Entry) -> list[Pending]:
 def counts_as(row: Entry, change: Pending, outcome: Outcome) -> Entry | None:
     """What the row's name leads to. None stands for no such name."""
     match change, outcome:
+        case Pending.MOVING, _:
+            before, after = sides_of_move(row)
+            return after if outcome is Outcome.DONE else before
         case Pending.UNSHARING, Outcome.DONE:
             return row.superseded()
         case (Pending.CLOSING, Outcome.DONE) | (Pending.MAKING, Outcome.OFF):
@@ -75,6 +81,28 @@ def counts_as(row: Entry, change: Pending, outcome: Outcome) -> Entry | None:
         case Pending.MAKING, Outcome.DONE:
             return row.but(state=State.NAMED, until_s=0)
     return row
+
+
+def sides_of_move(row: Entry) -> tuple[Entry | None, Entry | None]:
+    """What the name leads to before its move is done, and after."""
+    assert row.move
+    bare = row.but(move=None)
+    return (None, bare) if row.move.role is Role.ARRIVING else (bare, row.move.heir)
+
+
+def without_verdict(row: Entry) -> list[Entry]:
+    """The entries for a row whose verdict may be on lost disks. The first has the row's name.
+
+    The other row may have been rewritten either way. So the moved file is kept as a link, which can never free it.
+    """
+    before, after = sides_of_move(row)
+    moved = after or before
+    assert moved
+    link = moved.without_caps().but(owned=False, register=0)
+    if not (before and after):
+        return [link]
+    assert row.move
+    return [before, link.but(name=conflict_name(row.name, row.move.ticket.cap.index))]
 
 
 def next_step(change: Pending, outcome: Outcome) -> Step:

@@ -1,23 +1,33 @@
 """One directory file: reading a version of it, and changing it by one edit. It does no chores."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
+from tenfold.client.directory import rules
+from tenfold.client.directory.asking import verdict_on
 from tenfold.client.directory.btree import BTree, scan
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import Sections, making, overdrawing
 from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.rules import Outcome, Pending
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
-from tenfold.errors import DeletedError, NotFoundError
+from tenfold.errors import ConflictError, DeletedError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 
 T = TypeVar("T")
+
+
+OnMove = Callable[[Entry, Outcome], None]
+"""Is told of each row of a move that is read."""
+
+_SETTLING_PASSES = 8
 
 
 class Listing(NamedTuple):
@@ -27,14 +37,42 @@ class Listing(NamedTuple):
 
 
 class Table:
-    """Each method also returns the hidden rows on the pages that it had to read, if the cap can free them."""
+    """Each method also returns the hidden rows on the pages that it had to read, if the cap can free them.
 
-    def __init__(self, session: Session, cap: Cap) -> None:
+    The row of a move is given as what it counts as, so that no caller sees both of its names.
+    """
+
+    def __init__(self, session: Session, cap: Cap, on_move: OnMove = lambda *_: None) -> None:
+        self._on_move = on_move
         self.session = session
         self.cap = cap
         self.file = session.file(cap)
 
     async def get_each(self, names: list[str]) -> tuple[list[Entry | None], list[Entry]]:
+        found, hidden = await self.stored_each(names)
+        return (await self._counted(found))[0], hidden
+
+    async def listing(self) -> Listing:
+        """It has no version while a move is open, since the names can then change without one."""
+        version, rows, hidden = await self.stored()
+        entries, is_open = await self._counted(rows)
+        return Listing("" if is_open else version, list(filter(None, entries)), hidden)
+
+    async def without_moves(self) -> Listing:
+        """A listing whose names can change only with its version. Moves are first finished, or else called off."""
+
+        async def settle(names: list[str], rows: Rows) -> None:
+            for name in names:
+                await rows.row(fold(name))
+
+        for _ in range(_SETTLING_PASSES):
+            found = await self.stored()
+            if not (names := [row.name for row in found.entries if row.move]):
+                return found
+            await self.edit(partial(settle, names))
+        raise ConflictError("someone keeps moving files into or out of the directory")
+
+    async def stored_each(self, names: list[str]) -> tuple[list[Entry | None], list[Entry]]:
         keys = list(map(fold, names))
 
         async def get_each(snapshot: Snapshot) -> tuple[list[Entry | None], list[Entry]]:
@@ -44,7 +82,7 @@ class Table:
 
         return await self.file.look(get_each)
 
-    async def listing(self) -> Listing:
+    async def stored(self) -> Listing:
         async def listing(snapshot: Snapshot) -> Listing:
             items = await scan(snapshot)
             entries = [self._entry(key, raw) for key, raw in items if HIDDEN not in key]
@@ -103,6 +141,22 @@ class Table:
                 await has_trash(self.session, trash_of)  # This raises if it may be on missing disks.
             await making(lambda sections: self.file.create(b"", None, new_key=False, sections=sections))
             await self.edit(function)
+
+    async def _counted(self, rows: Sequence[Entry | None]) -> tuple[list[Entry | None], bool]:
+        """Also says whether a move is open. Rows that share a ticket cost one read."""
+        if not (tickets := list(dict.fromkeys(row.move.ticket for row in rows if row and row.move))):
+            return list(rows), False
+        outcomes = dict(zip(tickets, await each(tickets, partial(verdict_on, self.session)), strict=True))
+
+        def counted(row: Entry | None) -> Entry | None:
+            if not (row and row.move):
+                return row
+            if not (outcome := outcomes[row.move.ticket]):
+                return rules.without_verdict(row)[0]
+            self._on_move(row, outcome)
+            return rules.counts_as(row, Pending.MOVING, outcome)
+
+        return list(map(counted, rows)), Outcome.OPEN in outcomes.values()
 
     def _entry(self, key: str, raw: bytes) -> Entry:
         entry = Entry.parse(key, raw, self.cap)

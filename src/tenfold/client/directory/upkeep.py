@@ -19,6 +19,7 @@ from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.filing import file_after, file_and_drop
 from tenfold.client.directory.freeing import free
 from tenfold.client.directory.mending import mended, needs_mending
+from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import Sections
 from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import HOLD_S, LONGEST_UPLOAD_HOLD_S, Arrival, Change, Rows, hold_s
@@ -42,7 +43,7 @@ class Upkeep:
         self._shows_unmade = shows_unmade
         self.session = session
         self.cap = cap
-        self.table = Table(session, cap)
+        self.table = Table(session, cap, self._watch_move)
         self._chores = session.chores
         self.file = self.table.file
 
@@ -77,7 +78,7 @@ class Upkeep:
 
         async def edit(rows: Rows) -> T:
             for rider in riders:
-                await rows.swap(rider.key, rider.change)
+                await rows.swap_unless_moving(rider.key, rider.change)
             return await function(rows)
 
         try:
@@ -93,6 +94,8 @@ class Upkeep:
         for rider in riders:
             rider.saved = True
         for row in written:
+            if row.move:
+                continue
             if row.turning and not (row.hidden or row.mover):
                 self.point(row)
             if row.state is State.NEW:
@@ -185,7 +188,7 @@ class Upkeep:
         async def ride() -> None:
             await self._chores.pause(self.cap, RIDE_S)
             if not rider.saved:
-                await self.edit(lambda rows: rows.swap(key, change))
+                await self.edit(lambda rows: rows.swap_unless_moving(key, change))
 
         chore = self._chores.start(self.cap, key, ride)
         self._chores.add_rider(self.cap, rider)
@@ -201,12 +204,13 @@ class Upkeep:
             if row.state is not State.HELD or not 0 < self._left_s(row) < 2 * HOLD_S[row.state]:
                 await self._discard(row, partial(_given_up_if, row))
 
-        _, entries, hidden = await self.table.listing()
+        writable = isinstance(self.cap, WriteCap)
+        _, entries, hidden = await (self.table.without_moves() if writable else self.table.listing())
         if hidden:
             await file_and_drop(self.session, self.cap.write_cap(), list(filter(is_bound_for_trash, hidden)))
             await each([row for row in hidden if not is_bound_for_trash(row)], tidy, FREEING_AT_ONCE)
             _, entries, _ = await self.table.listing()  # An expected file may have got its name meanwhile.
-        if isinstance(self.cap, WriteCap) and any(map(_is_unfinished, entries)):
+        if writable and any(map(_is_unfinished, entries)):
             await each([entry for entry in entries if entry.turning], partial(pointing.take_over, self))
             await each([entry for entry in entries if entry.counted and needs_mending(entry)], self.mend)
             _, entries, _ = await self.table.listing()
@@ -250,6 +254,22 @@ class Upkeep:
             self._start(row, lambda: self.edit(partial(drop_unmade, row)))
         elif self._is_unattended(row):
             self._mark_made(row)
+
+    def _watch_move(self, row: Entry, outcome: Outcome) -> None:
+        """Its own session is most likely at it. An open move is in nobody's way, so it is given long."""
+
+        async def settle(rows: Rows) -> None:
+            if await rows.stored(key) == row:
+                await rows.row(key)
+
+        async def watch() -> None:
+            is_due = await self._chores.pause(self.cap, HOLD_S[State.HELD if is_open else State.DISCARDED])
+            if (is_due or not is_open) and (await self.table.stored_each([key]))[0] == [row]:
+                await self.edit(settle)
+
+        key, is_open = fold(row.name), outcome is Outcome.OPEN
+        if isinstance(self.cap, WriteCap) and not self._chores.has(self.cap, chore := f"{key}/{outcome.name}"):
+            self._chores.start(self.cap, chore, watch)
 
     def _start(self, row: Entry, chore: Callable[[], Awaitable[object]]) -> None:
         if self._is_unattended(row):
