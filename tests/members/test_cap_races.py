@@ -56,7 +56,6 @@ async def test_after_a_save_that_is_cut_off_a_visit_has_the_cap_show_what_the_na
 @pytest.mark.parametrize("command", ["mv-f a/x a/a.txt", "mv-f b/x a/a.txt", "mv-f b/x b/b.txt", "mv-f a/x b/b.txt"])
 async def test_a_save_that_is_finished_late_keeps_what_was_appended_through_the_cap_meanwhile(command, then):
     _, draft, name = command.split()
-    copied = 0
     for steps in itertools.count():
         tree = await saved_once(steps)
         cap = tree.files["ab".index(name[0])]
@@ -80,11 +79,9 @@ async def test_a_save_that_is_finished_late_keeps_what_was_appended_through_the_
         names = await tree.names()
         assert confirmed in names.values()
         assert then or (await shown(tree, cap), [*names.values()].count(confirmed)) == (names[name], 1)
-        copied += any("conflict" in name for name in names)
         await tree.assert_all_can_be_freed()
         if ended:
             break
-    assert copied
 
 
 @pytest.mark.parametrize(

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import fsspec
 import pytest
 
-from tenfold.client.directory import moving, pointers
-from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError
+from tenfold.client.directory import moving
+from tenfold.errors import NotFoundError
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 
 
@@ -77,27 +77,6 @@ def test_tidy_opens_a_ring(cli, grid, root, monkeypatch):
     assert (root / "b/a/b").find()
     cli("tidy", root.cap())
     assert [path.twin.names for path, _ in root.walk()] == [(), ("b",), ("b", "a")]
-
-
-@pytest.mark.parametrize("saves", [0, 1])
-def test_a_line_appended_before_a_save_is_finished_is_kept(cli, grid, root, monkeypatch, saves):
-    async def die(*_):
-        raise UnavailableError("cut off")
-
-    (root / "note.txt").create(b"old\n")
-    cap = (root / "note.txt").cap()
-    for _ in range(saves):
-        (root / "draft").create(b"old\n")
-        (root / "draft").rename(root / "note.txt")
-    (root / "draft").create(b"new\n")
-    monkeypatch.setattr(pointers, "point", die)  # The commands are other processes.
-    with pytest.raises(OutcomeUnknownError):
-        (root / "draft").rename(root / "note.txt")
-    cli("append", cap, "-", stdin=b"line\n")
-    cli("tidy", root.cap())
-    copy, note = root.entries()
-    assert copy.name.startswith("note (conflict ") and copy.name.endswith(").txt")
-    assert [cli("get", one).stdout for one in (copy.cap, note.cap, cap)] == [b"old\nline\n", b"new\n", b"new\n"]
 
 
 def test_a_move_out_of_a_shared_directory_says_that_unshare_is_needed(cli, grid, root):

@@ -47,33 +47,58 @@ def test_so_does_the_blocking_api(grid):
     assert ([stat.repeated for stat in stats], file.read()) == ([False, True], b"x")
 
 
-def test_the_counts_outlast_unsharing_and_saves_by_renaming(cli, root):
+def test_the_counts_outlast_unsharing_and_put_and_forbid_a_save_by_renaming(cli, fails, root):
     def save_by_renaming():
-        cli("put", "-", f"{place}.new", stdin=cli("get", place).stdout)
-        cli("mv", "-f", f"{place}.new", place)
+        cli("put", "-", f"{place}.new", stdin=b"other")
+        assert "in place" in fails(4, "mv", "-f", f"{place}.new", place)
+
+    def put():
+        cli("put", "-", place, stdin=cli("get", place).stdout + b"-")
 
     cli("put", "-", place := f"{root.cap()}/ledger")
-    for number, change in enumerate((save_by_renaming, lambda: cli("unshare", place), *[save_by_renaming] * 2), 1):
+    for number, change in enumerate((save_by_renaming, lambda: cli("unshare", place), save_by_renaming, put), 1):
         pay = partial(cli, "append", place, "-", "--once", f"till:{number}", stdin=b"%d" % number)
         pay()
         change()
         assert b"already been applied" in pay().stderr
-    assert cli("get", place).stdout == b"1234"
+    assert cli("get", place).stdout == b"1234-"
 
 
-def test_a_file_with_counts_of_its_own_keeps_them_when_it_replaces_another(root):
+def test_a_file_with_counts_keeps_them_when_it_replaces_another(root):
     old, new = (root / "ledger").create(b""), (root / "next").create(b"")
-    for file, number in (old, 1), (old, 2), (new, 1):
-        file.append(b"x", once=f"till:{number}")
+    new.append(b"x", once="till:1")
     (root / "next").rename(root / "ledger")
-    assert not (root / "ledger").open().append(b"y", once="till:2").repeated
+    assert [old.append(b"y", once=f"till:{number}").repeated for number in (1, 2)] == [True, False]
 
 
-def test_a_file_that_inherits_counts_keeps_the_time_that_it_was_given(root):
+@pytest.mark.parametrize("source", ["new", "d/new"])
+@pytest.mark.parametrize("ledger_is", ["plain", "a hard link", "being unshared"])
+async def test_a_rename_over_a_file_with_counts_is_refused_and_changes_neither(shared_grid, ledger_is, source):
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        await (root / "d").mkdir()
+        ledger, new = [await (root / name).create(b"-") for name in ("ledger", source)]
+        await ledger.append(b"a", once="till:1")
+        if ledger_is == "a hard link":
+            await (root / "twin").link(root / "ledger")
+        if ledger_is == "being unshared":
+            holder = grid.directory(root.root)
+            fresh = holder.new_entry("", Kind.FILE).cap
+            await holder.edit(lambda rows: rows.swap("ledger", lambda entry: entry.but(next_cap=fresh)))
+        with pytest.raises(tenfold.RefusedError, match="once"):
+            await (root / source).rename(root / "ledger")
+        named = await (root / "ledger").open()
+        assert [(await named.append(b"b", once=f"till:{number}")).repeated for number in (1, 2)] == [True, False]
+        assert not (await new.append(b"c", once="till:1")).repeated
+        assert (await named.read(), await (await (root / source).open()).read()) == (b"-ab", b"-c")
+
+
+def test_a_rename_that_ends_the_caps_may_replace_it(root):
     (root / "ledger").create(b"").append(b"x", once="till:1")
-    (root / "next").create(b"x", mtime_ns=10**12)
-    (root / "next").rename(root / "ledger")
-    assert (root / "ledger").info().mtime_ns == 10**12
+    (root / "next").create(b"new")
+    (root / "next").rename(root / "ledger", keep_cap=False)
+    with pytest.raises(tenfold.ConflictError, match="no record"):
+        (root / "ledger").open().append(b"y", once="till:2")
 
 
 def test_a_header_has_room_for_every_section_at_its_longest():
@@ -84,33 +109,6 @@ def test_a_header_has_room_for_every_section_at_its_longest():
         Tag.UNCHANGED: bytes(48),
         Tag.REVIVAL: bytes(8),
         Tag.OVERDRAFT: bytes(1),
+        Tag.CALLED_OFF: bytes(8),
     }
     assert unpack(pack(longest)) == longest
-
-
-async def test_counts_pass_to_a_file_that_replaces_one_whose_unsharing_has_stopped(shared_grid):
-    async with tenfold.connect(shared_grid.home) as grid:
-        root = grid.path((await grid.create(directory=True)).cap)
-        ledger, new = [await (root / name).create(b"-") for name in ("ledger", "new")]
-        await ledger.append(b"a", once="till:1")
-        holder = grid.directory(root.root)
-        fresh = holder.new_entry("", Kind.FILE).cap
-        await holder.edit(lambda rows: rows.swap("ledger", lambda entry: entry.but(next_cap=fresh)))
-        with pytest.raises(tenfold.ConflictError):
-            await (root / "new").rename(root / "ledger", if_version="0" * 16)
-        await (root / "new").rename(root / "ledger")
-        assert (await new.append(b"a", once="till:1")).repeated
-        with pytest.raises(tenfold.NotFoundError):
-            await ledger.read()
-
-
-async def test_and_to_one_that_replaces_a_hard_link(shared_grid):
-    async with tenfold.connect(shared_grid.home) as grid:
-        root = grid.path((await grid.create(directory=True)).cap)
-        ledger, new = [await (root / name).create(b"-") for name in ("ledger", "new")]
-        await ledger.append(b"a", once="till:1")
-        await (root / "twin").link(root / "ledger")
-        await (root / "new").rename(root / "ledger")
-        assert (await new.append(b"a", once="till:1")).repeated
-        for file in ledger, new:  # They are two files from here on.
-            assert not (await file.append(b"b", once="till:2")).repeated

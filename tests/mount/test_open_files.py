@@ -177,7 +177,8 @@ def test_another_devices_saves_to_a_file_that_is_kept_only_for_a_reader_here_are
     assert here.stop() == 0
     if root.trash():  # It was removed only after some seconds.
         (root / "log").restore()
-    assert b"first and theirs" in [(root / entry.name).open().read() for entry in root.entries()]
+    text = b"first and theirs" if script == "rm log" else b"third and theirs"
+    assert text in [(root / entry.name).open().read() for entry in root.entries()]
 
 
 def test_a_link_that_is_open_leads_to_the_file_that_has_replaced_its_own(here, root, grid):

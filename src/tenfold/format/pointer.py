@@ -10,9 +10,14 @@ from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash, xor
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.format.verdict import NUMBER_BYTES, Ticket
 
 _CHECK_BYTES = 8
 _OPEN = struct.Struct(f">{KEY_BYTES}sQ{_CHECK_BYTES}s{KEY_BYTES}s{KEY_BYTES}s")
+_TICKET = struct.Struct(f">{KEY_BYTES}s{KEY_BYTES}s{NUMBER_BYTES}s")
+
+ENDED = bytes(KEY_BYTES)
+"""A closed pointer that names no successor: the file was replaced by something to which its caps do not pass."""
 
 
 def pointer_cap(cap: Cap) -> ReadCap:
@@ -24,7 +29,7 @@ def leading(old: WriteCap, new: WriteCap, turn: int) -> bytes:
     """The section that leads from one file to another. A pointer is only ever replaced by one of a later `turn`."""
     key = pointer_cap(old).read_key
     read_key = xor(new.read_cap().read_key, tagged_hash("pointer-read", key + new.index))
-    secret = xor(new.body, tagged_hash("pointer-write", old.body + new.index))
+    secret = _mask(old, new.index, new.body)
     return _OPEN.pack(new.index, turn, _check(key), read_key, secret)
 
 
@@ -32,25 +37,65 @@ def closed(new: Cap) -> bytes:
     return new.index
 
 
-def turn_of(header: Header) -> int:
-    section = header.section(Tag.SUCCESSOR)
+def announcing(old: WriteCap, section: bytes, ticket: Ticket) -> bytes:
+    """The section `HEIR`: the file keeps its content, but counts as this pointer once the ticket's change is done."""
+    return (
+        _TICKET.pack(ticket.cap.index, _mask(old, ticket.cap.index, ticket.cap.write_cap().body), ticket.number)
+        + section
+    )
+
+
+def announced(header: Header) -> bytes:
+    return header.section(Tag.HEIR)[_TICKET.size :]
+
+
+def ticket_of(header: Header, cap: Cap) -> Ticket | None:
+    """That of the pointer which a file announces. Only the file's writers may give its verdict."""
+    if not announced(header):
+        return None
+    index, secret, number = _TICKET.unpack_from(header.section(Tag.HEIR))
+    key = WriteCap(_mask(cap, index, secret)) if isinstance(cap, WriteCap) else None
+    return Ticket(key if key and key.index == index else VerifyCap(index), number)
+
+
+def is_closed(header: Header) -> bool:
+    return len(header.section(Tag.SUCCESSOR)) not in (0, _OPEN.size)
+
+
+def leads_to(section: bytes, cap: Cap) -> bool:
+    return len(section) == _OPEN.size and section.startswith(cap.index)
+
+
+def turn_in(section: bytes) -> int:
     return _OPEN.unpack(section)[1] if len(section) == _OPEN.size else 0
 
 
+def turn_of(header: Header) -> int:
+    return turn_in(header.section(Tag.SUCCESSOR))
+
+
 def successor(header: Header, cap: Cap) -> Cap | None:
+    return successor_in(header.section(Tag.SUCCESSOR), cap)
+
+
+def successor_in(section: bytes, cap: Cap) -> Cap | None:
     """Where a pointer leads the holder of this cap, if anywhere."""
-    section = header.section(Tag.SUCCESSOR)
     if len(section) != _OPEN.size or cap.directory:
         return None
     index, _, check, read_key, secret = _OPEN.unpack(section)
     if isinstance(cap, VerifyCap):
         return VerifyCap(index)
     if isinstance(cap, WriteCap):
-        return WriteCap(xor(secret, tagged_hash("pointer-write", cap.body + index)))
+        return WriteCap(_mask(cap, index, secret))
     for key in (cap.read_cap().read_key, pointer_cap(cap).read_key):
         if _check(key) == check:
             return ReadCap(index + xor(read_key, tagged_hash("pointer-read", key + index)))
     return None
+
+
+def _mask(old: WriteCap, index: bytes, secret: bytes) -> bytes:
+    """Hides or reveals the secret of the file with this index."""
+    return xor(secret, tagged_hash("pointer-write", old.body + index))
 
 
 def _check(key: bytes) -> bytes:

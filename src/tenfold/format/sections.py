@@ -29,7 +29,7 @@ class Tag(IntEnum):
     ONCE = 132
     CONFLICTS = 133
     ANCESTORS = 134
-    FORMER = 136
+    # Release 0.5.0 used 136.
     CALLED_OFF = 137
     VERDICT = 138
     TRASH = 140

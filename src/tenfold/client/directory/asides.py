@@ -4,7 +4,7 @@ vim saves `note` by moving it aside, making a new `note`, and removing the old o
 move and the removal within the time that a save takes, and its session has given the name to another file, that file
 has replaced the old one. Otherwise, as with `mv` and a later `rm`, the removal is only that.
 
-The program replaces the version that it moved. What another device has saved to that file since is kept.
+The program replaces the version that it moved. If another device has saved to that file since, it is kept.
 """
 
 from collections import OrderedDict
@@ -21,13 +21,15 @@ LONGEST_SAVE_US = 300 * 10**6
 _US_PER_BYTE = 10
 """The new file is given the time that it takes on a line of just under 1 Mbit/s."""
 
-Place = tuple[Hashable, Cap | None, Cap]
-"""A program, a file, and the directory in which it was moved."""
+Place = tuple[Hashable, str, Cap]
+"""A program, the key of the name that it has moved a file to, and the directory."""
 
 
 @dataclass
 class Aside:
     name: str
+    """The key of the one that the file had."""
+    file: Cap | None
     moved_us: int
     seen: Stat | None
     """The version that was moved, if the file could be asked."""
@@ -45,9 +47,9 @@ class Asides:
     def get(self, place: Place) -> Aside | None:
         return self._asides.get(place)
 
-    def note_move(self, place: Place, name: str, now_us: int, seen: Stat | None) -> None:
+    def note_move(self, place: Place, aside: Aside) -> None:
         self._asides.pop(place, None)
-        self._asides[place] = Aside(fold(name), now_us, seen)
+        self._asides[place] = aside
         if len(self._asides) > _REMEMBERED:
             self._asides.popitem(last=False)
 
@@ -59,5 +61,5 @@ class Asides:
 
     def forget(self, file: Cap) -> None:
         """Its cap has been given out under the new name."""
-        for place in [place for place in self._asides if place[1] == file]:
+        for place in [place for place, aside in self._asides.items() if aside.file == file]:
             del self._asides[place]

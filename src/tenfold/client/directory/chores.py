@@ -13,6 +13,7 @@ from tenfold.base.tasks import stop
 from tenfold.client.directory.asides import Asides
 from tenfold.client.directory.births import Births
 from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.renaming import Succession
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap
 
@@ -72,8 +73,12 @@ class Chores:
         self.making: WeakValueDictionary[Cap, asyncio.Lock] = WeakValueDictionary()
         self.borrowing = asyncio.Lock()
         """Held for a copy that is large, or may use the overdraft without paying it back."""
-        self.pointing: dict[tuple[Cap | None, int], Chore] = {}
-        """By the file and the turn, until its entry says that this is done."""
+        self.pointing: dict[tuple[Cap, int], asyncio.Future[Succession | None]] = {}
+        """This session's unsettled renames, by deciding file and turn. With None, that file must be asked."""
+        self.renaming: WeakValueDictionary[tuple[Cap, str], asyncio.Lock] = WeakValueDictionary()
+        """By directory and new name. Two renames that shared a save would call each other off."""
+        self.in_use: Callable[[Entry], bool] = lambda _: False
+        """Whether a replaced file is to be held. Any edit may be the one that discards it."""
         self.asides = Asides()
         self.births = Births()
         self.unfiled: dict[Cap, list[Entry]] = {}
@@ -83,7 +88,7 @@ class Chores:
         self.revived_us: dict[Cap, int] = {}
         """For each directory that this session has revived, when its names had last changed."""
         self.settling: list[Cap | None] = []
-        """Files whose other names are taken to be real, for one edit. See `pointers.Unsettled`."""
+        """Files whose other names are taken to be real, for one edit. See `legacy/renames.py`."""
         self.moved_out: dict[str, Callable[[], Awaitable[bool]]] = {}
         """By its row, a name that a move is giving up, and how to ask whether the other name has been removed."""
         self.put_off: dict[str, float] = {}

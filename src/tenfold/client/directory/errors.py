@@ -4,7 +4,14 @@ import errno as codes
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from tenfold.errors import BadInputError, ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.errors import (
+    BadInputError,
+    ConflictError,
+    OutcomeUnknownError,
+    RefusedError,
+    TenfoldError,
+    UnavailableError,
+)
 
 _OVERTAKEN = "the file was deleted, unshared or changed by someone else meanwhile"
 """Why a save is in doubt although nothing failed."""
@@ -50,7 +57,15 @@ class BeingUnsharedError(ConflictError):
 
 class NotKeptError(ConflictError):
     def __init__(self, name: str) -> None:
-        super().__init__(f"someone else keeps replacing {name!r}")
+        super().__init__(f"someone else keeps changing {name!r}")
+
+
+class HasCountsError(RefusedError):
+    def __init__(self, name: str) -> None:
+        super().__init__(
+            f"{name!r} counts edits made with 'once', which another file could not tell from repeats;"
+            " edit it in place, or remove it first"
+        )
 
 
 class MalformedDirectoryError(TenfoldError):

@@ -3,10 +3,10 @@
 import asyncio
 from functools import partial
 
-from tenfold.client.directory import pointing
 from tenfold.client.directory.chores import RETRY_S
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.holder import Holder
+from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.register import LastName
 from tenfold.client.directory.removing import Removal
 from tenfold.client.directory.rows import Rows
@@ -16,8 +16,10 @@ from tenfold.errors import TenfoldError
 async def free(holder: Holder, row: Entry) -> None:
     try:
         if row.turning:  # A replaced file stays until no pointer leads to it.
-            await pointing.take_over(holder, row)
-        free = partial(Removal(holder.session).free, row, frozenset([holder.cap]), partial(pointing.rescuer, holder))
+            await legacy_renames.turn(holder, row)
+        free = partial(
+            Removal(holder.session).free, row, frozenset([holder.cap]), partial(legacy_renames.rescuer, holder)
+        )
         other_is_gone = holder.session.chores.moved_out.pop(row.name, None)
         try:
             await free(unless_last=bool(other_is_gone))

@@ -38,16 +38,15 @@ from tenfold.client.directory.errors import (
     finishing,
     preparing,
 )
+from tenfold.client.directory.handover import await_pointers, bring_along, take_name
+from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.pointers import (
     Moved,
     SameFile,
     Terms,
-    bring_along,
     is_name_of,
     lasting_cap,
-    take_name,
 )
-from tenfold.client.directory.pointing import await_pointers
 from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, first_register
 from tenfold.client.directory.removing import with_pointers_packed
 from tenfold.client.directory.rows import Arrival, Rows
@@ -88,10 +87,7 @@ async def rename(
     async def move() -> Moved:
         if target.cap != source.cap:
             return await Move(source, name, target, new_name).run(terms, trail, freeing)
-        moved = await source.edit(lambda rows: move_within(rows, name, new_name, terms), freeing=freeing)
-        await pointing.note_move(source, program, name, moved.entry)
-        await await_pointers(source, moved.entry)
-        return moved
+        return await pointing.rename_within(source, name, new_name, terms, program, freeing)
 
     try:
         _, displaced = await move()
@@ -134,15 +130,6 @@ async def further_name(destination: Upkeep, name: str, source: Upkeep, source_na
     entry = entry.but(token=0 if cap else new_token(destination.session), given=False, borrowed_key=b"", digest=b"")
     entry = entry.but(state=State.NAMED, until_s=0) if entry.state is State.CLOSING else entry
     return entry
-
-
-async def move_within(rows: Rows, name: str, new_name: str, terms: Terms) -> Moved:
-    entry = await rows.found(name)
-    await rows.set(name, None)
-    moved, rest = await take_name(rows, entry.but(name=new_name, mover=0), terms)
-    if rest:
-        await rows.discard(rest, hold=terms.in_use(rest))
-    return moved
 
 
 async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
@@ -215,8 +202,8 @@ class Move:
 
         async with _unstamping(source, stamp):
             with preparing():
-                if stamped.turning and (error := await asyncio.shield(source.point(stamped))):
-                    raise error
+                if stamped.turning:
+                    await legacy_renames.turn(source, stamped)
                 if entry.kind is Kind.DIRECTORY and trail:
                     await _clear_the_way(trail, destination, stamped)
             counted = _counted(source, stamp, destination, entry, replace=terms.replace)

@@ -1,28 +1,64 @@
-"""Keeping a name's cap alive when another file takes the name, as in an editor's save.
+"""Replacing a file so that its name and its caps change at one moment, as an editor's save by renaming needs.
 
-The first file to be replaced becomes a pointer to its successor, and is listed in the successor's entry. Later saves
-move that pointer and delete the file that they replace. So a cap is one step from the text, and a name costs one
-pointer however often it is saved. Pointers are deleted when the name is removed.
+The replaced file becomes a *pointer*: it gives up its content, and leads each of its caps to its *heir*. Within one
+directory that takes three steps:
+
+1. One edit marks the rows of both files as `renaming`. Each name still shows its own file.
+2. One save makes the replaced file a pointer. This is the rename. Whoever meets a marked row asks that file.
+3. The name's older pointers, which still lead through the replaced file, are turned to the heir. Then one edit
+   rewrites both rows. Any writer of the directory may do this.
+
+Before step 2, any writer may call the rename off, by a save of the same file that step 2 cannot follow. Each attempt
+has a higher *turn* than those before it, so a session that wakes up late can neither decide nor turn anything.
+
+A move from another directory is decided by its own verdict (see `moving.py`), since the writers of that directory must
+be able to call it off without the replaced file's key. That file only *announces* its heir, and its caps then ask the
+verdict too.
+
+A file with another name lives on, and a lost one cannot be saved. The name's first pointer then decides in its place.
+
+The first file to be replaced is listed in the heir's entry, and later ones are deleted. So a name costs one pointer
+however often it is saved. Pointers are deleted when the name is removed. `model/renames.py` checks these rules.
 """
 
-from collections.abc import Awaitable, Callable
+import asyncio
+from collections.abc import Callable
 from contextlib import suppress
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
+from tenfold.client.api.conflicts import Conflicts
+from tenfold.client.directory import renaming
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import MAX_POINTERS, Entry, Kind
-from tenfold.client.directory.errors import NotKeptError, preparing
-from tenfold.client.directory.register import FIRST, Register, doubt_name, has_other_names
-from tenfold.client.directory.removing import strays_of
-from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
+from tenfold.client.directory.overdraft import making
+from tenfold.client.directory.register import Register, doubt_name, has_other_names
+from tenfold.client.directory.renaming import Succession
 from tenfold.client.directory.session import Session
-from tenfold.client.write import once
+from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
+from tenfold.errors import (
+    BygoneError,
+    ConflictError,
+    DeletedError,
+    NotFoundError,
+    RefusedError,
+    TenfoldError,
+    UnvouchedError,
+)
 from tenfold.format import pointer
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.format.verdict import Ticket, Verdict
+
+if TYPE_CHECKING:
+    from tenfold.client.directory.rows import Rows
+
+GONE = NotFoundError, BygoneError
+"""A file that is deleted or lost decides nothing, and its name can still be given to another."""
+_PAUSES_S = 0, 0, 0, 0.01, 0.02, 0.04, 0.08, 0.16
+"""Between the looks that a rival gives an undecided rename. Calling it off sooner only makes its session repeat."""
 
 InUse = Callable[[Entry], bool]
 
@@ -54,145 +90,301 @@ class SameFile(Exception):
     """The two names are hard links of one file. As in POSIX, both stay."""
 
 
+class CalledOffError(ConflictError):
+    def __init__(self, name: str) -> None:
+        super().__init__(f"someone else changed {name!r} while it was being replaced")
+
+
 class Moved(NamedTuple):
     entry: Entry
     displaced: Entry | None
 
 
-class Handover(NamedTuple):
-    heir: Entry
-    displaced: Entry
-    """The entry that loses its place, as it could be put back."""
-    rest: Entry | None
-    """What is left of that to discard."""
-    ends: bool
-    """The heir has replaced its file, which has no other name."""
+class Plan(NamedTuple):
+    """The save that is to decide a rename."""
+
+    old: Entry
+    decider: int
+    """Which of the old entry's caps gets that save."""
+    turn: int
+    section: bytes
+    check: Callable[[Header, Stat], None]
+    """Raises if this version must not be replaced."""
+
+    @property
+    def cap(self) -> WriteCap:
+        return self.old.caps[self.decider].write_cap()
 
 
-class Unsettled(Exception):
-    """The file's other names may only be what a dead move has left. The edit runs again once that is freed."""
+class _Needless(Exception):
+    """Ends an edit without a save. It reaches the caller only from a version that is known to be saved."""
 
-    def __init__(self, entry: Entry) -> None:
-        self.entry = entry
+    def __init__(self, section: bytes = b"") -> None:
+        self.section = section
 
 
-async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entry | None]:
-    """Also returns what the same edit must discard."""
-    old = await rows.check(entry, replace=terms.replace)
-    linked = old and old.kind is Kind.FILE and old.counted and entry.counted and old.names_same(entry)
-    if old and linked and not old.mover:  # With a stamp, it is an end of an unfinished move, and cannot be relied on.
+# ---- Before the decision ----
+
+
+async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | None:
+    """Raises if the heir may not replace the old entry. Returns None if no cap is to change with the name."""
+
+    def check(header: Header, stat: Stat) -> None:
+        if inherits and header.section(Tag.ONCE):
+            raise HasCountsError(old.name)
+        if header.index == old.write_cap.index:
+            if terms.if_version and terms.if_version != stat.last_change:
+                raise ConflictError("the file that was to be replaced has changed")
+            if terms.kept and not stat.unchanged_since(terms.kept.sequence):
+                raise NotKeptError(old.name)
+
+    session = rows.session
+    if terms.in_use is not unused:
+        session.chores.in_use = terms.in_use
+    if old.names_same(heir) and _is_file(old) and heir.counted and not old.mover:
         raise SameFile
-    copied = 0
-    if old and terms.kept and not (old.names_same(entry) or entry.is_link_to(old)):
-        if not is_name_of(terms.kept.entry, old):
-            raise NotKeptError(old.name)
-        copied = terms.kept.sequence
-    if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
-        if (old := await rows.put(entry, replace=terms.replace)) and not old.names_same(entry):
-            await doubt_name(rows.session, old)
-        return Moved(entry, old), old.but(replaced_at=(copied,)) if old and copied else old
-    heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name), terms.if_version, copied)
-    if rest and not rest.names_same(entry):
-        await doubt_name(rows.session, rest)
-    await rows.set(heir.name, heir)
-    return Moved(heir, displaced), rest
+    if old.names_same(heir) or heir.is_link_to(old):
+        return None
+    if terms.kept and not is_name_of(terms.kept.entry, old):
+        raise NotKeptError(old.name)
+    if not (_is_file(old) and (terms.keep_cap or terms.kept)):
+        return None
+    inherits = terms.keep_cap and _is_file(heir)
+    leads_on = inherits and not old.next_cap  # Caps that are being taken back lead to no heir.
+    lives_on = await has_other_names(session, old)
+    for entry in old, heir:
+        await make_if_new(session, entry)
+    for number, cap in enumerate(old.caps):
+        with suppress(*GONE):
+            header = await session.file(cap).own_header()
+            if inherits and header.section(Tag.ONCE):
+                raise HasCountsError(old.name)
+            if (number or not lives_on) and not pointer.is_closed(header):
+                turn = renaming.next_turn(old, heir, header) + bool(number)  # `_gather` needs one too.
+                section = pointer.leading(cap.write_cap(), heir.write_cap, turn) if leads_on else pointer.ENDED
+                return Plan(old, number, turn, section, check)
+    return None
 
 
 def is_name_of(found: Entry | None, entry: Entry) -> bool:
     return bool(found and found.names_same(entry) and found.counted == entry.counted)
 
 
-async def hand_over(rows: Rows, old: Entry, heir: Entry, if_version: str = "", copied: int = 0) -> Handover:
-    """Has the caps of an entry that is losing its place lead to another. The caller writes the heir's row.
-
-    If the version with the number `copied` is the one that the trash has, or was set aside, any later one is kept.
-    """
-    if not (old.kind is heir.kind is Kind.FILE and old.counted and heir.counted):
-        return Handover(heir, old, old, False)
-    # A file with another name lives on, and its own cap stays with it.
-    ends = not old.names_same(heir) and not await has_other_names(rows.session, old)
-    if not (ends or old.names_same(heir)):  # Edits that are repeated by its name will reach the heir.
-        await _take_leave(rows.session, old.write_cap, heir, "", lives_on=True)
-    if old.next_cap:  # Its caps are being taken back, so they lead to no heir.
-        if not ends:
-            return Handover(heir, old, old, False)
-        sequence = await _take_leave(rows.session, old.write_cap, heir, if_version)
-        return Handover(heir, old, old.but(replaced_at=(copied or sequence,)), True)
-    if (
-        not (ends or old.names_same(heir) or old.cap in rows.session.chores.settling)
-        and await Register(rows.session, old).unconfirmed()
-    ):
-        raise Unsettled(old)
-    old = await with_strays(rows.session, old) if ends else old
-    replaced_at = _replaced_at(heir) | _replaced_at(old)
-    if ends:
-        sequence = await _take_leave(rows.session, old.write_cap, heir, if_version)
-        replaced_at[old.write_cap] = copied or sequence
-    kept = [old.write_cap] if ends and (old.given or not old.pointers) and len(old.pointers) < MAX_POINTERS else []
-    if kept and old.register:
-        await _discard(rows, old.name, Register(rows.session, old).file.cap)
-        old = old.but(owned=True, register=0, token=FIRST, mover=0)
-    pointers = tuple(dict.fromkeys([*old.pointers, *kept, *heir.pointers]))
-    for extra in pointers[MAX_POINTERS:]:
-        await _discard(rows, old.name, extra)
-    if pointers:
-        heir = heir.but(pointers=pointers[:MAX_POINTERS], turn=max(old.turn, heir.turn) + 1, turning=True)
-        heir = heir.but(replaced_at=(0, *(replaced_at.get(cap, 0) for cap in heir.pointers)))
-    rest = old.but(name=heir.name, pointers=(), turning=heir.turning, replaced_at=(replaced_at.get(old.write_cap, 0),))
-    return Handover(heir, old, None if kept else rest if ends else rest.but(replaced_at=()), ends)
+def _is_file(entry: Entry) -> bool:
+    return entry.kind is Kind.FILE and entry.counted
 
 
-async def bring_along(rows: Rows, heir: Entry, former: Entry) -> Entry:
-    """Adds the pointers that the file had under its former name. The caller writes the row."""
-    if not heir.pointers:
-        return heir.but(pointers=former.pointers, turn=former.turn)
-    pointers = tuple(dict.fromkeys([*heir.pointers, *former.pointers]))
-    for extra in pointers[MAX_POINTERS:]:
-        await _discard(rows, heir.name, extra)
-    return heir.but(pointers=pointers[:MAX_POINTERS], turn=max(heir.turn, former.turn) + 1, turning=True)
+async def make_if_new(session: Session, entry: Entry) -> None:
+    """Only a file that has been made can become a pointer, or be reached through one."""
+    if entry.state is State.NEW and _is_file(entry):
+        file = session.file(entry.write_cap)
+        try:
+            await file.own_header()
+        except (DeletedError, UnvouchedError, BygoneError):
+            pass
+        except NotFoundError:
+            with suppress(DeletedError, RefusedError):
+                await making(lambda sections: file.create(b"", None, new_key=False, shared=True, sections=sections))
 
 
-def may_have_strays(entry: Entry) -> bool:
-    """Whether a move has brought it here, and not got as far as to drop its register."""
-    return entry.kind is Kind.FILE and bool(entry.register) and entry.mover == entry.token != FIRST
+# ---- The decision ----
 
 
-async def with_strays(session: Session, entry: Entry) -> Entry:
-    """The entry with the pointers that a dead move has left of its old name, if the file has no other name now."""
-    if not may_have_strays(entry) or await has_other_names(session, entry):
-        return entry
+async def decide(session: Session, plan: Plan) -> None:
+    """Step 2. The rename has happened unless this raises, and has not unless that is `OutcomeUnknownError`."""
+
+    async def section(draft: Draft) -> bytes:
+        _check_open(plan, draft)
+        return plan.section
+
+    await _gather(session, plan)
     try:
-        strays = await strays_of(session, entry.write_cap)
-    except NotFoundError:
-        return entry
-    if {*strays} <= {*entry.pointers}:
-        return entry
-    pointers = tuple(dict.fromkeys([*entry.pointers, *strays]))[:MAX_POINTERS]
-    turn = max(entry.turn, *strays.values())
-    return (
-        entry.but(pointers=pointers, turn=turn + 1, turning=True)
-        if entry.pointers
-        else entry.but(pointers=pointers, turn=turn)
-    )
+        await session.file(plan.cap).point(section)
+    except GONE:
+        raise CalledOffError(plan.old.name) from None
 
 
-async def point(session: Session, entry: Entry, rescue: Callable[[int], Callable[[Draft], Awaitable[None]]]) -> None:
-    """Has an entry's pointers lead to its file. This may be repeated, and may come late. See `rescuing.py`."""
+async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
+    """Has the caps follow the verdict of a move. Whoever next edits the file first finishes that, if it is open."""
 
-    async def point_one(cap: Cap) -> None:
-        keep_changes = rescue(_replaced_at(entry).get(cap, 0))
+    async def add(draft: Draft) -> None:
+        _check_open(plan, draft)
+        assert draft.snapshot
+        other = pointer.ticket_of(draft.snapshot.header, plan.cap)
+        if other and other != ticket and await session.file(other.cap).verdict(other.number) is not Verdict.OFF:
+            raise CalledOffError(plan.old.name)
+        draft.stand_for_base()
+        draft.sections[Tag.HEIR] = pointer.announcing(plan.cap, plan.section, ticket)
 
-        async def section(draft: Draft) -> bytes:
-            if draft.snapshot and pointer.turn_of(draft.snapshot.header) >= entry.turn:
-                raise _NeedlessError
-            await keep_changes(draft)
-            return pointer.leading(cap.write_cap(), entry.write_cap, entry.turn)
+    await _gather(session, plan)
+    try:
+        with preparing():
+            await session.file(plan.cap).edit(add, itself=True)
+    except GONE:
+        raise CalledOffError(plan.old.name) from None
 
-        # Replacing a file that is lost must succeed, though its cap cannot be saved.
-        with suppress(_NeedlessError, NotFoundError, BygoneError):
+
+def _check_open(plan: Plan, draft: Draft) -> None:
+    assert draft.snapshot
+    if not renaming.is_open(draft.snapshot.header, plan.turn):
+        raise CalledOffError(plan.old.name)
+    plan.check(draft.snapshot.header, draft.base)
+
+
+async def _gather(session: Session, plan: Plan) -> None:
+    """If a pointer decides, the name's other pointers are first made to lead through it."""
+    for cap in plan.old.caps[plan.decider + 1 :] if plan.decider else ():
+        with preparing(), suppress(*GONE):
+            await _turn(session, cap, plan.cap, plan.turn - 1)
+
+
+async def _close(session: Session, cap: Cap, turn: int) -> bytes:
+    """Calls a rename off, unless it has happened. Returns the pointer that the deciding file is then, if any."""
+
+    async def call_off(draft: Draft) -> None:
+        assert draft.snapshot
+        if not renaming.is_open(header := draft.snapshot.header, turn):
+            raise _Needless(header.section(Tag.SUCCESSOR))
+        draft.stand_for_base()
+        draft.sections[Tag.CALLED_OFF] = turn.to_bytes(8)
+
+    try:
+        with preparing(), suppress(*GONE):
+            await session.file(cap).edit(call_off, itself=True)
+    except _Needless as found:
+        return found.section
+    return b""
+
+
+async def _wait_for(session: Session, cap: Cap, turn: int) -> None:
+    with suppress(*GONE):
+        for pause_s in _PAUSES_S:
+            await asyncio.sleep(pause_s)
+            if not renaming.is_open(await session.file(cap).own_header(), turn):
+                return
+
+
+# ---- After the decision ----
+
+
+async def settle(rows: "Rows", entry: Entry) -> None:
+    """Rewrites the two rows of a rename, after calling it off if it is undecided."""
+    assert entry.renaming
+    session, turn = rows.session, entry.renaming.turn
+    if not (pair := renaming.pair(entry, await rows.row(entry.renaming.other))):
+        return await rows.set(entry.name, entry.but(renaming=None))
+    if own := session.chores.pointing.get((pair.decider, turn)):
+        succession = await asyncio.shield(own)
+    else:
+        succession = None
+        await _wait_for(session, pair.decider, turn)
+    if not succession and pair.is_done(section := await _close(session, pair.decider, turn)):
+        succession = await turn_pointers(session, pair.old, pair.heir, pair.decider, section)
+    for row in pair.old, pair.heir:
+        await rows.set(row.name, None if succession and row.name != pair.name else row)
+    if succession:
+        await rows.set(pair.name, await _inherit(rows, pair.old, pair.heir, succession))
+
+
+async def succeed(rows: "Rows", old: Entry, heir: Entry, ticket: Ticket | None = None) -> Entry:
+    """Discards an entry that has lost its name. Returns the one that has the name now, for the caller to write.
+
+    `ticket` is that of the move which has brought the heir from another directory.
+    """
+    if heir.is_link_to(old):
+        return old  # A link must not take the place of the file that it leads to.
+    succession = None
+    if old.names_same(heir):
+        succession = Succession(leads_on=True, ended=False, turn=max(old.turn, heir.turn))
+    elif ticket and _is_file(old):
+        for cap in old.caps:
+            if renaming.has_passed(section := await _fulfil(rows.session, cap, ticket), heir):
+                succession = await turn_pointers(rows.session, old, heir, cap, section)
+                break
+    return await _inherit(rows, old, heir.but(name=old.name) if succession else heir, succession)
+
+
+async def _fulfil(session: Session, cap: Cap, ticket: Ticket) -> bytes:
+    """Makes a file the pointer that it has announced for this move. Returns the pointer that it is then, if any."""
+    announced = b""
+
+    async def section(draft: Draft) -> bytes:
+        nonlocal announced
+        assert draft.snapshot
+        if pointer.ticket_of(header := draft.snapshot.header, cap) != ticket:
+            raise _Needless(header.section(Tag.SUCCESSOR))
+        return (announced := pointer.announced(header))
+
+    try:
+        with preparing(), suppress(*GONE):
             await session.file(cap).point(section)
+    except _Needless as found:
+        return found.section
+    return announced
 
-    await each(entry.pointers, point_one)
+
+async def turn_pointers(session: Session, old: Entry, heir: Entry, decider: Cap, section: bytes) -> Succession:
+    """The first half of step 3. If something still depends on the replaced file then, that stays as a pointer."""
+
+    async def release(cap: Cap) -> TenfoldError | None:
+        try:
+            with preparing(), suppress(DeletedError):
+                if cap != decider:
+                    await _turn(session, cap, heir.write_cap, turn)
+                elif not renaming.stays(old, succession):
+                    await _pass_on_conflicts(session, cap, heir)
+        except TenfoldError as error:
+            return error
+        return None
+
+    turn = pointer.turn_in(section)
+    succession = Succession(leads_on=section != pointer.ENDED, ended=decider == old.cap, turn=turn)
+    if not succession.leads_on:
+        return succession
+    caps = old.caps if succession.ended else [cap for cap in old.pointers if cap != decider]
+    for error in filter(None, await each(caps, release)):
+        succession = succession._replace(is_needed=True)
+        if not (renaming.stays(old, succession) or isinstance(error, (*GONE, RefusedError))):
+            raise error
+    return succession
+
+
+async def _turn(session: Session, cap: Cap, to: WriteCap, turn: int) -> None:
+    async def section(draft: Draft) -> bytes:
+        assert draft.snapshot
+        if not renaming.may_turn(draft.snapshot.header, turn):
+            raise _Needless
+        return pointer.leading(cap.write_cap(), to, turn)
+
+    with suppress(_Needless):
+        await session.file(cap).point(section)
+
+
+async def _pass_on_conflicts(session: Session, cap: Cap, heir: Entry) -> None:
+    """They would be deleted with the replaced file."""
+
+    async def take(draft: Draft) -> None:
+        await Conflicts(heir.write_cap, session.file).take_over(cap, header, (), draft)
+        draft.modified_us = max(0, heir.modified_ns(draft.base) // 1000)
+
+    if (header := await session.file(cap).own_header()).section(Tag.CONFLICTS):
+        await session.file(heir.write_cap).edit(take)
+
+
+async def _inherit(rows: "Rows", old: Entry, heir: Entry, succession: Succession | None) -> Entry:
+    """The heir with the pointers that pass to it. All else of the old entry is discarded."""
+    new = renaming.inherited(old, heir, succession) if succession else heir
+    spare = [cap for cap in heir.pointers if cap not in new.pointers]
+    if old.cap not in new.pointers:
+        if not old.names_same(heir):
+            await doubt_name(rows.session, old)
+        rest = old.but(pointers=tuple(cap for cap in old.pointers if cap not in new.pointers))
+        await rows.discard(rest, hold=rows.session.chores.in_use(rest))
+    elif old.register:
+        spare.append(Register(rows.session, old).file.cap)
+    for cap in spare:
+        await rows.discard(Entry.for_cap(old.name, cap, owned=True))
+    return new
 
 
 async def lasting_cap(session: Session, entry: Entry) -> Cap | None:
@@ -203,39 +395,3 @@ async def lasting_cap(session: Session, entry: Entry) -> Cap | None:
             if pointer.turn_of(header) >= entry.turn and pointer.successor(header, cap):
                 return cap
     return None
-
-
-def _replaced_at(entry: Entry) -> dict[Cap, int]:
-    return dict(zip(entry.pointers, entry.replaced_at[1:], strict=False))
-
-
-async def _take_leave(session: Session, old: Cap, heir: Entry, if_version: str, *, lives_on: bool = False) -> int:
-    """Returns the old file's number. If programs count their edits of it, an heir that has no such record gets it.
-
-    A file that cannot be asked is taken to be at its first version, so that all it has is kept.
-    The later counts of one that `lives_on` under another name are its own.
-    """
-
-    async def inherit(draft: Draft) -> None:
-        if not once.inherit(draft, Header.parse(stat.header), old.read_cap().read_key, is_ending=lives_on):
-            raise _NeedlessError
-        draft.modified_us = max(0, heir.modified_ns(draft.base) // 1000)
-
-    try:
-        stat = await session.file(old).stat()
-    except TenfoldError:
-        return 1
-    if if_version and if_version != stat.last_change:  # Any later save is kept as a conflict copy.
-        raise ConflictError("the file that was to be replaced has changed")
-    if stat.header and Header.parse(stat.header).section(Tag.ONCE):
-        with preparing(), suppress(_NeedlessError, NotFoundError):
-            await session.file(heir.write_cap).edit(inherit)
-    return stat.sequence
-
-
-async def _discard(rows: Rows, name: str, cap: Cap) -> None:
-    await rows.discard(Entry.for_cap(name, cap, owned=True))
-
-
-class _NeedlessError(Exception):
-    pass

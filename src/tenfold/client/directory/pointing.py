@@ -1,134 +1,175 @@
-"""What a directory does, outside its own edits, to keep the caps of replaced files alive. See `pointers.py`."""
+"""Carrying out a rename within one directory, and reading the rows of one that is under way. See `pointers.py`."""
 
 import asyncio
-from collections.abc import Hashable
+import logging
+from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
-from tenfold.client.directory import pointers
+from tenfold.client.directory import pointers, renaming
+from tenfold.client.directory.arriving import copy_as_conflict
 from tenfold.client.directory.asides import Aside
-from tenfold.client.directory.chores import RETRY_S, Chore
-from tenfold.client.directory.entry import HIDDEN, Entry, Kind
-from tenfold.client.directory.errors import finishing
+from tenfold.client.directory.chores import Chore
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.holder import Holder
-from tenfold.client.directory.pointers import hand_over, lasting_cap, may_have_strays, with_strays
-from tenfold.client.directory.removing import Before
-from tenfold.client.directory.rescuing import Rescue
-from tenfold.client.directory.rows import Rows
-from tenfold.client.read.snapshot import Stat
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.client.directory.legacy import renames as legacy_renames
+from tenfold.client.directory.names import conflict_name, fold
+from tenfold.client.directory.pointers import CalledOffError, InUse, Moved, Plan, Terms, lasting_cap
+from tenfold.client.directory.rows import HOLD_S, Rows
+from tenfold.client.read.snapshot import Snapshot, Stat
+from tenfold.errors import ConflictError, NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+
+log = logging.getLogger(__name__)
+
+_ATTEMPTS = 8
 
 
-def point(holder: Holder, entry: Entry) -> Chore:
-
-    def pointed(now: Entry | None) -> Entry | None:
-        same = now and (now.cap, now.turn) == (entry.cap, entry.turn)
-        return now.but(turning=False, replaced_at=()) if now and same else now
-
-    async def run() -> None:
-        try:
-            await pointers.point(holder.session, entry, partial(Rescue, holder, entry.name))
-        except TenfoldError:
-            del pointing[key]
-            holder.session.chores.start(holder.cap, entry.name, partial(_point_after, holder, entry, RETRY_S))
-            raise
-        holder.later(entry.name, pointed).add_done_callback(lambda _: pointing.pop(key))
-
-    pointing, key = holder.session.chores.pointing, (entry.cap, entry.turn)
-    if key not in pointing:
-        pointing[key] = holder.session.chores.start(holder.cap, entry.name, run)
-    return pointing[key]
+class _Begun(NamedTuple):
+    moved: Moved
+    plan: Plan | None = None
+    """Without one, the edit has done everything."""
 
 
-async def await_pointers(holder: Holder, entry: Entry) -> None:
-    """Whoever has the cap must see the new file by the time the call that replaced the old one returns."""
-    with finishing(f"{entry.name!r} is replaced, but its cap may show the old content for a while"):
-        if entry.turning and (error := await asyncio.shield(point(holder, entry))):
-            raise error
+class _NoSave(Exception):
+    pass
 
 
-async def take_over(holder: Holder, seen: Entry) -> None:
-    """An unfinished move could still put the old file back. It no longer does once its stamp is gone."""
-
-    def without_stamp(now: Entry | None) -> Entry | None:
-        return now.but(mover=0) if now and now.turning else now
-
-    name = seen.name.partition(HIDDEN)[0]
-    (entry,), _ = await holder.table.get_each([name])
-    if entry and entry.turning and entry.mover and (entry.cap, entry.turn) not in holder.session.chores.pointing:
-        entry = await holder.edit(lambda rows: rows.swap(name, without_stamp))
-    if entry and entry.turning and (error := await asyncio.shield(point(holder, entry))):
-        raise error
+class _Changed(ConflictError):
+    pass
 
 
-def rescuer(holder: Holder, row: Entry) -> Before:
-    rescue = Rescue(holder, row.name, row.replaced_at[0]) if row.replaced_at else None
-    return partial(rescue.before_deleting, row.write_cap) if rescue else None
+# ---- Renaming ----
 
 
-async def give_cap(holder: Holder, entry: Entry) -> Cap:
-    assert entry.cap
-    holder.session.chores.asides.forget(entry.cap)
-    if isinstance(holder.cap, WriteCap) and (entry.turning or may_have_strays(entry)):
-        with suppress(TenfoldError):  # The file's own cap works too.
-            entry = await _with_its_pointers(holder, entry)
-    if cap := await lasting_cap(holder.session, entry):
-        return cap
+async def rename_within(
+    holder: Holder, name: str, new_name: str, terms: Terms, program: Hashable, freeing: list[Chore]
+) -> Moved:
+    """The chores that finish the rename, and free what it has replaced, are added to `freeing`."""
 
-    def given(now: Entry | None) -> Entry | None:
-        return now.but(given=True) if now and now.cap == entry.cap else now
+    async def begin(rows: Rows) -> _Begun:
+        entry = (await rows.found(name)).but(mover=0)
+        await rows.set(name, None)
+        heir = entry.but(name=new_name)
+        if old := await rows.check(heir, replace=terms.replace):
+            await legacy_renames.check_finished(rows.session, old, entry)
+            if plan := await pointers.plan(rows, old, entry, terms):
+                await _mark(rows, plan, entry, keeps_name=False)
+                return _Begun(Moved(heir.but(name=old.name), old), plan)
+            heir = await pointers.succeed(rows, old, entry.but(name=new_name))
+        await rows.set(heir.name, heir)
+        return _Begun(Moved(heir, None if heir is old else old))
 
-    if entry.counted and isinstance(holder.cap, WriteCap):
-        await holder.mend(entry)
-        if not entry.given:
-            with suppress(TenfoldError):  # The mark matters only to later moves.
-                await holder.edit(lambda rows: rows.swap(entry.name, given))
-    assert entry.cap
-    return entry.cap
-
-
-async def note_move(holder: Holder, program: Hashable, name: str, moved: Entry) -> None:
-    """A file that was renamed within its directory may have been moved aside for a save. See `asides.py`."""
-    if moved.kind is Kind.FILE:
-        seen = await _last_seen(holder, moved)
-        holder.session.chores.asides.note_move(
-            (program, moved.cap, holder.cap), name, holder.session.peers.host.wall_us(), seen
-        )
+    chores = holder.session.chores
+    async with chores.renaming.setdefault((holder.cap, fold(new_name)), asyncio.Lock()):
+        moved = await _run(holder, begin, freeing)
+    if moved.entry.kind is Kind.FILE:
+        seen, now_us = await _last_seen(holder, moved.entry), holder.session.peers.host.wall_us()
+        chores.asides.note_move((program, fold(new_name), holder.cap), Aside(fold(name), moved.entry.cap, now_us, seen))
+    return moved
 
 
-async def end_save(holder: Holder, rows: Rows, program: Hashable, entry: Entry) -> pointers.Handover | None:
-    """For an entry that is being removed. If that ends a save, its caps go to the file that has its former name."""
-    aside = holder.session.chores.asides.get((program, entry.cap, holder.cap))
-    if not (aside and (heir := await _heir_of(holder, rows, aside))):
+async def end_save(
+    holder: Holder, name: str, seen: Entry | None, program: Hashable, in_use: InUse, freeing: list[Chore]
+) -> Entry | None:
+    """If removing this name ends a save (see `asides.py`), does that and returns the entry.
+
+    What another device has saved to the file since it was moved is first copied to a conflict's name. If that cannot be
+    done, or the file has `once` counts, it gets such a name itself, and keeps its caps.
+    """
+
+    async def begin(aside: Aside, rows: Rows) -> _Begun:
+        def check(header: Header, stat: Stat) -> None:
+            assert plan
+            plan.check(header, stat)
+            known = rows.session.file(old.write_cap).own_through(aside.seen) if aside.seen else 0
+            if not (plan.decider or stat.unchanged_since(max(known, copied))):
+                raise _Changed("another device has saved it meanwhile")
+
+        old = await rows.found(name, seen)
+        if old.cap != aside.file or not (heir := await _heir_of(rows, aside)) or old.names_same(heir):
+            raise _NoSave
+        await legacy_renames.check_finished(rows.session, old, heir)
+        if not (plan := await pointers.plan(rows, old, heir, Terms(True, True, in_use))):
+            raise _NoSave
+        await _mark(rows, plan, heir, keeps_name=True)
+        return _Begun(Moved(heir, old), plan._replace(check=check))
+
+    async def copy(aside: Aside, version: Snapshot) -> int:
+        await copy_as_conflict(holder, aside.name, version)
+        return version.stat.sequence
+
+    async def keep(aside: Aside, rows: Rows) -> Entry:
+        old = await rows.found(name, seen)
+        await rows.set(old.name, None)
+        await rows.put(old.but(name=conflict_name(aside.name, old.write_cap.index)), replace=False)
+        return old
+
+    aside, copied = holder.session.chores.asides.get((program, fold(name), holder.cap)), 0
+    if not (aside and aside.file and aside.heir):
         return None
-    known = holder.session.file(entry.cap).own_through(aside.seen) if entry.cap and aside.seen else 1
-    handover = await hand_over(rows, entry, heir, copied=known)
-    heir = handover.heir.but(mover=0) if handover.heir.turning else handover.heir
-    await rows.set(heir.name, heir)
-    return handover._replace(heir=heir)
+    try:
+        with suppress(_Changed):
+            return (await _run(holder, partial(begin, aside), freeing)).displaced
+        with preparing():
+            copied = await holder.session.file(aside.file).look(partial(copy, aside))
+        return (await _run(holder, partial(begin, aside), freeing)).displaced
+    except _NoSave:
+        return None
+    except RefusedError as reason:
+        kept = await holder.edit(partial(keep, aside))
+        log.warning("the former %r is kept, with its caps, as a conflict copy: %s", aside.name, reason)
+        return kept
 
 
-async def _point_after(holder: Holder, entry: Entry, delay_s: float) -> None:
-    if await holder.session.chores.pause(holder.cap, delay_s):
-        await take_over(holder, entry)
+async def _mark(rows: Rows, plan: Plan, heir: Entry, *, keeps_name: bool) -> None:
+    for row in renaming.marked(plan.old, heir, plan.decider, plan.turn, keeps_name=keeps_name):
+        await rows.set(row.name, row)
 
 
-async def _with_its_pointers(holder: Holder, seen: Entry) -> Entry:
-    """Finishes what a rename that died has left undone of them."""
+async def _run(holder: Holder, begin: Callable[[Rows], Awaitable[_Begun]], freeing: list[Chore]) -> Moved:
+    for _ in range(_ATTEMPTS):
+        with suppress(CalledOffError):
+            return await _attempt(holder, begin, freeing)
+    return await _attempt(holder, begin, freeing)
 
-    async def take(rows: Rows) -> Entry:
-        entry = await with_strays(holder.session, await rows.found(seen.name, seen))
-        await rows.set(entry.name, entry)
-        return entry
 
-    if may_have_strays(seen):
-        await holder.session.trash.settle_names(seen)
-        if await with_strays(holder.session, seen) != seen:
-            seen = await holder.edit(take)
-    if seen.turning:
-        await take_over(holder, seen)
-    return seen
+async def _attempt(holder: Holder, begin: Callable[[Rows], Awaitable[_Begun]], freeing: list[Chore]) -> Moved:
+    """Steps 1 and 2. Step 3 is a chore, for which this session's other edits of the two rows wait."""
+
+    async def finish(plan: Plan) -> None:
+        try:
+            succession = None
+            with suppress(TenfoldError):
+                if is_done:
+                    succession = await pointers.turn_pointers(session, plan.old, moved.entry, plan.cap, plan.section)
+            outcome.set_result(succession)
+            await holder.edit(partial(_settle, plan.old.name, plan.turn), freeing=freeing)
+            chores.release(plan.old.write_cap, chores.in_use)
+        finally:
+            chores.pointing.pop((plan.cap, plan.turn), None)
+
+    session, chores, is_done = holder.session, holder.session.chores, False
+    moved, plan = await holder.edit(begin, freeing=freeing)
+    if plan:
+        outcome = chores.pointing[plan.cap, plan.turn] = asyncio.Future[renaming.Succession | None]()
+        try:
+            await pointers.decide(session, plan)
+            is_done = True
+        finally:
+            freeing.append(chores.start(holder.cap, plan.old.name, partial(finish, plan)))
+    return moved
+
+
+async def _settle(name: str, turn: int, rows: Rows) -> None:
+    """A later rename of the same row is left to its own session."""
+    if (row := await rows.row(fold(name))) and row.renaming and row.renaming.turn == turn:
+        await pointers.settle(rows, row)
 
 
 async def _last_seen(holder: Holder, entry: Entry) -> Stat | None:
@@ -138,13 +179,82 @@ async def _last_seen(holder: Holder, entry: Entry) -> Stat | None:
     return None
 
 
-async def _heir_of(holder: Holder, rows: Rows, aside: Aside) -> Entry | None:
-    """The file that has taken the moved one's place, if its removal ends a save. See `asides.py`."""
-    now_us, heir = holder.session.peers.host.wall_us(), await rows.get(aside.name) if aside.heir else None
+async def _heir_of(rows: Rows, aside: Aside) -> Entry | None:
+    """The file that has taken the moved one's place, if its removal ends a save."""
+    now_us, heir = rows.session.peers.host.wall_us(), await rows.get(aside.name)
     if aside.heir and heir and heir.cap == aside.heir:
         with suppress(NotFoundError):
             if aside.is_within_a_save(now_us, 0):
                 return heir
-            if aside.is_within_a_save(now_us, (await holder.session.file(aside.heir).stat()).size):
+            if aside.is_within_a_save(now_us, (await rows.session.file(aside.heir).stat()).size):
                 return heir
     return None
+
+
+# ---- Reading ----
+
+
+async def as_they_stand(holder: Holder, rows: list[Entry], *, is_listing: bool = False) -> dict[str, Entry | None]:
+    """By key, what those of these rows that are marked as `renaming` stand for. They must be of one version.
+
+    If a deciding file is out of reach, a listing has both of its rows, and any other call fails.
+    """
+
+    async def ask(row: Entry) -> dict[str, Entry | None]:
+        assert row.renaming
+        keys = [fold(row.name), row.renaming.other]
+        both = [row, marked[keys[1]]] if keys[1] in marked else (await holder.table.get_each(keys))[0]
+        if both[0] == row:
+            pair, section = renaming.pair(row, both[1]), b""
+            _watch(holder, row)
+            is_stale = True
+            with suppress(*pointers.GONE, *[UnavailableError] * is_listing):
+                if pair:
+                    section = (await holder.session.file(pair.decider).own_header()).section(Tag.SUCCESSOR)
+                    is_stale = bool(section) and not pair.is_done(section)
+            # The rows may have been rewritten since they were read, and the deciding file turned or deleted.
+            if not is_stale or both == (both := (await holder.table.get_each(keys))[0]):
+                shown = pair.shown(section) if pair else [one.but(renaming=None) for one in both if one]
+                return dict.fromkeys(keys) | {fold(one.name): one for one in shown}
+        newer = await as_they_stand(holder, list(filter(None, both)), is_listing=is_listing)
+        return dict(zip(keys, both, strict=True)) | newer
+
+    marked = {fold(row.name): row for row in rows if row.renaming}
+    asked = [row for row in rows if (mark := row.renaming) and not (mark.is_heir and mark.other in marked)]
+    return {key: entry for found in await each(asked, ask) for key, entry in found.items()} if asked else {}
+
+
+def _watch(holder: Holder, row: Entry) -> None:
+    """Settles a rename if its own session does not. One that is about to end cannot wait, so it calls nothing off."""
+
+    async def watch(turn: int) -> None:
+        has_waited = await chores.pause(holder.cap, HOLD_S[State.DISCARDED])
+        (now,), _ = await holder.table.get_each([row.name])
+        if now == row and (has_waited or None in (await as_they_stand(holder, [row])).values()):
+            await holder.edit(partial(_settle, row.name, turn))
+
+    chores = holder.session.chores
+    if row.renaming and isinstance(holder.cap, WriteCap) and not chores.has(holder.cap, row.name):
+        chores.start(holder.cap, row.name, partial(watch, row.renaming.turn))
+
+
+async def give_cap(holder: Holder, entry: Entry) -> Cap:
+    assert entry.cap
+    holder.session.chores.asides.forget(entry.cap)
+    if isinstance(holder.cap, WriteCap) and (entry.turning or legacy_renames.may_have_strays(entry)):
+        with suppress(TenfoldError):  # The file's own cap works too.
+            entry = await legacy_renames.finish(holder, entry)
+    if cap := await lasting_cap(holder.session, entry):
+        return cap
+
+    async def mark_given(rows: Rows) -> None:
+        if (now := await rows.get(entry.name)) and now.cap == entry.cap:
+            await rows.set(now.name, now.but(given=True))
+
+    if entry.counted and isinstance(holder.cap, WriteCap):
+        await holder.mend(entry)
+        if not entry.given:
+            with suppress(TenfoldError):  # The mark matters only to later moves.
+                await holder.edit(mark_given)
+    assert entry.cap
+    return entry.cap

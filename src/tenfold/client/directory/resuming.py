@@ -7,15 +7,15 @@ The key is used again only for the very same content (see `fingerprints.py`).
 
 import time
 from contextlib import AsyncExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 
+from tenfold.client.directory.arriving import merge_upload, name_upload
 from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import HIDDEN, Entry, State, check_time
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.names import fold
-from tenfold.client.directory.pointers import Terms, take_name
-from tenfold.client.directory.pointing import await_pointers
 from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
@@ -55,13 +55,6 @@ async def _create(directory: Directory, upload: Upload, opened: AsyncExitStack, 
             await rows.swap(left.name, given_up)
         return await rows.hide(fresh, State.EXPECTED)
 
-    async def name_it(rows: Rows) -> Entry:
-        await rows.receive(Arrival(entry, row, file))
-        (named, _), rest = await take_name(rows, entry, Terms(replace, upload.keep_cap, lambda _: False))
-        if rest:
-            await rows.discard(rest)
-        return named
-
     if ticket.fingerprint:
         await content.read_through()
     with preparing():
@@ -77,7 +70,9 @@ async def _create(directory: Directory, upload: Upload, opened: AsyncExitStack, 
         await opened.aclose()  # The source may yet call it off.
         if upload.mtime_ns is not None:
             entry = entry.timed(upload.mtime_ns, file.last_seen, upload.digest)
-        named = await directory.edit(name_it)
+        arrival = Arrival(entry, row, file)
+        named = await directory.edit(partial(name_upload, arrival=arrival, replace=replace, keep_cap=upload.keep_cap))
+        entry = await merge_upload(directory, arrival, named)
     except (TenfoldError, OSError) as error:
         if isinstance(error, NotFoundError) or not isinstance(error, UnavailableError):
             directory.give_up(row)
@@ -86,7 +81,6 @@ async def _create(directory: Directory, upload: Upload, opened: AsyncExitStack, 
     finally:
         directory.let_go(row)
     ticket.forget()
-    await await_pointers(directory, named)
     return entry
 
 

@@ -6,7 +6,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from tenfold.client.api.file import File
-from tenfold.client.directory import rules
+from tenfold.client.directory import pointers, rules
 from tenfold.client.directory.asking import outcome_of, verdict_on
 from tenfold.client.directory.btree import BTree
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
@@ -65,6 +65,9 @@ class Rows:
     async def get(self, name: str) -> Entry | None:
         """A row whose change is decided is first rewritten. A new name needs no asking: it is taken either way."""
         entry = await self.row(fold(name))
+        if entry and entry.renaming:
+            await pointers.settle(self, entry)
+            return await self.get(name)
         for change in rules.pending(entry) if entry else ():
             if entry and change is not Pending.MAKING:
                 outcome = await outcome_of(self.session, entry, change)

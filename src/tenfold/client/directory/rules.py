@@ -16,6 +16,8 @@ the same answer, so the change takes effect at that one save. Anyone who may wri
 | `CLOSING` | that state | its directory is deleted | itself | nothing |
 | `MAKING` | the state `NEW` | its file exists; it is off if that is deleted | an empty file | itself; nothing if off |
 
+A rename over a file marks two rows, which are read together and before any of these. Its rules are in `renaming.py`.
+
 A hidden row counts as no name. It keeps the key of a file that has none, so that the file can always be freed.
 
 | Hidden row | What another session does |

@@ -10,7 +10,6 @@ from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import doubt_names_under
 from tenfold.client.directory.pointers import InUse, unused
-from tenfold.client.directory.pointing import await_pointers
 from tenfold.client.directory.register import doubt_name
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.upkeep import Upkeep
@@ -35,26 +34,22 @@ async def remove(
 ) -> Entry:
     """See `Directory.remove`."""
 
-    async def unlink(rows: Rows, *, any_kind: bool) -> tuple[Entry, Entry | None]:
+    async def unlink(rows: Rows, *, any_kind: bool) -> Entry:
         entry = await rows.found(name, seen)
         if entry.kind is Kind.DIRECTORY and not any_kind:
             raise _FoundDirectory(entry)
         if entry.state is State.CLOSING and entry.counted and entry.cap != holder.cap and not final:
             await stop_closing(holder.session, entry)
         await rows.set(entry.name, None)
-        rest: Entry | None = entry
-        heir, ends = None, final
-        if not final and (handover := await pointing.end_save(holder, rows, program, entry)):
-            heir, entry, rest, ends = handover
-        if rest and not ends and await _is_worth_keeping(holder, entry):
-            await rows.trash(entry if rest is entry else entry.without_caps())
-        elif rest:
-            hold = entry.kind is Kind.FILE and in_use(rest)
-            if not ends and rest.sole_name and (last := holder.session.file(rest.write_cap).last_seen):
+        if not final and await _is_worth_keeping(holder, entry):
+            await rows.trash(entry)
+        else:
+            rest, hold = entry, entry.kind is Kind.FILE and in_use(entry)
+            if not final and rest.sole_name and (last := holder.session.file(rest.write_cap).last_seen):
                 rest = rest.but(replaced_at=(last.sequence,))  # Other devices can go on saving to it.
             await doubt_name(holder.session, rest)
             await rows.discard(rest, hold=hold)
-        return entry, heir
+        return entry
 
     holder.cap.write_cap()
     freeing: list[Chore] = []
@@ -64,9 +59,8 @@ async def remove(
             raise _FoundDirectory(seen)
         if recursive and (tree := seen or await holder.get(name)):
             await doubt_names_under(holder.session, tree)
-        removed, heir = await holder.edit(partial(unlink, any_kind=whole), freeing=freeing)
-        if heir:
-            await await_pointers(holder, heir)
+        replaced = None if final else await pointing.end_save(holder, name, seen, program, in_use, freeing)
+        removed = replaced or await holder.edit(partial(unlink, any_kind=whole), freeing=freeing)
     except _FoundDirectory as found:
         seen = removed = found.entry
         if not await remove_directory(holder, seen, recursive=recursive, final=final):

@@ -35,10 +35,10 @@ from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
 from tenfold.client.directory.latecomers import SEARCHES, Latecomers
+from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
-from tenfold.client.directory.pointers import with_strays
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import Relinking
 from tenfold.client.directory.rows import Rows
@@ -243,8 +243,8 @@ class Unsharing:
             names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
             may_wait = False
             for holder, old in names:  # A replaced file may have edits that are kept only as it becomes a pointer.
-                if old.turning and (failure := await asyncio.shield(holder.point(old))):
-                    raise failure
+                if old.turning:
+                    await legacy_renames.turn(holder, old)
             former = [*former, *names[0].entry.caps]
             await self._links.expect(former, new)
             with self._session.trash.sparing(entry.write_cap):
@@ -427,7 +427,7 @@ async def _record(old: Entry, new: WriteCap, rows: Rows) -> Entry:
     is_settled = entry.register == old.register or entry.sole_name  # A move's last step drops the register.
     if entry.next_cap not in (None, new) or not is_settled:
         raise NoSuchEntryError
-    entry = await with_strays(rows.session, entry)
+    entry = await legacy_renames.with_strays(rows.session, entry)
     await rows.set(entry.name, entry := entry.but(next_cap=new, mover=0, state=State.NAMED))
     return entry
 

@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
-from tenfold.client.directory import pointers, pointing, rules
+from tenfold.client.directory import pointing, rules
 from tenfold.client.directory.asking import Presence, outcome_of, presence
 from tenfold.client.directory.chores import FREEING_AT_ONCE, RIDE_S, Chore, Hold, Rider
 from tenfold.client.directory.concurrency import each
@@ -18,6 +18,7 @@ from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.filing import file_after, file_and_drop
 from tenfold.client.directory.freeing import free
+from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.mending import mended, needs_mending
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import Sections
@@ -56,6 +57,8 @@ class Upkeep:
         """The entries of several names, as of one version."""
         found, hidden = await self.table.get_each(names)
         self._watch_each(hidden)
+        if renamed := await pointing.as_they_stand(self, list(filter(None, found))):
+            found = [renamed.get(fold(name), entry) for name, entry in zip(names, found, strict=True)]
         return [entry and await self._settled(entry) for entry in found]
 
     async def entries(self) -> list[Entry]:
@@ -65,7 +68,7 @@ class Upkeep:
     async def entries_with_version(self) -> tuple[list[Entry], str]:
         version, entries, hidden = await self.table.listing()
         self._watch_each(hidden)
-        return await self._settled_each(entries), version
+        return await self._settled_each(entries), "" if any(entry.renaming for entry in entries) else version
 
     # ---- Changing ----
 
@@ -83,9 +86,9 @@ class Upkeep:
 
         try:
             result, written, hidden = await self.table.edit(edit)
-        except pointers.Unsettled as unsettled:
-            with suppress(TenfoldError):
-                await self.session.trash.settle_names(unsettled.entry)
+        except legacy_renames.Unfinished as unsettled:
+            with preparing():
+                await legacy_renames.finish(self, unsettled.entry)
             self._chores.settling.append(unsettled.entry.cap)
             try:
                 return await self.edit(edit, freeing=freeing)
@@ -97,7 +100,7 @@ class Upkeep:
             if row.move:
                 continue
             if row.turning and not (row.hidden or row.mover):
-                self.point(row)
+                self._start(row, partial(legacy_renames.turn, self, row))
             if row.state is State.NEW:
                 self._chores.start(self.cap, row.name, partial(self._fill_soon, row))
             elif row.state is State.DISCARDED:
@@ -151,10 +154,6 @@ class Upkeep:
             raise
         for row in expected:
             self.let_go(row)
-
-    def point(self, entry: Entry) -> Chore:
-        """Has an entry's pointers lead to its file. The move that brought the entry here must be past undoing."""
-        return pointing.point(self, entry)
 
     async def mend(self, entry: Entry) -> None:
         """If 0.2.0 has left another file's key in the entry, this sends the whole file."""
@@ -211,7 +210,9 @@ class Upkeep:
             await each([row for row in hidden if not is_bound_for_trash(row)], tidy, FREEING_AT_ONCE)
             _, entries, _ = await self.table.listing()  # An expected file may have got its name meanwhile.
         if writable and any(map(_is_unfinished, entries)):
-            await each([entry for entry in entries if entry.turning], partial(pointing.take_over, self))
+            await each([entry for entry in entries if entry.turning], partial(legacy_renames.turn, self))
+            for entry in [entry for entry in entries if entry.renaming and entry.renaming.is_heir]:
+                await self.edit(partial(Rows.get, name=entry.name))
             await each([entry for entry in entries if entry.counted and needs_mending(entry)], self.mend)
             _, entries, _ = await self.table.listing()
         return await self._settled_each(entries)
@@ -219,6 +220,8 @@ class Upkeep:
     # ---- Chores ----
 
     async def _settled_each(self, entries: list[Entry]) -> list[Entry]:
+        if renamed := await pointing.as_they_stand(self, entries, is_listing=True):
+            entries = list(filter(None, (renamed.get(fold(entry.name), entry) for entry in entries)))
         unsure = [entry for entry in entries if _is_unfinished(entry)]
         settled = dict(zip(unsure, await each(unsure, self._settled), strict=True))
         return list(filter(None, (settled.get(entry, entry) for entry in entries))) if unsure else entries
@@ -283,7 +286,7 @@ class Upkeep:
         if entry.turning:
             # Its own session is most likely at it. A move must not be cut short by a session that cannot wait.
             if await self._chores.pause(self.cap, HOLD_S[State.DISCARDED]) or not entry.mover:
-                await pointing.take_over(self, entry)
+                await legacy_renames.turn(self, entry)
         elif not entry.borrowed_key or await self._chores.pause(self.cap, RIDE_S):
             await self.mend(entry)
 
@@ -385,7 +388,7 @@ async def drop_unmade(seen: Entry, rows: Rows) -> None:
 
 
 def _is_unfinished(entry: Entry) -> bool:
-    return bool(rules.pending(entry)) or entry.turning or needs_mending(entry)
+    return bool(rules.pending(entry)) or bool(entry.renaming) or entry.turning or needs_mending(entry)
 
 
 def _given_up_if(seen: Entry, row: Entry | None) -> Entry | None:

@@ -1,13 +1,14 @@
 """Going on to the successor of a file that has been replaced, as by an editor that saves by renaming.
 
-The pointer is asked every time, because it is pointed at a newer file by each such save.
+The pointer is asked every time, because it is pointed at a newer file by each such save. A file onto which
+another is being moved *announces* its pointer, and counts as that once the move's verdict says so.
 """
 
 import asyncio
 import copy
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from tenfold.base.tasks import stop
 from tenfold.client.read.finder import Finder
@@ -25,6 +26,8 @@ T = TypeVar("T")
 
 _MOST_STEPS = 8
 """A pointer leads straight to a file, except in the moment when that is being replaced too."""
+_VERDICT_POLL_S = 2.0
+"""How soon a watcher learns of a move whose session died just after its verdict."""
 
 
 class ReplacedError(Exception):
@@ -35,7 +38,7 @@ class ReplacedError(Exception):
 
 
 class FileReplacedError(DeletedError):
-    """What a file that does not follow pointers says of itself, once it is one."""
+    """The file is a pointer that leads nowhere, or that is not to be followed."""
 
     def __init__(self) -> None:
         super().__init__("the file has been replaced")
@@ -94,7 +97,7 @@ class Follower:
             except ReplacedError as replaced:
                 if self._only:
                     raise FileReplacedError from None
-                self._successor = self._led_to(file, replaced.header, trail)
+                self._successor = self._led_to(file, await file._pointer_in(replaced.header), trail)
                 if self._successor.cap in gone:
                     raise gone[self._successor.cap] from None  # It may only be on disks that are missing.
                 trail.append(self._successor)
@@ -104,8 +107,29 @@ class Follower:
                 gone[file.cap] = error  # Most likely it has just been replaced, and the pointer leads elsewhere by now.
                 del trail[1:]
 
-    def _led_to(self, file: Self, header: Header, trail: list[Self]) -> Self:
-        if not (cap := pointer.successor(header, file.cap)):
+    async def _pointer_in(self, header: Header) -> bytes:
+        """The pointer that this version of the file counts as, if any."""
+        return (
+            pointer.announced(header)
+            if await self._verdict_in(header) is Verdict.DONE
+            else header.section(Tag.SUCCESSOR)
+        )
+
+    async def _verdict_in(self, header: Header) -> Verdict:
+        """Of the move that this version announces. Without one, that is off."""
+        if not (ticket := pointer.ticket_of(header, self.cap)):
+            return Verdict.OFF
+        try:
+            return await self._open(ticket.cap).verdict(ticket.number)
+        except UnvouchedError:
+            raise UnavailableError(
+                "the file is unavailable: a move onto it may have been decided on lost disks"
+            ) from None
+
+    def _led_to(self, file: Self, section: bytes, trail: list[Self]) -> Self:
+        if section == pointer.ENDED:
+            raise FileReplacedError
+        if not (cap := pointer.successor_in(section, file.cap)):
             raise DeletedError("the file is no longer shared under this cap")
         if len(trail) > _MOST_STEPS or cap.index == self.cap.index:
             raise TenfoldError("the file's writer has made it lead round in a circle")
@@ -114,33 +138,70 @@ class Follower:
     async def _current(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> Snapshot:
         async def current(file: Self) -> Snapshot:
             snapshot = await file._finder.current(hint, patience)
-            check_not_replaced(snapshot.header)
+            if snapshot.header.tags and await file._pointer_in(snapshot.header):
+                raise ReplacedError(snapshot.header)
             return snapshot
 
         return await self._following(current)
 
     async def _settled(self: Self, hint: Hint = NO_HINT, *, resumed: bool = False) -> AsyncGenerator[Snapshot]:
         """As `Finder.settled`. A pointer and the file that it leads to are watched side by side."""
-        async with aclosing(self._finder.settled(hint, resumed=resumed)) as versions:
-            snapshot = await anext(versions)
-            while not snapshot.header.section(Tag.SUCCESSOR):
+        async with aclosing(self._through_pointers(hint, resumed, [self])) as snapshots:
+            last = None
+            async for snapshot in snapshots:
+                if last != (
+                    last := (snapshot.header.index, snapshot.header.id)
+                ):  # A pointer may only have been turned.
+                    yield snapshot
+
+    async def _through_pointers(self, hint: Hint, resumed: bool, trail: list[Self]) -> AsyncGenerator[Snapshot]:
+        first = trail[0]
+        async with aclosing(self._versions(hint, resumed)) as versions:
+            snapshot, section = await anext(versions)
+            while not section:
                 resumed = True
                 yield snapshot
-                snapshot = await anext(versions)
+                snapshot, section = await anext(versions)
             if self._only:
                 raise FileReplacedError
             while True:
-                successor = self._successor = self._led_to(self, snapshot.header, [])
+                successor = first._successor = first._led_to(self, section, trail)
                 turned = asyncio.ensure_future(anext(versions))
                 try:
-                    async with aclosing(successor._settled_until(turned, hint, resumed)) as later:
-                        async for snapshot in later:
+                    later = successor._through_pointers(hint, resumed, [*trail, successor])
+                    async with aclosing(_until(turned, later)) as snapshots:
+                        async for snapshot in snapshots:
                             resumed = True
                             yield snapshot
                     await self._check_not_deleted(resumed)
-                    snapshot = await turned
+                    _, section = await turned
                 finally:
                     await stop([turned])
+
+    async def _versions(self, hint: Hint, resumed: bool) -> AsyncGenerator[tuple[Snapshot, bytes]]:
+        """This file's own, each with the pointer that it counts as. One comes again if a verdict changes that."""
+        async with aclosing(self._finder.settled(hint, resumed=resumed)) as versions:
+            snapshot = await anext(versions)
+            while True:
+                if not snapshot.header.section(Tag.HEIR):
+                    yield snapshot, snapshot.header.section(Tag.SUCCESSOR)
+                    snapshot, resumed = await anext(versions), True
+                    continue
+                coming, known = asyncio.ensure_future(anext(versions)), None
+                try:
+                    while not coming.done():
+                        verdict = known
+                        with suppress(*[UnavailableError] * resumed):
+                            verdict = await self._verdict_in(snapshot.header)
+                        if verdict is Verdict.DONE:
+                            yield snapshot, pointer.announced(snapshot.header)
+                        elif verdict and not known:
+                            yield snapshot, snapshot.header.section(Tag.SUCCESSOR)
+                        known, resumed = verdict, True
+                        await asyncio.wait([coming], timeout=_VERDICT_POLL_S if known in (None, Verdict.OPEN) else None)
+                    snapshot = coming.result()
+                finally:
+                    await stop([coming])
 
     async def _check_not_deleted(self, outlasts_outage: bool) -> None:
         """Raises if the successor was deleted, and not replaced."""
@@ -153,19 +214,17 @@ class Follower:
                     raise
             await self._finder.pause_for_outage()
 
-    async def _settled_until(
-        self, end: asyncio.Future[Snapshot], hint: Hint, resumed: bool
-    ) -> AsyncGenerator[Snapshot]:
-        """It also ends when this file is deleted. If this one becomes a pointer too, the first is about to be moved."""
-        async with aclosing(self._finder.settled(hint, resumed=resumed)) as versions:
-            with suppress(NotFoundError):
-                while True:
-                    coming = asyncio.ensure_future(anext(versions))
-                    try:
-                        await asyncio.wait([coming, end], return_when=asyncio.FIRST_COMPLETED)
-                    finally:
-                        await stop([coming])
-                    if end.done():
-                        return
-                    if not coming.result().header.section(Tag.SUCCESSOR):
-                        yield coming.result()
+
+async def _until(end: asyncio.Future[Any], snapshots: AsyncGenerator[Snapshot]) -> AsyncGenerator[Snapshot]:
+    """It also ends if their file is not found, as when it has been replaced and deleted."""
+    async with aclosing(snapshots):
+        with suppress(NotFoundError):
+            while True:
+                coming = asyncio.ensure_future(anext(snapshots))
+                try:
+                    await asyncio.wait([coming, end], return_when=asyncio.FIRST_COMPLETED)
+                finally:
+                    await stop([coming])
+                if end.done():
+                    return
+                yield coming.result()

@@ -4,31 +4,27 @@ The program calls itself by a name, and numbers its edits of a file from 1. Each
 of every such name, so an edit and the record of it are saved together or not at all. Numbers have no gaps, so the
 last one vouches for all before it, and a file that has lost its record gives an error.
 
-Names are hashed with a salt that only readers know. It goes with the record to a file that takes this one's place,
-which keeps it beside its own if it has one.
-The former file may confirm edits until it is ended, so the new one names it, and asks it for its counts meanwhile. The
-save that ends it first hands over the last ones.
+Names are hashed with a salt that only readers know. The record never passes to another file, so a rename over a file
+that has one is refused. Older releases did pass it on, and a record may hold such counts under their own salts.
 """
 
 import dataclasses
 import re
 import struct
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import suppress
 from typing import NamedTuple
 
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import BadInputError, BygoneError, ConflictError, NotFoundError, RefusedError
+from tenfold.errors import BadInputError, ConflictError, RefusedError
 from tenfold.format.crypto import tagged_hash, xor
 from tenfold.format.sections import Tag
-from tenfold.format.statements import NO_ID, Header
+from tenfold.format.statements import NO_ID
 
 MAX_NAMES = 64
-_NAMES_BESIDE_FORMER = MAX_NAMES - 2
-"""With more, a header may have no room to name the former file."""
+_FORMER = 136
+"""A section in which release 0.5.0 named a replaced file. A full record needs its room."""
 _SALT_BYTES = 16
-_MAX_OLDER_SALTS = 8
 _ENTRY = struct.Struct(">8sIq")
 """A salted hash of the name, its last number, and the offset at which that edit appended.
 
@@ -37,8 +33,6 @@ An entry with the number 0 holds the salt of a replaced file, and follows that f
 _ID = re.compile(r"(.+):([0-9]{1,9})")
 
 Apply = Callable[[Draft], Awaitable[object]]
-FindHeader = Callable[[bytes], Awaitable[Header]]
-"""Gives a file's own current version, by its storage index."""
 Counts = dict[bytes, tuple[int, int]]
 
 
@@ -66,14 +60,14 @@ class AlreadyApplied(Exception):
 
 
 @dataclasses.dataclass
-class _Record:
+class Record:
     salt: bytes
     own: Counts = dataclasses.field(default_factory=dict)
     older: dict[bytes, Counts] = dataclasses.field(default_factory=dict)
     """By salt, those of replaced files, the latest first. They give way to its own when the record is full."""
 
     @classmethod
-    def parse(cls, section: bytes, read_key: bytes) -> "_Record":
+    def parse(cls, section: bytes, read_key: bytes) -> "Record":
         record = cls(_masked(section[:_SALT_BYTES], read_key))
         for name, last, place in _entries_in(section):
             if last:
@@ -83,10 +77,9 @@ class _Record:
         return record
 
     def section(self, read_key: bytes) -> bytes:
-        """Its own come last, where release 0.4.0 adds new names."""
         entries: list[tuple[bytes, tuple[int, int]]] = []
-        for salt, counts in list(self.older.items())[:_MAX_OLDER_SALTS]:
-            if (room := _NAMES_BESIDE_FORMER - len(self.own) - len(entries) - 1) > 0:
+        for salt, counts in self.older.items():
+            if (room := MAX_NAMES - len(self.own) - len(entries) - 1) > 0:
                 hidden = self._hidden(salt)
                 entries += [*list(counts.items())[:room], (hidden[:8], (0, int.from_bytes(hidden[8:], signed=True)))]
         packed = (_ENTRY.pack(name, *count) for name, count in (*entries, *self.own.items()))
@@ -99,24 +92,9 @@ class _Record:
         found = [counts.pop(key) for key in keys for counts in (self.own, *self.older.values()) if key in counts]
         return keys[0], *(found[0] if found else (0, -1))
 
-    def raise_to(self, counts: Counts, salt: bytes) -> None:
-        """Take the higher counts of another file, whose sequence numbers mean nothing here."""
-        unknown = self.own if salt == self.salt else self.older.setdefault(salt, {})
-        for name, (last, place) in counts.items():
-            names = next((known for known in (self.own, *self.older.values()) if name in known), unknown)
-            if last > names.get(name, (0, 0))[0] and (name in names or len(names) < MAX_NAMES):
-                names[name] = last, max(place, -1)
-
-    def inherit(self, former: "_Record") -> None:
-        if former.salt != self.salt:
-            self.older = {former.salt: {}} | self.older
-        for salt, counts in (former.salt, former.own), *former.older.items():
-            self.raise_to(counts, salt)
-
     def keep_in(self, draft: Draft) -> None:
         draft.sections[Tag.ONCE] = self.section(draft.spool.key)
-        if len(self.own) > _NAMES_BESIDE_FORMER:
-            draft.sections.pop(Tag.FORMER, None)
+        draft.sections.pop(_FORMER, None)
 
     def _hidden(self, older_salt: bytes) -> bytes:
         """Its own inverse."""
@@ -130,34 +108,20 @@ def _masked(salt: bytes, read_key: bytes) -> bytes:
 
 def rekeyed(section: bytes, old_key: bytes, new_key: bytes) -> bytes:
     """A file's record, for a file with another read key."""
-    old = _Record.parse(section, old_key)
-    new = _Record(old.salt)
-    new.inherit(old)
-    return section and new.section(new_key)
+    record = Record.parse(section, old_key)
+    for counts in record.own, *record.older.values():  # Its sequence numbers mean nothing there.
+        counts.update({name: (last, max(place, -1)) for name, (last, place) in counts.items()})
+    return section and record.section(new_key)
 
 
-def inherit(draft: Draft, former: Header, former_key: bytes, *, is_ending: bool) -> bool:
-    """Whether the draft has gained counts of the file whose place it takes. Where both count a name, its own holds."""
-    if not (section := former.section(Tag.ONCE)):
-        return False
-    before, theirs = draft.sections.copy(), _Record.parse(section, former_key)
-    record = _Record.parse(own, draft.spool.key) if (own := before.get(Tag.ONCE)) else _Record(theirs.salt)
-    if not is_ending:
-        draft.sections[Tag.FORMER] = former.index
-    record.inherit(theirs)
-    record.keep_in(draft)
-    return draft.sections != before
-
-
-def only_once(edit_id: str, apply: Apply, find: FindHeader) -> Apply:
+def only_once(edit_id: str, apply: Apply) -> Apply:
     found = _ID.fullmatch(edit_id) if isinstance(edit_id, str) else None
     if not found or not (number := int(found[2])):
         raise BadInputError("once takes a name and the edit's number, counted from 1, such as till:17")
     name = found[1]
 
     async def checked(draft: Draft) -> object:
-        record = _Record.parse(draft.sections.get(Tag.ONCE, b""), draft.spool.key)
-        record.raise_to(await _former_counts(draft, find), next(iter(record.older), record.salt))
+        record = Record.parse(draft.sections.get(Tag.ONCE, b""), draft.spool.key)
         key, last, place = record.take(name)
         if number <= last:
             raise AlreadyApplied(draft.base, place if number == last else -1)
@@ -171,16 +135,6 @@ def only_once(edit_id: str, apply: Apply, find: FindHeader) -> Apply:
         return result
 
     return checked
-
-
-async def _former_counts(draft: Draft, find: FindHeader) -> Counts:
-    """Once the former file has ended, a base that lacks its last counts is out of date, and cannot be saved on."""
-    if index := draft.sections.get(Tag.FORMER):
-        with suppress(NotFoundError, BygoneError):
-            if section := (await find(index)).section(Tag.ONCE):
-                return {name: (last, place) for name, last, place in _entries_in(section) if last}
-        del draft.sections[Tag.FORMER]
-    return {}
 
 
 def _entries_in(section: bytes) -> Iterator[tuple[bytes, int, int]]:

@@ -1,0 +1,96 @@
+"""What a killed rename of release 0.5.0 has left is finished, and nothing that was saved meanwhile is lost."""
+
+import pytest
+
+import tenfold
+from tenfold.client.directory.entry import State
+from tenfold.client.directory.table import Table
+from tests.members.household import Household
+
+
+async def rename_and_die(grid, directory):
+    """The one edit by which that release renamed `tmp` onto `note`, before it turned the pointers."""
+
+    async def rename(rows):
+        old, heir = await rows.found("note"), await rows.found("tmp")
+        sequence = (await grid.file(old.cap).stat()).sequence
+        heir = heir.but(pointers=old.pointers or (old.cap,), turn=old.turn + 1, turning=True)
+        await rows.set("tmp", None)
+        await rows.set("note", heir.but(replaced_at=(0, 0 if old.pointers else sequence)))
+        if old.pointers:
+            await rows.hide(old.but(pointers=(), turning=True, replaced_at=(sequence,)), State.DISCARDED)
+
+    await Table(grid, directory).edit(rename)
+
+
+@pytest.mark.parametrize("saves", [0, 1])
+async def test_a_line_that_was_appended_since_is_kept_and_so_is_its_count(shared_grid, saves):
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        note = await (root / "note").create(b"old\n")
+        for _ in range(saves):
+            await (root / "tmp").create(b"old\n")
+            await (root / "tmp").rename(root / "note")
+        await (root / "tmp").create(b"new\n")
+        await grid.chores.finished()
+        await rename_and_die(grid, root.root)
+        await note.append(b"line\n", once="till:1")
+        await grid.directory(root.root).tidy()
+        heir, copy = await root.entries()
+        assert copy.name.startswith("note (conflict ")
+        texts = [await grid.file(cap).read() for cap in (copy.cap, heir.cap, note.cap)]
+        assert texts == [b"old\nline\n", b"new\n", b"new\n"]
+        assert (await note.append(b"line\n", once="till:1")).repeated
+
+
+async def test_counts_that_it_has_passed_on_stand_beside_the_heirs_own_and_outlast_unsharing(shared_grid):
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        note, tmp = [await (root / name).create(b"-") for name in ("note", "tmp")]
+        await tmp.append(b"a", once="shop:1")
+        await rename_and_die(grid, root.root)
+        await note.append(b"b", once="till:1")
+        await (root / "note").unshare()
+        file = await (root / "note").open()
+        edits = "till:1", "shop:1", "till:2", "shop:2"
+        assert [(await file.append(b"c", once=edit)).repeated for edit in edits] == [True, True, False, False]
+
+
+async def died(*saves, text=b"+"):
+    home = await Household.make("mkdir d", "put d/note first", *saves, "put d/tmp third")
+    cap = (await home.entries())["d/note"].cap
+    await rename_and_die(home.session(), await home.cap("d"))
+    await home.session().file(cap).edit(lambda draft: draft.write(0, text))
+    return home, cap
+
+
+@pytest.mark.parametrize("command", ["save d/note fourth", "mv-f d/note d/other"])
+async def test_a_later_rename_finishes_it_first(command):
+    home, cap = await died("put d/other text")
+    await home.do(command)
+    files = await home.files()
+    assert "+irst" in files.values()
+    assert await home.shown(cap) == files.get("d/note", files["d/other"])
+
+
+async def test_a_session_ends_though_it_has_no_room_for_the_edits_of_a_replaced_file():
+    home, _ = await died("save d/note second", text=b"+" * 3_000_000)
+    home.world.quotas["ann"] = home.world.used_bytes("ann") + 1_000_000
+    grid = home.session(steps=1000)
+    await home.path(grid, "d").entries()
+    await grid.chores.close()
+    assert grid.steps > 0
+    home.world.quotas["ann"] = 10**8
+    await home.entries()
+    assert sorted(map(len, (await home.files()).values())) == [5, 3_000_000]
+
+
+@pytest.mark.parametrize("name", ["d", "d/note"])
+async def test_without_room_for_its_edits_it_stays_and_the_unsharing_fails(name):
+    home, cap = await died("save d/note second", text=b"+" * 3_000_000)
+    home.world.quotas["ann"] = home.world.used_bytes("ann") + 1_000_000
+    assert await home.run(f"unshare {name}") and await home.shown(cap)
+    home.world.quotas["ann"] = 10**8
+    await home.do(f"unshare {name}")
+    assert await home.shown(cap) is None
+    assert sorted(map(len, (await home.files()).values())) == [5, 3_000_000]
