@@ -208,19 +208,27 @@ async def test_two_names_that_are_removed_for_good_at_once_cause_no_warning(seed
     assert (await home.shown(cap), caplog.messages) == (None, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the register does not say who can reach a name")
 async def test_a_name_goes_to_the_trash_though_a_colleague_has_linked_its_file():
-    home = await Household.make("mkdir team", "mkdir sams", "put team/f text")
-    await home.do("ln team/f sams/f", member="sam")
-    await home.do("rm team/f")
-    assert await home.trash() == ["team/f"]
-    await home.do("final sams/f", member="sam")
-    await home.do("restore team/f")
-    assert await home.files() == {"team/f": "text"}
+    for then in ([], ["rm sams/f"], ["final sams/f"]):
+        home = await Household.make("mkdir team", "mkdir sams", "put team/f text")
+        cap = await home.cap("team/f")
+        await home.do("ln team/f sams/f", member="sam")
+        await home.do("rm team/f")
+        assert await home.trash() == ["team/f"]
+        await home.do(*then, member="sam")
+        if then == ["final sams/f"]:  # That ends the file for everyone, as deleting it by its cap would.
+            assert "hard link" in str(await home.run("restore team/f")) and await home.shown(cap) is None
+        else:
+            await home.do("restore team/f")
+            await home.do("final sams", member="sam")
+            assert await home.files() == {"team/f": "text"}
 
 
-@pytest.mark.parametrize("name", ["f", "g"])
-async def test_a_colleague_who_links_and_unlinks_leaves_no_name_there(name):
+@pytest.mark.parametrize(("name", "other"), ["fg", "gf"])
+@pytest.mark.parametrize("ending", ["unshare", "final"])
+async def test_a_colleague_who_links_and_unlinks_does_not_keep_the_caps_alive(name, other, ending):
     home = await Household.make("put f text")
+    cap = await home.cap("f")
     await home.do("ln f g", f"rm {name}", member="sam")
-    assert await home.trash() == []
+    await home.do(f"{ending} {other}")
+    assert (await home.shown(cap), await home.trash()) == (None, [])

@@ -10,6 +10,7 @@ from tenfold.client.directory import trash
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.filing import file_rows
+from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
 from tenfold.errors import ConflictError, DeletedError, OutcomeUnknownError, RefusedError, TenfoldError
@@ -220,8 +221,9 @@ async def test_the_last_name_of_a_hard_link_goes_to_the_trash_even_if_both_go_at
     for seed in range(50):
         tree = await Tree.make(seed, "ln a/x b/x")
         await asyncio.gather(tree.run("rm a/x"), tree.run("rm b/x", seed % 20))
-        (name,) = await tree.trash()
-        await tree.do(f"restore {name}")
+        names = sorted(await tree.trash())
+        assert names == ["a/x", "b/x"]
+        await tree.do(f"restore {(name := names[seed % 2])}")
         assert (await tree.names())[name] == b"x"
         await tree.assert_nothing_leaks()
 
@@ -245,10 +247,12 @@ async def test_what_a_command_that_was_cut_off_has_counted_does_not_pass_for_ano
 
 
 @pytest.mark.parametrize(("then", "other"), [([], "b/x"), (["mv b/x a/d/x"], "a/d/x"), (["unshare a"], "a/d/x")])
-async def test_a_hard_link_that_leaves_another_name_skips_the_trash(then, other):
+async def test_a_hard_link_that_leaves_another_name_goes_to_the_trash_uncounted(then, other):
     for name in ("a/x", other):
         tree = await Tree.make(0, "ln a/x a/d/x" if "unshare a" in then else "ln a/x b/x", *then, f"rm {name}")
-        assert await tree.trash() == []
+        assert await tree.trash() == [name]
+        left = (await tree.entries())[other if name == "a/x" else "a/x"]
+        assert not await has_other_names(tree.session(), left)
         await tree.assert_nothing_leaks()
 
 

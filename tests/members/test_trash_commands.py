@@ -108,7 +108,7 @@ def test_expiry_frees_the_space_without_a_walk(shared_grid, monkeypatch):
     member("mkdir", f"{top}/d")
     member("put", "-", f"{top}/d/f", stdin=os.urandom(300_000))
     member("rm", f"{top}/d/f", f"{top}/d")
-    monkeypatch.setattr("tenfold.client.directory.trash.KEPT_S", 0)
+    monkeypatch.setattr("tenfold.client.directory.expiring.KEPT_S", 0)
     with tenfold.connect_blocking(member.home) as grid:
         assert grid.usage().trash_bytes == 0
     wait_for(lambda: usage(member)["used_bytes"] < 28_000)  # The aliases, the directory, its trash and the list.

@@ -10,6 +10,7 @@ from contextlib import closing
 import duckdb
 import pytest
 
+from tenfold.client.directory import expiring, restoring
 from tests.mount.mounting import sh
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 from tests.operations.test_cooperative import Member
@@ -45,7 +46,6 @@ def test_journals_and_editors_saves_stay_out_of_the_trash(root, here):
 
 _UNSYNCED_WAL = "delete; pragma locking_mode = exclusive; pragma journal_mode = wal; pragma synchronous = off"
 """With no `-shm`, whose unlocking would have the database saved."""
-_UNSYNCED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="until the database is saved it needs its log")
 
 
 @pytest.mark.parametrize(
@@ -54,10 +54,10 @@ _UNSYNCED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="until 
         ("delete", "db-journal"),
         ("wal", "db-wal"),
         ("duckdb", "db.wal"),
-        pytest.param(_UNSYNCED_WAL, "db-wal", marks=_UNSYNCED),
+        (_UNSYNCED_WAL, "db-wal"),
     ],
 )
-def test_a_log_that_its_database_has_done_with_is_not_restored_beside_it(root, here, mode, log):
+def test_a_log_that_its_database_has_done_with_is_not_restored_beside_it(root, here, mode, log, caplog):
     (folder := here / "tree").mkdir()
     connect = duckdb.connect if mode == "duckdb" else sqlite3.connect
     with closing(connect(str(folder / "db"))) as database:
@@ -70,6 +70,7 @@ def test_a_log_that_its_database_has_done_with_is_not_restored_beside_it(root, h
     sh("touch -d 2001-01-01 tree/db; rm -r tree", here.path)
     (root / "tree").restore()
     assert log not in os.listdir(folder)
+    assert f"'tree/{log}' stays in the trash" in caplog.text and f"tree/{log}" in [one.path for one in root.trash()]
     with closing(connect(str(folder / "db"))) as database:
         assert database.execute("select * from t").fetchall() == [(1,)]
 
@@ -90,13 +91,14 @@ def test_so_does_the_log_of_a_database_whose_changes_are_not_saved_yet(root, her
     assert "db-wal" in [one.path for one in root.trash()]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own checkpoint makes the same calls")
 def test_so_does_a_live_log_that_its_program_removes_first(root, here):
     with closing(duckdb.connect(str(here / "db"))) as database:
         database.execute("create table t (n int)")
         os.utime(here / "db.wal", (0, 1))
         os.remove(here / "db.wal")
         assert [one.path for one in root.trash()] == ["db.wal"]
+        (root / "db.wal").restore()
+        assert (root / "db.wal").open().read()
 
 
 def test_so_does_a_log_that_the_program_has_not_opened(root, here):
@@ -118,8 +120,25 @@ def test_one_that_anyone_else_removes_goes_to_the_trash(root, here):
         assert [one.path for one in root.trash()] == ["travel-journal", "db-journal"]
 
 
+def expire(root, monkeypatch):
+    monkeypatch.setattr(expiring, "KEPT_S", -60)
+    assert root.trash() == []
+
+
+def test_a_pause_in_one_removal_does_not_part_the_tree(root, here, monkeypatch, caplog):
+    """Every gap between two removals counts as a pause here."""
+    make_tree(root)
+    (root / "tree/draft").create(b"unwanted")
+    cap = (root / "tree/sub").cap()
+    sh("rm tree/draft; rm -r tree", here.path)
+    monkeypatch.setattr(restoring, "PAUSE_US", 0)
+    (root / "tree").restore()
+    assert sh("find tree -type f | sort", here.path).split() == ["tree/a", "tree/sub/b"]
+    assert (root / "tree/sub").cap() == cap and "'tree/draft' had been removed earlier" in caplog.text
+
+
 @pytest.mark.parametrize("command", ["echo text > new", "mkdir new", "ln -s b new", 'ln "$F" new', 'mv "$F" new'])
-def test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash(root, here, command):
+def test_what_is_added_to_a_working_directory_in_the_trash_does_not_expire(root, here, command, monkeypatch):
     make_tree(root)
     (root / "f").create(b"text")
     folder = os.open(here / "tree/sub", os.O_RDONLY)
@@ -130,20 +149,14 @@ def test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash(root, 
 
     try:
         (root / "tree").remove(recursive=True)
-        assert not succeeds()
-        (root / "tree").restore()
-        assert [entry.name for entry in (root / "tree/sub").entries()] == ["b"]
         assert succeeds()
+        expire(root, monkeypatch)
+        assert [entry.name for entry in (root / "tree/sub").entries()] == ["b", "new"]
     finally:
         os.close(folder)
 
 
-_BY_OLD_PATH = pytest.mark.xfail(
-    strict=True, raises=OSError, reason="the mount goes by the path that it was entered by"
-)
-
-
-@pytest.mark.parametrize("how", ["moved", "restored", pytest.param("linked", marks=_BY_OLD_PATH)])
+@pytest.mark.parametrize("how", ["moved", "restored", "linked"])
 def test_one_that_has_left_a_removed_tree_takes_new_names(root, here, how):
     make_tree(root)
     folder = os.open(here / "tree/sub", os.O_RDONLY)
@@ -161,13 +174,13 @@ def test_one_that_has_left_a_removed_tree_takes_new_names(root, here, how):
     assert (root / ("tree/sub/new" if how == "restored" else "sub/new")).find()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a directory does not know where its name is")
-def test_nor_to_a_mounts_top(root, shared_grid, start_mount):
+def test_nor_to_a_mounts_top(root, shared_grid, start_mount, monkeypatch):
     make_tree(root)
     mount = start_mount(shared_grid.home, str((root / "tree").cap()))
     (root / "tree").remove(recursive=True)
-    with pytest.raises(OSError):
-        (mount / "new").write_text("text")
+    (mount / "new").write_text("text")
+    expire(root, monkeypatch)
+    assert (root / "tree/new").open().read() == b"text"
 
 
 @pytest.mark.xfail(strict=True, reason="a directory with two names is a symlink under both, so that rm -r stays out")

@@ -19,6 +19,7 @@ def add_trash(parser: argparse.ArgumentParser) -> None:
         verb.add_argument("path", metavar="DIR", help=PLACE)
     listing.add_argument("--json", action="store_true", help="print one JSON list")
     restore.add_argument("paths", metavar="PATH", nargs="+", help="CAP/name or alias:name, as it was")
+    restore.add_argument("--all", action="store_true", help="also all that was removed from under it, at any time")
     for verb, command in ((listing, _list), (restore, _restore), (empty, _empty)):
         on_grid(verb, command)
 
@@ -35,10 +36,10 @@ async def _list(grid: Grid, arguments: argparse.Namespace) -> None:
 
 async def _restore(grid: Grid, arguments: argparse.Namespace) -> None:
     paths = list(dict.fromkeys(map(grid.path, arguments.paths)))
-    if not all(path.names for path in paths):
+    if not (arguments.all or all(path.names for path in paths)):
         raise BadInputError("the path must end in the name of what is to be restored")
     for path in paths:
-        await path.restore()
+        await path.restore(everything=arguments.all)
 
 
 async def _empty(grid: Grid, arguments: argparse.Namespace) -> None:

@@ -22,24 +22,27 @@ class ServersClock:
         self._peers = peers
         self._asking = asyncio.Lock()
         self._asked_s = -math.inf
-        self._start_s: float | None = None
-        """The servers' date when `Host.now` was 0. That clock is never set."""
+        self._starts_s: list[float] = []
+        """Each server's date when `Host.now` was 0. That clock is never set."""
         self._own_start_s = 0.0
         """The same by this device's date. It jumps after a sleep, during which `Host.now` stands still."""
 
-    async def now_us(self, index: bytes) -> int | None:
-        """The date by the holders of a file. It is None if they are of 0.3.0, and unavailable if too few answer."""
+    async def now_us(self, index: bytes) -> int:
+        """The date by the holders of a file. It is unavailable if too few answer."""
+        return median_low(await self.dates_us(index))
+
+    async def dates_us(self, index: bytes) -> list[int]:
+        """What each of the first seven says."""
         now, wall_us = self._peers.host.now, self._peers.host.wall_us
         async with self._asking:
             if now() - self._asked_s > KEPT_S or abs(wall_us() / 10**6 - now() - self._own_start_s) > _JUMP_S:
-                self._start_s, self._asked_s = await self._ask(index), now()
+                self._starts_s, self._asked_s = await self._ask(index), now()
                 self._own_start_s = wall_us() / 10**6 - now()
-        return None if self._start_s is None else int((self._start_s + now()) * 10**6)
+        return [int((start_s + now()) * 10**6) for start_s in self._starts_s]
 
-    async def _ask(self, index: bytes) -> float | None:
+    async def _ask(self, index: bytes) -> list[float]:
         peers = self._peers
         starts_s: list[float] = []
-        answers = 0
         request, servers = GetUsage([peers.identity.admission.key]), dict.fromkeys(peers.groups.holders(index).servers)
         asking = [asyncio.ensure_future(peers.ask(key, request, ASK_S)) for key in servers]
         try:
@@ -47,11 +50,10 @@ class ServersClock:
                 done, _ = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
                 asking = [one for one in asking if one not in done]
                 for reply in (one.result() for one in done):
-                    answers += isinstance(reply, Usage)
                     if isinstance(reply, Usage) and reply.time_us:
                         starts_s.append(reply.time_us / 10**6 - peers.host.now())
         finally:
             abandon(asking)
-        if answers < ANSWERS:
-            raise UnavailableError(f"only {answers} of the {ANSWERS} servers needed told the time")
-        return median_low(starts_s) if len(starts_s) >= ANSWERS else None
+        if len(starts_s) < ANSWERS:
+            raise UnavailableError(f"only {len(starts_s)} of the {ANSWERS} servers needed told the time")
+        return starts_s

@@ -4,7 +4,7 @@ import enum
 from contextlib import suppress
 
 from tenfold.client.api.file import File
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.rules import Outcome, Pending
 from tenfold.client.directory.session import Session
@@ -23,8 +23,7 @@ async def outcome_of(session: Session, row: Entry, change: Pending) -> Outcome:
         case Pending.UNSHARING:
             return Outcome.DONE if await is_superseded(session, row) else Outcome.OPEN
         case Pending.CLOSING:
-            is_gone = row.cap and await presence(session.file(row.cap)) is Presence.DELETED
-            return Outcome.DONE if is_gone else Outcome.OPEN
+            return Outcome.DONE if await is_closed(session, row) else Outcome.OPEN
         case Pending.MAKING:
             return await _making(session, row)
 
@@ -75,6 +74,17 @@ async def is_unmade(file: File) -> bool:
     except NotFoundError as error:
         return not isinstance(error, DeletedError)
     return False
+
+
+async def is_closed(session: Session, entry: Entry) -> bool:
+    """Whether the entry is of an empty directory whose removal has taken effect. See `closing.py`."""
+    if not (entry.cap and entry.state is State.CLOSING):
+        return False
+    try:
+        header = await session.file(entry.cap).own_header()
+    except NotFoundError as error:
+        return isinstance(error, DeletedError)
+    return bool(header.section(Tag.EMPTIED) and not header.section(Tag.SUCCESSOR))
 
 
 async def is_superseded(session: Session, entry: Entry) -> bool:

@@ -1,10 +1,17 @@
-"""Removing an empty directory, which is deleted first and loses its name by that."""
+"""Removing an empty directory, so that no name can arrive in it afterwards.
+
+Its entry is first marked as closing. Then one save of the directory itself, on the very version that was seen empty,
+takes its name. That save sets `Tag.EMPTIED`, with which the directory refuses new names, and the entry then goes to the
+trash. The directory keeps its key, so its caps work again once it is restored. A final removal deletes it instead.
+"""
 
 from contextlib import suppress
 from functools import partial
 
+from tenfold.client.directory.asking import is_closed
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NoSuchEntryError, NotEmptyError, preparing
+from tenfold.client.directory.fingerprints import fingerprint_of, stamp_of
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import has_other_names
@@ -14,9 +21,11 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import closing
 from tenfold.client.directory.upkeep import Upkeep
-from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.client.write.draft import Draft
+from tenfold.errors import ConflictError, DeletedError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
+from tenfold.format.sections import Tag
 
 
 async def has_nothing_to_restore(holder: Upkeep, directory: Entry) -> bool:
@@ -28,7 +37,7 @@ async def has_nothing_to_restore(holder: Upkeep, directory: Entry) -> bool:
     return True
 
 
-async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, final: bool) -> bool:
+async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, final: bool, began_us: int = 0) -> bool:
     """Does what has to come before the entry is discarded. Returns True if that has taken its name already."""
     assert entry.cap
     label, above = f"the directory {entry.name!r}", frozenset([holder.cap])
@@ -42,55 +51,62 @@ async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, fin
         if recursive:
             return False
         for _ in range(PASSES):
-            try:
-                with preparing():
-                    version = await Removal(holder.session).empty(entry.cap, label, above, recursive=False, final=final)
-            except RefusedError as refusal:
-                if final or not refusal.short_bytes:
-                    raise
-                return False  # There is no room for its trash, so it is kept whole, with the rows that it holds.
-            if final:
-                with preparing():
+            with preparing():
+                version = await Removal(holder.session).empty(entry.cap, label, above, recursive=False, final=final)
+                if final:
                     await Removal(holder.session).empty_trash(entry.write_cap, above)
-            if await _close(holder, entry, version, final=final):
-                return True
+            try:
+                if await _close(holder, entry, version, began_us, final=final):
+                    return True
+            except RefusedError:
+                if final:
+                    raise
+                return False  # It cannot be marked, as if its owner is far over quota. It goes to the trash as it is.
             if await has_other_names(holder.session, entry):
                 raise ConflictError(f"{entry.name!r} was moved or linked by someone else meanwhile")
         raise NotEmptyError(f"{label} is not empty")
     return False
 
 
-async def _close(holder: Upkeep, entry: Entry, version: str, *, final: bool) -> bool:
-    """Deletes an empty directory, which takes its name too. Returns False if it was changed or named meanwhile."""
-
-    now_us = max(0, holder.session.peers.host.wall_us())
+async def _close(holder: Upkeep, entry: Entry, version: str, began_us: int, *, final: bool) -> bool:
+    """Takes the name of an empty directory. Returns False if it was changed or named meanwhile."""
+    now_us = own_us = max(0, holder.session.peers.host.wall_us())
     if not final and holder.session.chores.births.is_recent(entry, now_us):
         with preparing():
-            final = not await has_trash(holder.session, entry.write_cap)
+            final = await has_nothing_to_restore(holder, entry)
     now_us = now_us if final else await removal_time_us(holder.session, holder.cap)
+
+    def marked(now: Entry) -> Entry:
+        notes = {} if final else {"began_us": began_us, "fingerprint": fingerprint_of([stamp_of(now)])}
+        return closing(now, now_us, own_us, final=final).but(**notes)
+
+    async def mark_emptied(draft: Draft) -> None:
+        if draft.snapshot and draft.snapshot.header.section(Tag.EMPTIED):
+            raise DeletedError(f"{entry.name!r} has been removed")
+        if not draft.base.is_as_at(version):
+            raise ConflictError
+        draft.sections[Tag.EMPTIED] = b"\1"
 
     async def mark(rows: Rows) -> Entry:
         now = await rows.found(entry.name, entry)
         if now.register not in (entry.register, 0):  # The move that brought it here may have dropped its register.
             raise ConflictError(f"{entry.name!r} was moved or linked by someone else meanwhile")
-        await rows.set(now.name, closing(now, now_us, final=final))
+        await rows.set(now.name, marked(now))
         return now.but(state=State.NAMED, until_s=0)
 
     async def finish(rows: Rows) -> None:
-        """A session of 0.3.0 may have dropped the entry already, knowing nothing of its trash."""
-        now = await rows.row(fold(entry.name))
-        if now and now.cap == entry.cap:
+        now = await (rows.row(fold(entry.name)) if final else rows.get(entry.name))
+        if final and now and now.cap == entry.cap:
             await (rows.remove(now) if now.register or now.next_cap else rows.set(now.name, None))
-        await rows.keep_trash_of(closed)
 
     with preparing():
         entry = await holder.edit(mark)
-    closed = closing(entry, now_us, final=final)
+    closed, table = marked(entry), Table(holder.session, entry.write_cap)
     try:
         # A move counts its name and then looks for the mark, so one of the two sees the other.
         if entry.register and await has_other_names(holder.session, entry):
             raise ConflictError
-        await holder.session.file(entry.write_cap).delete(if_version=version)
+        await (table.file.delete(if_version=version) if final else table.edit(_keep_rows, check=mark_emptied))
     except TenfoldError as error:
         if not isinstance(error, OutcomeUnknownError | NotFoundError):
             holder.later(entry.name, lambda old: entry if old == closed else old)
@@ -98,10 +114,26 @@ async def _close(holder: Upkeep, entry: Entry, version: str, *, final: bool) -> 
             return False
         raise
     holder.session.chores.start(holder.cap, entry.name, partial(holder.edit, finish))
-    holder.session.chores.start(
-        holder.cap, entry.name, partial(Removal(holder.session).delete_companions, entry.write_cap)
-    )
+    if final:
+        delete_companions = partial(Removal(holder.session).delete_companions, entry.write_cap)
+        holder.session.chores.start(holder.cap, entry.name, delete_companions)
     return True
+
+
+async def reopen(session: Session, directory: Cap) -> None:
+    """Lets a directory in the trash take names again."""
+
+    async def unmark(draft: Draft) -> None:
+        draft.sections[Tag.EMPTIED] = b""
+
+    table = Table(session, directory)
+    with preparing():
+        if (await table.file.own_header()).section(Tag.EMPTIED):
+            await table.edit(_keep_rows, check=unmark)
+
+
+async def _keep_rows(rows: Rows) -> None:
+    pass
 
 
 async def _take_holds(holder: Upkeep, child: Cap) -> None:
@@ -116,9 +148,11 @@ async def _take_holds(holder: Upkeep, child: Cap) -> None:
 
 
 async def stop_closing(session: Session, directory: Entry) -> None:
-    """Whoever is removing an empty directory deletes only the version that they saw, so any save stops them."""
+    """Whoever is removing an empty directory takes only the version that they saw, so any save stops them."""
     nothing = Entry.for_cap("-", WriteCap(session.peers.host.random.randbytes(KEY_BYTES)), owned=True)
     try:
         await Upkeep(session, directory.write_cap).edit(lambda rows: rows.discard(nothing))
+        if await is_closed(session, directory.but(state=State.CLOSING)):
+            raise NotFoundError
     except NotFoundError:
         raise NoSuchEntryError(f"{directory.name!r} does not exist") from None

@@ -2,6 +2,9 @@
 
 The row is dropped only after that, so the key is always somewhere. A name is filed only by an edit that finds its row
 still there, and the row is dropped before the name is restored. So a late session cannot file what is in use again.
+
+A hard link whose file has another name in use is filed as a mere link, which remembers its register. If it stayed
+counted, it would keep that file from being unshared or deleted for 30 days. Restoring counts it again.
 """
 
 import asyncio
@@ -32,11 +35,12 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
             found, _ = await Table(session, directory).get_each([row.name for row in batch])
             for row in found:
                 if row and is_bound_for_trash(row):
-                    await trash.admit(entry_for(row, directory, filed_us))
+                    entry = entry_for(row, directory, filed_us)
+                    await trash.admit(_uncounted(entry) if row.name in spare else entry)
 
     async def add_all() -> None:
-        for start in range(0, len(kept), ROWS_AT_ONCE):
-            table, batch = Table(session, trash_cap(directory)), partial(add, kept[start : start + ROWS_AT_ONCE])
+        for start in range(0, len(rows), ROWS_AT_ONCE):
+            table, batch = Table(session, trash_cap(directory)), partial(add, rows[start : start + ROWS_AT_ONCE])
             try:
                 await table.make_and_edit(batch, trash_of=directory)
             except RefusedError as refusal:
@@ -46,9 +50,10 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
             session.chores.filed.add(directory)
             session.chores.progress += 1
 
-    kept = [row for row in await each(rows, partial(_unless_spare, session)) if row]
-    if kept:
-        filed_us = await session.servers_clock.now_us(directory.index) or 0
+    are_spare = await each(rows, partial(_uncount_if_spare, session))
+    spare = {row.name for row, is_spare in zip(rows, are_spare, strict=True) if is_spare}
+    if rows:
+        filed_us = await session.servers_clock.now_us(directory.index)
         await together([add_all(), session.trash.note(directory)], 2)
 
 
@@ -83,14 +88,18 @@ def dropped(row: Entry | None) -> Entry | None:
     return None if row and is_bound_for_trash(row) else row
 
 
-async def _unless_spare(session: Session, row: Entry) -> Entry | None:
-    """A file that has another name has not been lost. One from an unfinished move may yet be taken back, though."""
+async def _uncount_if_spare(session: Session, row: Entry) -> bool:
+    """Returns whether so. A name that has pointers is never spare, since their caps are to work until it expires."""
     needed = row.mover or row.pointers or (row.kind is Kind.DIRECTORY and row.owned)
     if row.register:
         if not needed and await Register(session, row).remove_if_spare():
-            return None
+            return True
         await Register(session, row).doubt()
-    return row
+    return False
+
+
+def _uncounted(entry: Entry) -> Entry:
+    return entry.without_caps().but(owned=False, register=0, token=0, former_register=entry.register)
 
 
 async def doubt_names_under(session: Session, top: Entry) -> None:

@@ -1,7 +1,7 @@
 """Which entries of the trash may be deleted to make room in a member's quota, and how much each frees.
 
 An entry goes whole, by one edit of its trash, so one that is restored meanwhile loses nothing. It is passed over if
-anything under it is another member's, is in use, or could not be read.
+anything under it is another member's, is in use, has been saved since its removal, or could not be read.
 """
 
 from collections.abc import AsyncGenerator, Set
@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.expiring import is_worked_in
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.walking import Item, Walk
@@ -43,6 +44,7 @@ class GivingWay:
         self._bytes: dict[Cap | None, int] = {}
         self._tokens: dict[Cap | None, set[int]] = {}
         """For a file with a register, the names that keep it alive."""
+        self._unchanged: set[Item] = set()
 
     async def oldest_first(self) -> AsyncGenerator[tuple[Item, int]]:
         """Each with what it frees once those before it have gone. Copies that are only a precaution come first."""
@@ -66,24 +68,19 @@ class GivingWay:
 
     async def _weigh(self, item: Item) -> list[Entry]:
         """The entries that go with it, or none if it is passed over."""
+        items = self._walk.under(item) or []
+        entries = [one.entry for one in items if one.entry.counted]
         with suppress(TenfoldError):
-            entries = self._under(item)
-            await each(entries, self._ask)
-            return entries
+            if not any(cap.index in self._in_use for entry in entries for cap in entry.caps):
+                await each(entries, self._ask)
+                await each([one for one in items if one.label], self._check_unchanged)
+                return entries
         return []
 
-    def _under(self, top: Item) -> list[Entry]:
-        items, entered = [top], set()
-        for item in items:
-            if item.entry.counted and (inside := item.inside):
-                if inside.trash in entered or inside.trash not in self._walk.places:
-                    raise _StaysError
-                entered.add(inside.trash)
-                items += self._walk.places[inside.trash]
-        entries = [item.entry for item in items if item.entry.counted]
-        if any(cap.index in self._in_use for entry in entries for cap in entry.caps):
+    async def _check_unchanged(self, item: Item) -> None:
+        if item not in self._unchanged and await is_worked_in(self._session, item):
             raise _StaysError
-        return entries
+        self._unchanged.add(item)
 
     async def _ask(self, entry: Entry) -> None:
         if entry.cap in self._bytes:

@@ -17,7 +17,9 @@ from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.emptying import discard, finish_freeing, half_freed
 from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.expiring import due_among, expire, seems_due
 from tenfold.client.directory.giving_way import GivingWay
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.recounting import disown_moved, recount
@@ -27,7 +29,6 @@ from tenfold.client.directory.removing import Removal
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trash import discard, finish_freeing, half_freed, seems_due, split_by_age, unexpired
 from tenfold.client.directory.trashed import trash_cap
 from tenfold.client.directory.walking import Item, Place, Walk, listing
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError
@@ -106,33 +107,41 @@ class MemberTrash:
     async def expire(self) -> None:
         """Frees what has had its 30 days in the trashes on the list."""
         entries = (await listing(self._session, self._list)).entries
-        await each([entry for entry in entries if seems_due(self._session, entry.mtime_ns // 1000)], self._expire_in, 8)
+        due = [entry for entry in entries if seems_due(self._session, entry.mtime_ns // 1000)]
+        if any(await each(due, self._expire_in, 8)):  # A trash does not lead to its directory, so that is searched for.
+            await expire(self._session, await self._reach())
 
     async def expire_everywhere(self) -> _Reach:
         """The same for all that the member can reach. Returns what it found."""
         reach = await self._reach()
         await self._doubt_removed(reach)  # Release 0.4.0 left them marked.
-        await unexpired(self._session, reach.items)
+        await expire(self._session, reach)
         await each(reach.elsewhere, self._expire_in, 8)  # Their directories may be gone.
         return reach
 
-    async def _expire_in(self, listed: Entry) -> None:
+    async def _expire_in(self, listed: Entry) -> bool:
+        """Returns whether something that is due could not be deleted. That is looked at again in 30 days."""
+
         async def postpone(rows: Rows) -> None:
             await rows.swap(listed.name, lambda old: None if gone else old and old.but(mtime_ns=oldest_us * 1000))
 
         assert self._list
-        session, oldest_us = self._session, self._now_us()
+        session, oldest_us, has_overdue = self._session, self._now_us(), False
         with suppress(TenfoldError):  # It stays due, and must not hold the others up.
             with suppress(NotFoundError):
                 await Directory(session, listed.write_cap).tidy()
-            due, left = await split_by_age(session, await Walk(session).in_trash(Place(None, listed.write_cap)))
-            await discard(session, due)
-            oldest_us = min([oldest_us, *(item.since_us for item in left)])
+            walk = Walk(session, skipping=TenfoldError)
+            items = walk.places[listed.write_cap] = await walk.in_trash(Place(None, listed.write_cap))
+            due = await due_among(session, items)
+            left = {*items} - await expire(session, await walk.into(due))
+            has_overdue = not left.isdisjoint(due)
+            oldest_us = min([oldest_us, *(item.since_us for item in left.difference(due))])
             gone = not left and await self._is_directory_deleted(listed)
             if gone:
                 await Removal(session).delete_if_empty(listed.write_cap)
             if gone or seems_due(session, listed.mtime_ns // 1000):
                 await Table(session, self._list).edit(postpone)
+        return has_overdue
 
     async def cut_off(self, reach: _Reach) -> list[WriteCap]:
         """The listed trashes with something in them whose directories are gone, and to which nothing in reach leads."""

@@ -52,6 +52,7 @@ from tenfold.client.directory.removing import with_pointers_packed
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import new_token
 from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import without_trash_notes
 from tenfold.client.directory.unlinking import release
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
@@ -177,7 +178,11 @@ class Move:
         source, destination = self._source, self._destination
         stamp = await _stamp(source, self._name)
         stamped, token = stamp.entry, stamp.entry.mover
-        entry = stamped.without_caps().but(name=self._new_name, token=token if stamped.cap else stamped.token)
+        entry = (
+            without_trash_notes(stamped)
+            .without_caps()
+            .but(name=self._new_name, token=token if stamped.cap else stamped.token)
+        )
 
         async def confirm(rows: Rows) -> None:
             now = await rows.found(self._name, stamped)

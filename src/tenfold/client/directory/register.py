@@ -59,7 +59,7 @@ class Use(enum.Enum):
 class Register:
     def __init__(self, session: Session, entry: Entry) -> None:
         self.file = session.file(WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8))))
-        self._entry = entry
+        self._session, self._entry = session, entry
 
     async def tokens(self) -> list[int]:
         return [token for token in await self._listed() if token >= 0]
@@ -112,6 +112,26 @@ class Register:
         except NotFoundError:
             raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None
         return count
+
+    async def count_again(self) -> bool:
+        """Counts the name of an entry that is to leave the trash. Returns False if its file has ended.
+
+        The same save bars the token, so a session that wakes late cannot add it once more.
+        """
+        token = self._entry.token
+
+        def add(raw: bytes) -> bytes:
+            if token not in (tokens := _decode(raw)) and (-token in tokens or all(one < 0 for one in tokens)):
+                raise NotFoundError
+            return msgspec.msgpack.encode(sorted({*tokens, token, -token}))
+
+        try:
+            await self.file.update(add)
+            return not (await self._session.file(self._entry.write_cap).own_header()).section(Tag.SUCCESSOR)
+        except UnvouchedError:
+            raise
+        except NotFoundError:
+            return False
 
     async def confirm(self) -> None:
         """The entry has its name. If this fails, the file's other names only go to the trash needlessly."""

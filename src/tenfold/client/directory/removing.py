@@ -12,11 +12,10 @@ from contextlib import suppress
 from functools import partial
 
 from tenfold.base.waiting import together
-from tenfold.client.directory.asking import Presence, is_superseded, presence
+from tenfold.client.directory.asking import Presence, is_closed, is_superseded, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NotEmptyError
-from tenfold.client.directory.filing import file_rows
 from tenfold.client.directory.nesting import ring_of
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
@@ -172,7 +171,7 @@ class Removal:
     async def empty(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool, final: bool = True) -> str:
         """Frees all that a directory holds. Returns a version of it with nothing left to free.
 
-        Unless it is `final`, what is on its way to the trash is filed there.
+        Unless it is `final`, what is on its way to the trash stays.
         """
         table, above = Table(self._session, cap), above | {cap}
         for _ in range(PASSES):
@@ -180,14 +179,13 @@ class Removal:
                 version, entries, hidden = await table.listing()
             if not recursive:
                 for entry in entries:
-                    if entry.state is not State.CLOSING or await self._exists(entry):
+                    if not await is_closed(self._session, entry):
                         raise NotEmptyError(f"{name} is not empty")
                 # Its trash outlives it, and so does that of a directory in it whose removal is not quite finished.
                 if any(entry.until_s for entry in entries):
                     await table.edit(partial(settle, entries))
                     continue
             if not final:
-                await file_rows(self._session, cap.write_cap(), list(filter(is_bound_for_trash, hidden)))
                 hidden = [row for row in hidden if not is_bound_for_trash(row)]
             if not entries and all(row.state is State.DISCARDED for row in hidden):
                 await self._free_each(hidden, above)
@@ -229,9 +227,6 @@ class Removal:
 
     async def _free_each(self, rows: list[Entry], above: frozenset[Cap]) -> None:
         await each(rows, partial(self.free, above=above), 64)
-
-    async def _exists(self, entry: Entry) -> bool:
-        return await presence(self._session.file(entry.write_cap)) is not Presence.DELETED
 
     async def _delete(self, cap: Cap, *, missing_ok: bool, before: Before = None) -> None:
         """With `missing_ok`, a file that is still on its way is kept from arriving, and no pointer is followed."""

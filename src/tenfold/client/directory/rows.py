@@ -7,14 +7,14 @@ from typing import NamedTuple
 
 from tenfold.client.api.file import File
 from tenfold.client.directory import pointers, rules
-from tenfold.client.directory.asking import outcome_of, verdict_on
+from tenfold.client.directory.asking import Presence, outcome_of, presence, verdict_on
 from tenfold.client.directory.btree import BTree
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.rules import Outcome, Pending
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.trashed import PRECAUTION, Label, closed_row, row_for
+from tenfold.client.directory.trashed import PRECAUTION, How, Label, closed_row, emptied_row, row_for
 from tenfold.errors import UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 
@@ -36,10 +36,17 @@ def hold_s(session: Session, state: State) -> int:
 
 
 async def removal_time_us(session: Session, directory: Cap) -> int:
-    """The time for a label. Removals are ordered by it, so a wrong clock is put right by the servers'."""
+    """The time for a label. Removals are ordered by it, so a wrong clock is put right by the servers'.
+
+    Most of those may be wrong too, as after a power cut. So a clock that two agree with stands: one may share it.
+    """
+
+    def agrees(date_us: int) -> bool:
+        return abs(date_us - session.peers.host.wall_us()) <= _RIGHT_WITHIN_US
+
     with suppress(UnavailableError):
         servers_us = await session.servers_clock.now_us(directory.index)
-        if servers_us and abs(servers_us - session.peers.host.wall_us()) > _RIGHT_WITHIN_US:
+        if not agrees(servers_us) and sum(map(agrees, await session.servers_clock.dates_us(directory.index))) < 2:
             return servers_us
     return max(0, session.peers.host.wall_us())
 
@@ -85,8 +92,7 @@ class Rows:
             case Pending.UNSHARING, Outcome.DONE:
                 await self.discard(row.but(next_cap=None))
             case Pending.CLOSING, Outcome.DONE:
-                await self.discard(row)
-                await self.keep_trash_of(row)
+                await self._keep_closed(row)
             case Pending.MAKING, Outcome.OFF:
                 await self.discard(row)
 
@@ -155,18 +161,21 @@ class Rows:
         await self.set(entry.name, None)
         return await self.discard(entry, hold=hold)
 
-    async def trash(self, entry: Entry, *, as_precaution: bool = False, at_us: int = 0) -> None:
+    async def trash(self, entry: Entry, *, how: How = How.REMOVED, as_precaution: bool = False, at_us: int = 0) -> None:
         """Has an entry that lost its name go to the trash. See `filing.py`."""
         now_us = at_us or await removal_time_us(self.session, self._cap)
         nonce = PRECAUTION if as_precaution else min(self.session.peers.host.random.getrandbits(16), PRECAUTION - 1)
-        row = row_for(entry, Label(now_us, nonce), self._cap)
+        row = row_for(entry, Label(now_us, nonce, how), self._cap, self.session.peers.host.wall_us())
         await self.set(row.name, row)
 
-    async def keep_trash_of(self, closed: Entry) -> None:
-        """What was removed from a directory that is now deleted can still be restored, and the directory with it."""
+    async def _keep_closed(self, closed: Entry) -> None:
+        """An emptied directory goes to the trash. If it has been deleted, its own trash may go there instead."""
+        if await presence(self.session.file(closed.write_cap)) is not Presence.DELETED:
+            await self.set((row := emptied_row(closed, self._cap)).name, row)
+            return
+        await self.discard(closed)
         if closed.until_s:
-            row = closed_row(closed, self._cap)
-            await self.set(row.name, row)
+            await self.set((row := closed_row(closed, self._cap)).name, row)
 
     async def admit(self, entry: Entry) -> None:
         """Adds an entry to a trash, once. Its label may make its name longer than a name can be."""

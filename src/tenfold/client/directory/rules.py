@@ -13,7 +13,7 @@ the same answer, so the change takes effect at that one save. Anyone who may wri
 | | and is arriving | | nothing | itself |
 | | and is replaced | | itself | its heir |
 | `UNSHARING` | `next_cap` | its file is closed in favour of the copy | itself | the copy |
-| `CLOSING` | that state | its directory is deleted | itself | nothing |
+| `CLOSING` | that state | its directory is marked as emptied, or deleted | itself | nothing |
 | `MAKING` | the state `NEW` | its file exists; it is off if that is deleted | an empty file | itself; nothing if off |
 
 A rename over a file marks two rows, which are read together and before any of these. Its rules are in `renaming.py`.

@@ -8,7 +8,7 @@ from tenfold.client.directory import rules
 from tenfold.client.directory.asking import verdict_on
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import HIDDEN, Entry
+from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import Sections, making, overdrawing
@@ -111,6 +111,9 @@ class Table:
             tree = BTree(draft)
             rows = Rows(self.session, tree, cap)
             result = await function(rows)
+            is_emptied = draft.snapshot and draft.snapshot.header.section(Tag.EMPTIED)
+            if is_emptied and any(row.state <= State.EXPECTED for row in rows.written):
+                raise DeletedError("the directory has been removed; 'tenfold trash restore' can bring it back")
             await tree.flush(draft)
             draft.sections |= sections | marks
             if take_over:

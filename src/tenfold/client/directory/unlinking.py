@@ -9,11 +9,14 @@ from tenfold.client.directory.closing import remove_directory, stop_closing
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import doubt_names_under
+from tenfold.client.directory.fingerprints import take_fingerprint
 from tenfold.client.directory.pointers import InUse, unused
 from tenfold.client.directory.register import doubt_name
-from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.rows import Rows, removal_time_us
+from tenfold.client.directory.trashed import How
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.errors import NotFoundError, RefusedError, UnavailableError
+from tenfold.format.caps import Cap
 
 
 class _FoundDirectory(Exception):
@@ -30,9 +33,16 @@ async def remove(
     seen: Entry | None = None,
     in_use: InUse = unused,
     program: Hashable = None,
+    how: How = How.REMOVED,
+    began_us: int = 0,
     wait: bool = False,
 ) -> Entry:
     """See `Directory.remove`."""
+
+    async def fingerprint(entry: Entry) -> int:
+        if entry.cap not in fingerprints:
+            fingerprints[entry.cap] = await take_fingerprint(holder.session, entry)
+        return fingerprints[entry.cap]
 
     async def unlink(rows: Rows, *, any_kind: bool) -> Entry:
         entry = await rows.found(name, seen)
@@ -42,7 +52,7 @@ async def remove(
             await stop_closing(holder.session, entry)
         await rows.set(entry.name, None)
         if not final and await _is_worth_keeping(holder, entry):
-            await rows.trash(entry)
+            await rows.trash(entry.but(fingerprint=await fingerprint(entry), began_us=began_us), how=how)
         else:
             rest, hold = entry, entry.kind is Kind.FILE and in_use(entry)
             if not final and rest.sole_name and (last := holder.session.file(rest.write_cap).last_seen):
@@ -53,17 +63,25 @@ async def remove(
 
     holder.cap.write_cap()
     freeing: list[Chore] = []
+    fingerprints: dict[Cap | None, int] = {}
     whole = recursive and not final
+    if began_us:
+        began_us = max(
+            1, began_us + await removal_time_us(holder.session, holder.cap) - holder.session.peers.host.wall_us()
+        )
     try:
         if seen and seen.kind is Kind.DIRECTORY and not whole:
             raise _FoundDirectory(seen)
         if recursive and (tree := seen or await holder.get(name)):
             await doubt_names_under(holder.session, tree)
+            if whole:
+                await fingerprint(tree)  # This may take long, so it comes before the edit.
         replaced = None if final else await pointing.end_save(holder, name, seen, program, in_use, freeing)
         removed = replaced or await holder.edit(partial(unlink, any_kind=whole), freeing=freeing)
     except _FoundDirectory as found:
         seen = removed = found.entry
-        if not await remove_directory(holder, seen, recursive=recursive, final=final):
+        how = How.EMPTIED if seen.counted else how
+        if not await remove_directory(holder, seen, recursive=recursive, final=final, began_us=began_us):
             await holder.edit(partial(unlink, any_kind=True), freeing=freeing)
     release(holder, removed, in_use)
     with finishing(f"{name!r} is removed, and its space will be freed later"):

@@ -2,7 +2,7 @@
 
 Each directory has a trash of its own (see `trashed.py`), so whoever may write a directory finds what anyone has removed
 from it. A tree that was removed whole is one entry there. One that was removed from the bottom up is an entry for each
-name, in the trashes of directories that are now deleted, and each of those is an entry in the trash above it.
+name, in the trashes of directories that are now empty, and each of those is an entry in the trash above it.
 """
 
 from collections.abc import Iterable, Iterator
@@ -10,9 +10,9 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NamedTuple
 
-from tenfold.client.directory.asking import Presence, is_superseded, presence
+from tenfold.client.directory.asking import is_closed, is_superseded
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.filing import file_and_drop
 from tenfold.client.directory.missing_trash import check_never_made
 from tenfold.client.directory.nesting import Edge
@@ -20,7 +20,7 @@ from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import settle
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Listing, Table
-from tenfold.client.directory.trashed import EARLIER, Label, entry_for, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import EARLIER, How, Label, entry_for, is_bound_for_trash, trash_cap
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 
@@ -33,8 +33,8 @@ class Place(NamedTuple):
     names: tuple[str, ...] = ()
     removed_us: int = 0
     """When it, or a directory above it, was removed."""
-    since_us: int = 0
-    """When its 30 days began."""
+    removed_with: Edge | None = None
+    """Where that one is stored."""
 
     @classmethod
     def of(cls, directory: WriteCap) -> "Place":
@@ -65,25 +65,30 @@ class Item(NamedTuple):
 
     @property
     def since_us(self) -> int:
-        if not self.label:
-            return self.place.since_us
-        return 0 if self.row else max(self.label.removed_us, self.entry.ctime_ns // 1000)
+        """When its 30 days began, or 0 if it is no entry of a trash."""
+        return max(self.label.removed_us, self.entry.ctime_ns // 1000) if self.label and not self.row else 0
+
+    @property
+    def how(self) -> How | None:
+        return self.label.how if self.label else None
+
+    @property
+    def path(self) -> str:
+        return "/".join([*self.place.names, self.name])
 
     @property
     def inside(self) -> Place | None:
         cap, names = self.entry.cap, (*self.place.names, self.name)
         if not (isinstance(cap, WriteCap) and cap.directory):
             return None
-        if self.label and self.label.closed:
-            return Place(None, cap, names, self.removed_us, self.since_us)
-        return Place(cap, trash_cap(cap), names, self.removed_us, self.since_us)
+        removed_with = self.edge if self.label else self.place.removed_with
+        if self.how is How.CLOSED:
+            return Place(None, cap, names, self.removed_us, removed_with)
+        return Place(cap, trash_cap(cap), names, self.removed_us, removed_with)
 
 
 async def listing(session: Session, cap: WriteCap | None, *, trash_of: WriteCap | None = None) -> Listing:
     """It starts no chore and waits for none. A directory that is not there is empty."""
-
-    async def is_closed(entry: Entry) -> bool:
-        return await presence(session.file(entry.write_cap)) is Presence.DELETED
 
     async def current(entry: Entry) -> Entry:
         return entry.superseded() if await is_superseded(session, entry) else entry
@@ -91,7 +96,7 @@ async def listing(session: Session, cap: WriteCap | None, *, trash_of: WriteCap 
     try:
         if cap:
             found = await (table := Table(session, cap)).listing()
-            if closed := [one for one in found.entries if one.state is State.CLOSING and await is_closed(one)]:
+            if closed := [one for one in found.entries if await is_closed(session, one)]:
                 await table.edit(partial(settle, closed))
                 found = await table.listing()
             return found._replace(entries=[await current(entry) for entry in found.entries])
@@ -115,6 +120,7 @@ class Walk:
         """Why something was skipped that a later walk may be able to read."""
         self._session, self._links, self._skipping = session, links, skipping
         self._seen: set[WriteCap] = set()
+        self._with_other_names: set[WriteCap] = set()
 
     @property
     def items(self) -> list[Item]:
@@ -128,6 +134,17 @@ class Walk:
             if item.entry.counted and (inside := item.inside) and inside.trash not in entered:
                 entered.add(inside.trash)
                 items += [one for one in self.places.get(inside.trash, ()) if not one.label]
+        return items
+
+    def under(self, top: Item) -> list[Item] | None:
+        """The item and all that would be deleted with it, unless this walk has not entered some of that."""
+        items, entered = [top], set()
+        for item in items:
+            if item.entry.counted and (inside := item.inside) and inside.trash not in entered:
+                if inside.trash not in self.places and inside.trash not in self._with_other_names:
+                    return None
+                entered.add(inside.trash)
+                items += self.places.get(inside.trash, ())
         return items
 
     @contextmanager
@@ -152,6 +169,10 @@ class Walk:
             self._seen.update(level)
             places = [item.inside for items in await each(level.values(), visit) for item in items if item.inside]
         return self
+
+    async def into(self, items: list[Item]) -> "Walk":
+        """Adds all that is under these."""
+        return await self.through([item.inside for item in items if item.inside and await self._enters(item)])
 
     async def items_at(self, place: Place) -> list[Item]:
         items: list[Item] = []
@@ -186,7 +207,10 @@ class Walk:
     async def _enters(self, item: Item) -> bool:
         if not item.removed_us:
             return item.entry.counted or self._links
-        return item.entry.counted and not await has_other_names(self._session, item.entry)
+        if item.entry.counted and await has_other_names(self._session, item.entry):
+            self._with_other_names.add(trash_cap(item.entry.write_cap))
+            return False
+        return item.entry.counted
 
 
 async def items_at(session: Session, place: Place) -> list[Item]:

@@ -49,14 +49,14 @@ class Companions:
     def is_spent_log(self, caller: int, folder: Node, name: str) -> bool:
         """Whether a database is removing its own log. If that were restored, it would be played into newer pages.
 
-        A database may still need its log if it has lost its name, or has changes that are yet to be saved.
+        This only labels the log in the trash, since a program that removes a live one makes the same calls.
         """
         log = folder.children.get(fold(name))
         for handle in self._named_in(folder, name):
             ending, database = name.removeprefix(handle.node.entry.name), handle.node
             named = folder.children.get(database.key)
             is_own = log and log.entry.cap and handle.logs.get(ending) == log.entry.cap.index
-            is_whole = named and named.entry.names_same(database.entry) and not handle.view.changed_ns
+            is_whole = named and named.entry.names_same(database.entry)
             if is_own and is_whole and 0 != handle.process == process_of(caller):
                 held = [(lock.handle, lock.kind, lock.flock, lock.last) for lock in handle.shared.ranges.locks]
                 if (handle.id, F_WRLCK, 0, _LOGS[ending]) in held:

@@ -18,8 +18,8 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError, preparing
+from tenfold.client.directory.restoring import Restoring
 from tenfold.client.directory.rows import Rows
-from tenfold.client.directory.trash import Restoring
 from tenfold.client.directory.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import ConflictError, NotFoundError, RefusedError

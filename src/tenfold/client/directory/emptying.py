@@ -1,0 +1,71 @@
+"""Deleting entries of the trash for good."""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+
+from tenfold.client.directory.chores import Chore
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import HIDDEN, State
+from tenfold.client.directory.errors import finishing
+from tenfold.client.directory.filing import ROWS_AT_ONCE
+from tenfold.client.directory.nesting import Edge
+from tenfold.client.directory.removing import given_up
+from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.trashed import Label, is_bound_for_trash
+from tenfold.client.directory.walking import Item, Place, Walk
+from tenfold.errors import (
+    NotFoundError,
+)
+from tenfold.format.caps import WriteCap
+
+
+async def discard(session: Session, items: list[Item]) -> None:
+    """Removes them for good, and returns once they are freed. One that is restored meanwhile is left alone."""
+
+    async def remove(batch: list[Item], rows: Rows) -> None:
+        for item in batch:
+            if item.row:
+                await rows.swap(item.row.name, lambda now: given_up(now) if now and is_bound_for_trash(now) else now)
+            elif (now := await rows.get(item.entry.name)) and now.names_same(item.entry):
+                await rows.remove(now)
+
+    async def discard_in(holder: WriteCap) -> None:
+        for start in range(0, len(groups[holder]), ROWS_AT_ONCE):
+            freeing: list[Chore] = []
+            with suppress(NotFoundError):  # It has gone with the entry above it.
+                batch = groups[holder][start : start + ROWS_AT_ONCE]
+                await Directory(session, holder).edit(partial(remove, batch), freeing=freeing)
+            for error in filter(None, [await asyncio.shield(chore) for chore in freeing]):
+                raise error
+
+    groups: dict[WriteCap, list[Item]] = {}
+    for item in items:
+        groups.setdefault(item.edge.holder.write_cap(), []).append(item)
+    await each(groups, discard_in)
+
+
+async def finish_freeing(session: Session, rows: list[Edge]) -> None:
+    await each(rows, lambda edge: Directory(session, edge.holder).free(edge.entry))
+
+
+def half_freed(walk: Walk) -> list[Edge]:
+    """The rows that an interrupted deletion has left. A replaced file's is left to its directory's next user."""
+    return [
+        edge
+        for edge in walk.hidden
+        if edge.entry.state is State.DISCARDED and not (edge.entry.replaced_at or edge.entry.turning)
+    ]
+
+
+async def empty(session: Session, directory: WriteCap) -> None:
+    walk = await Walk(session).through([Place.of(directory)])
+    with finishing("only some of the trash may be emptied"):
+        await discard(session, [item for item in walk.items if item.label and not item.place.removed_us])
+        await finish_freeing(session, [edge for edge in half_freed(walk) if _was_trash(edge, walk)])
+
+
+def _was_trash(edge: Edge, walk: Walk) -> bool:
+    return edge.holder in walk.places or bool(Label.split(edge.entry.name.partition(HIDDEN)[2]))

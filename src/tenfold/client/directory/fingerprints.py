@@ -1,0 +1,119 @@
+"""Telling whether anything has been saved to a file or tree since it was removed.
+
+What is in the trash keeps its caps, so a colleague or a running program can go on working in it. That work must not
+expire with it. The remover therefore records a fingerprint of the names, sizes and times of saving under the entry,
+and the entry is deleted only while it still has that. Times are only compared for equality, so no clock matters.
+Keys and version numbers are left out, since `unshare` and `revive` change those.
+
+A file with hard links may be edited through a name outside the tree, and nothing is lost while it keeps that name.
+So the contents of such files have their own half of the fingerprint, which counts only once one has no name in use.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.register import Register
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import LATE_US
+from tenfold.errors import NotFoundError, TenfoldError, UnvouchedError
+from tenfold.format.caps import Cap
+from tenfold.format.crypto import tagged_hash
+
+_HALF_BITS = 31
+_AT_ONCE = 64
+
+
+class Stamp(NamedTuple):
+    names: tuple[str, ...]
+    """The path from the removed entry."""
+    is_linked: bool
+    target: str
+    size: int = 0
+    saved_ns: int = 0
+
+
+def stamp_of(entry: Entry, above: Stamp | None = None) -> Stamp:
+    """Without what only its file can say."""
+    if not above:
+        return Stamp((), False, entry.target)
+    return Stamp((*above.names, entry.name), above.is_linked or bool(entry.register), entry.target)
+
+
+async def stamps_under(session: Session, top: Entry) -> dict[Stamp, Entry]:
+    """Of the entry and all that lives under it. Raises if any of that is out of reach."""
+    found: dict[Stamp, Entry] = {}
+    level, entered = [(stamp_of(top), top)], set[Cap]()
+    while level:
+        visits = await each(level, partial(_visit, session, entered), _AT_ONCE)
+        found |= {stamp: entry for (_, entry), (stamp, _) in zip(level, visits, strict=True)}
+        level = [one for _, below in visits for one in below]
+    return found
+
+
+def fingerprint_of(stamps: Iterable[Stamp]) -> int:
+    """It is never 0."""
+    value, in_order = 1, sorted(stamps)
+    linked = [stamp for stamp in in_order if stamp.is_linked]
+    for half in ([stamp.names if stamp.is_linked else stamp for stamp in in_order], linked):
+        value = value << _HALF_BITS | int.from_bytes(tagged_hash("removed", msgspec.msgpack.encode(half))[:4]) >> 1
+    return value
+
+
+async def take_fingerprint(session: Session, entry: Entry) -> int:
+    """It is 0 if something is out of reach, which must not keep the entry from being removed."""
+    with suppress(TenfoldError):
+        if entry.counted:
+            return fingerprint_of(await stamps_under(session, entry))
+    return 0
+
+
+async def has_new_work(session: Session, entry: Entry, since_us: int) -> bool:
+    """Whether deleting an entry of the trash would lose a change that was made after its removal.
+
+    An entry without a fingerprint, as from an earlier release, is judged by the dates of its files.
+    """
+    if not entry.counted or await _is_in_use_elsewhere(session, [entry]):
+        return False
+    stamps = await stamps_under(session, entry)
+    if entry.fingerprint and not entry.mover:
+        own, linked = divmod(fingerprint_of(stamps) ^ entry.fingerprint, 1 << _HALF_BITS)
+    else:
+        later = {stamp.is_linked for stamp in stamps if stamp.saved_ns // 1000 > since_us + LATE_US}
+        own, linked = False in later, True in later
+    by_file: defaultdict[Cap | None, list[Entry]] = defaultdict(list)
+    for name in stamps.values():
+        if linked and name.register:
+            by_file[name.cap].append(name)
+    return bool(own) or not all(await each(by_file.values(), partial(_is_in_use_elsewhere, session)))
+
+
+async def _is_in_use_elsewhere(session: Session, names: list[Entry]) -> bool:
+    return bool(names[0].register and await Register(session, names[0]).confirmed() - {name.token for name in names})
+
+
+async def _visit(
+    session: Session, entered: set[Cap], one: tuple[Stamp, Entry]
+) -> tuple[Stamp, list[tuple[Stamp, Entry]]]:
+    """A file that is not made yet has the stamp of an empty one, since anyone who sees its name may make it so."""
+    stamp, entry = one
+    below: list[Entry] = []
+    try:
+        if entry.counted and entry.kind is Kind.FILE:
+            stat = await session.file(entry.write_cap).stat()
+            stamp = stamp._replace(size=stat.size, saved_ns=stat.modified_ns) if stat.size else stamp
+        elif entry.counted and entry.cap not in entered:
+            entered.add(entry.write_cap)
+            below = (await Table(session, entry.write_cap).listing()).entries
+    except UnvouchedError:
+        raise
+    except NotFoundError:
+        pass
+    return stamp, [(stamp_of(child, stamp), child) for child in below]
