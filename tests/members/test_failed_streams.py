@@ -13,8 +13,11 @@ from tests.live_grid import LiveGrid
 @contextlib.contextmanager
 def filesystem_of(grid, **options):
     filesystem = fsspec.filesystem("tenfold", home=str(grid.home), skip_instance_cache=True, **options)
-    with contextlib.closing(filesystem.grid):
+    try:
         yield filesystem
+    finally:
+        filesystem.grid.close()
+        filesystem.clear_instance_cache()  # Those of other tests share the connection.
 
 
 def test_a_row_that_is_written_while_the_servers_pause_is_there_at_most_once(tmp_path):

@@ -23,7 +23,7 @@ class Fingerprinted(Positioned):
         self.on_progress: Callable[[], None] = lambda: None
         """Called, on the reading thread, after each part that is read for the first time."""
         self._host = host
-        self._source = Source(host, file)
+        self._source = Source.to_save(host, file)
         self._hashes: dict[int, bytes] = {}
         check_size(self.size)
 

@@ -14,6 +14,7 @@ from weakref import WeakValueDictionary
 
 from tenfold.base import system
 from tenfold.client.local.scratch import scratch_file
+from tenfold.client.local.steady import Stamp, Steady, changed, is_on_disk
 from tenfold.errors import BadInputError
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
 from tenfold.net.host import Host
@@ -61,12 +62,24 @@ class Source:
         self._content = content
         self._put_back = put_back
         self._closed = False
+        self._stamp: Stamp | None = None
+        self._steady: Steady | None = None
         if isinstance(content, bytes):
             self._start, self.size = 0, len(content)
         else:
             self._seeking = threading.Lock()
             self._start = content.tell()
             self.size = max(0, content.seek(0, 2) - self._start)
+
+    @classmethod
+    def to_save(cls, host: Host, file: IO[bytes]) -> "Source":
+        """Of a seekable file. Reading fails if another program changes that meanwhile. See `steady.py`."""
+        source = cls(host, file)
+        source._stamp = Stamp(file)
+        if max(0, file.seek(0, 2) - source._start) != source.size:
+            file.seek(source._start)
+            raise changed(file)
+        return source
 
     @classmethod
     async def of(cls, host: Host, data: Data, scratch: Path | None) -> "Source":
@@ -78,12 +91,13 @@ class Source:
             raise BadInputError("an earlier try has read this stream, and it cannot seek; pass bytes or a file")
         start = data.tell() if can_seek(data) else None
         if start is not None and _has_length(data):
-            return cls(host, data)
-        copy, give_up = scratch_file(scratch), partial(_remember, _spent, data)
+            return await cls.to_save(host, data)._prepared()
+        copy, give_up, stamp = scratch_file(scratch), partial(_remember, _spent, data), Stamp(data)
         try:
             while part := await host.offload(partial(_read_waiting, data)):
                 await host.offload(partial(copy.write, part))
                 check_size(copy.tell())
+            stamp.check()
         except BaseException:
             give_up()
             copy.close()
@@ -92,6 +106,17 @@ class Source:
             _remember(_drained, data)
         copy.seek(0)
         return cls(host, copy, partial(data.seek, start) if start is not None else bool if is_empty else give_up)
+
+    async def _prepared(self) -> Self:
+        """The first read goes through the whole file, which must not happen while the edit keeps others waiting."""
+        if not isinstance(self._content, bytes) and is_on_disk(self._content):
+            try:
+                check_size(self.size)
+                await self.part(0, 0)
+            except BaseException:
+                await self.close(put_back=True)
+                raise
+        return self
 
     async def __aenter__(self) -> Self:
         return self
@@ -139,16 +164,23 @@ class Source:
         """This blocks, unless the content is in memory."""
         if isinstance(self._content, bytes):
             return self._content[at : at + length]
-        part = b""
+        read = partial(self._read_from, self._content)
         with self._seeking:
-            if self._closed:
-                raise BadInputError("the call that was given this input has ended")
-            self._content.seek(self._start + at)
-            while len(part) < length:
-                more = self._content.read(length - len(part))
-                if not more:
-                    raise BadInputError("the input became shorter while it was being read")
-                part += more
+            if self._stamp and not self._steady and is_on_disk(self._content):
+                self._steady = Steady(self._content, read, self.size)
+            return self._steady.read(read, at, length) if self._steady else read(at, length)
+
+    def _read_from(self, file: IO[bytes], at: int, length: int) -> bytes:
+        if self._closed:
+            raise BadInputError("the call that was given this input has ended")
+        file.seek(self._start + at)
+        part = b""
+        while len(part) < length:
+            if not (more := file.read(length - len(part))):
+                raise changed(file)
+            part += more
+        if self._stamp:
+            self._stamp.check()
         return part
 
 
