@@ -14,16 +14,20 @@ MASKED = bytes(a ^ b for a, b in zip(CHILD, ref.tagged("child-mask", SECRET + IN
 REGISTER = 0x0123456789ABCDEF
 
 
-def page(height, keys, values=(), children=(), format_byte=2):
+def page(height, keys, values=(), children=(), format_byte=3):
     body = msgpack.encode([height, keys, values, children])
     return b"TFD" + bytes([format_byte]) + len(body).to_bytes(2) + body
 
 
-def leaf(rows, format_byte=2):
+def leaf(rows, format_byte=3):
     return page(0, list(rows), list(rows.values()), format_byte=format_byte)
 
 
 def entry(*fields):
+    return msgpack.encode(fields)
+
+
+def keyed(**fields):
     return msgpack.encode(fields)
 
 
@@ -35,6 +39,8 @@ def directory():
         "hard link": entry(*owned, 0, 0, 0, 0, 0, 12, REGISTER, 11),
         "link": entry(b"d", READ, 0o755),
         "make": entry(b"l", b"../Makefile", 0o777),
+        "new": keyed(k=b"f", t=READ + MASKED, m=0o644, o=True, w=-5, q=7, c=9, r=REGISTER, i=11, Z="optional"),
+        "new\x000000002b": keyed(k=b"d", t=INDEX + MASKED, o=True, s=5, u=1_700_000_005),
         "no key": plain,
     }
     second = {
@@ -53,12 +59,15 @@ def directory():
         listed("hard link", "f", 0o644, write, owned=True, mover=12, register=REGISTER, token=11),
         listed("link", "d", 0o755, ref.cap_text("tf1dr-", READ)),
         listed("make", "l", 0o777, None, target="../Makefile"),
+        listed("new", "f", 0o644, write, owned=True, **timed, ctime_ns=9, register=REGISTER, token=11),
+        listed("new\x000000002b", "d", 0, ref.cap_text("tf1dw-", CHILD), owned=True, state=5, until_s=1_700_000_005),
         listed("no key", "f", 0o644, ref.cap_text("tf1fv-", INDEX)),
         listed("old", "f", 0o600, write, owned=True, **timed),
         listed("old, half moved", "f", 0o600, write, **timed),
     ]
     bad = [
         ("format 4", "unknown-format", leaf({"a": plain}, 4)),
+        ("a key that must be known", "unknown-format", leaf({"a": keyed(k=b"f", t=INDEX, zz=1)})),
         ("format 0", "malformed", leaf({"a": plain}, 0)),
         ("keys out of order", "malformed", leaf({"b": plain, "a": plain})),
         ("a key without a value", "malformed", page(0, ["a", "b"], [plain])),

@@ -140,7 +140,7 @@ async def test_a_directory():
     for entry, listed in zip(found, DIRECTORY["entries"], strict=True):
         decoded = {name: unhex(listed.get(name, "")) for name in ("borrowed_key", "digest")}
         decoded |= {"kind": Kind(listed["kind"].encode()), "cap": listed["cap"] and parse_cap(listed["cap"])}
-        assert entry == Entry(**listed | decoded)
+        assert entry.but(unknown=b"") == Entry(**listed | decoded)
     caps_for_files = SimpleNamespace(file=lambda cap: cap)
     assert Register(caps_for_files, found[2]).file.body.hex() == DIRECTORY["register_secret"]
 

@@ -1,7 +1,9 @@
 """The B+ tree and the entries in it."""
 
 import random
+from unittest import mock
 
+import msgspec
 import pytest
 
 from tenfold.client.directory.btree import BTree, scan
@@ -9,9 +11,12 @@ from tenfold.client.directory.entry import MAX_TARGET_BYTES, Entry, Kind
 from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.client.directory.pages import Page
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
+from tests.members.household import Household
 from tests.members.memory import Content
 
 PARENT = WriteCap(bytes(range(32)), directory=True)
@@ -95,6 +100,66 @@ async def test_a_newer_format_is_refused_by_name():
     content.data[3] = 4
     with pytest.raises(TenfoldError, match="newer release"):
         await BTree(content).get("a")
+
+
+def as_an_earlier_release():
+    """Releases 0.2.0 to 0.5.0 read pages by the same code."""
+    return mock.patch("tenfold.client.directory.pages.FORMAT", 2)
+
+
+async def test_one_change_makes_earlier_releases_refuse_every_name_of_a_large_directory():
+    names = [f"{number:04}" for number in range(2000)]
+    with as_an_earlier_release():
+        await change(content := Content(), [(name, VALUE) for name in names])
+    await change(content, [(names[0], VALUE)])
+    with as_an_earlier_release():
+        assert len(await scan(content)) == len(names), "an edit that changes nothing leaves the format"
+    for pages, value in (2, VALUE[::-1]), (1, VALUE):
+        content.chunks_written = 0
+        await change(content, [(names[0], value)])
+        assert content.chunks_written == pages
+    with as_an_earlier_release():
+        for read in scan(content), *(BTree(content).get(name) for name in names[::50]):
+            with pytest.raises(TenfoldError, match="newer release"):
+                await read
+
+
+async def test_an_earlier_release_cannot_empty_or_delete_a_directory_that_has_only_a_trash():
+    home = await Household.make("mkdir d", "put d/f text", "rm d/f")
+    directory = await home.cap("d")
+    for cap in directory, trash_cap(directory):
+        with as_an_earlier_release(), pytest.raises(TenfoldError, match="newer release"):
+            await home.session().path(cap).remove(recursive=True)
+    await home.do("restore d/f")
+    assert await home.files() == {"d/f": "text"}
+
+
+async def test_an_earlier_release_cannot_see_the_row_of_a_removal_far_over_quota():
+    with as_an_earlier_release():
+        home = await Household.make("put thesis text")
+    home.world.quotas["ann"] = -2_000_000
+    await home.do("rm thesis")
+    with as_an_earlier_release(), pytest.raises(TenfoldError, match="newer release"):
+        await Table(home.session(), home.top).listing()
+    assert await home.trash() == ["thesis"]
+
+
+def with_fields(**fields):
+    return msgspec.msgpack.encode(msgspec.msgpack.decode(VALUE) | fields)
+
+
+def test_a_later_releases_optional_fields_stay_with_the_entry():
+    other = WriteCap(bytes(32), directory=True)
+    entry = Entry.parse("a", with_fields(Author=[b"key", 7], V=1), PARENT)
+    moved = msgspec.msgpack.decode(entry.but(name="b", mode=0o600).pack(other))
+    assert (entry.cap, moved["m"], moved["Author"], moved["V"]) == (CHILD, 0o600, [b"key", 7], 1)
+
+
+def test_any_other_unknown_field_is_refused_by_name():
+    with pytest.raises(TenfoldError, match="newer release"):
+        Entry.parse("a", with_fields(content=b"inline"), PARENT)
+    with pytest.raises(MalformedDirectoryError):
+        Entry.parse("a", with_fields(m="rw", V=1), PARENT)
 
 
 async def test_damaged_pages_give_a_typed_error_or_an_answer():

@@ -68,9 +68,9 @@ async def test_a_directory_is_written_as_specified():
 
     mask = tagged(b"child-mask", PARENT.body + CHILD.index)
     tail = CHILD.index + tagged(b"read-key", CHILD.body) + bytes(a ^ b for a, b in zip(mask, CHILD.body, strict=True))
-    entry = b"\x9f\xc4\1f\xc4\x60" + tail + b"\xcd\x01\xa4\xc3" + bytes(8) + b"\xc4\0\xc4\0\xa0"
+    entry = b"\xde\0\4\xa1k\xc4\1f\xa1t\xc4\x60" + tail + b"\xa1m\xcd\x01\xa4\xa1o\xc3"
     body = b"\x94\0\x91\xa5a.txt\x91\xc4" + bytes([len(entry)]) + entry + b"\x90"
     shown = bytes.fromhex(blocks("directories.md", "hex"))
-    assert shown == b"TFD\2" + len(body).to_bytes(2) + body
+    assert shown == b"TFD\3" + len(body).to_bytes(2) + body
     await change(content := Content(), [("a.txt", Entry.for_cap("a.txt", CHILD, owned=True).pack(PARENT))])
     assert content.data == shown.ljust(4096, b"\0")

@@ -9,6 +9,9 @@ from tests.spec.validator import hash_of, number, require
 DEFAULTS = {"kind": b"", "tail": b"", "mode": 0, "owned": False, "mtime_ns": 0, "sequence": 0, "ctime_ns": 0}
 DEFAULTS |= {"state": 0, "until_s": 0, "mover": 0, "register": 0, "token": 0}
 DEFAULTS |= {"borrowed_key": b"", "digest": b"", "spelling": ""}
+KEYS = {"k": "kind", "t": "tail", "m": "mode", "n": "spelling", "s": "state", "o": "owned", "w": "mtime_ns"}
+KEYS |= {"q": "sequence", "c": "ctime_ns", "u": "until_s", "r": "register", "i": "token", "d": "digest"}
+"""Those of names that are at rest."""
 EXPECTED = 3
 
 
@@ -32,6 +35,9 @@ def rows(content, at=0, height=None):
 
 
 def fields_of(value):
+    if not value[:1].isalpha() and isinstance(stored := unpack(value), dict):
+        require(all(key in KEYS or key[:1].isupper() for key in stored), "unknown-format")
+        return DEFAULTS | {KEYS[key]: field for key, field in stored.items() if key in KEYS}
     if not value[:1].isalpha():
         return DEFAULTS | dict(zip(DEFAULTS, unpack(value), strict=False))
     old = {"kind": value[:1], "owned": bool(value[1] and not number(value[20:28])), "mode": number(value[2:4])}
