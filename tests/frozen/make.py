@@ -36,6 +36,7 @@ def lose_seven_disks(servers):
     servers.wipe(*range(7))
     servers.start(*range(7))
     servers.cli("revive", caps["revived"])
+    servers.cli("revive")  # The list of aliases.
     return caps
 
 
