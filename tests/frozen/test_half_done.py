@@ -20,8 +20,8 @@ from tests.live_grid import LiveGrid, wait_for
 
 ARCHIVE = Path(__file__).parent / "half_done" / "0.5.0.tar.xz"
 WITH_LASTING_TRASH = """
-import runpy, tenfold.client.directory.trash as trash
-trash.KEPT_S = 1 << 40
+import runpy, tenfold.client.directory.expiring as expiring
+expiring.KEPT_S = 1 << 40
 runpy.run_module("tenfold", run_name="__main__")
 """
 LISTS_BYTES = 20_000
@@ -68,7 +68,10 @@ async def carry_on(grid, tree):
         await (root / story.watched).restore()
         assert await files_under(root) == {story.watched: story.watched}
         assert (await grid.file(tree.cap).read()).decode() == story.watched
-    elif "count f" not in story.before:  # A file with counts can no longer be replaced.
+    elif "count f" in story.before and not ended(story, tree.files):
+        with pytest.raises(tenfold.RefusedError):
+            await perform(root, story.killed)
+    else:
         if verb == "unshare" or not ended(story, await files_under(root)):
             tree.has_late_edit &= tree.files.get(story.watched) != story.watched + LATE  # That is replaced now.
             has_both_names = verb == "mv" and len({*tree.files.values()}) < len(tree.files)
@@ -115,7 +118,7 @@ async def test_every_kill(tmp_path, monkeypatch, tidies):
         await check_caps_and_edits(grid, tree)
         await check_nothing_is_left(grid, tree.root)
 
-    monkeypatch.setattr("tenfold.client.directory.trash.KEPT_S", 1 << 40)  # However old the archive is by now.
+    monkeypatch.setattr("tenfold.client.directory.expiring.KEPT_S", 1 << 40)  # However old the archive is by now.
     trees = [
         SimpleNamespace(
             name=f"{name}, {saves}",

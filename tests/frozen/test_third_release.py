@@ -53,8 +53,11 @@ def test_a_synced_folder_remembers_what_both_sides_had(frozen):
     folder = frozen.folder / "synced"
     # Unpacking has made it a copy, whose edits are not trusted. It is to stand for a folder that stayed where it was.
     lock = folder / ".tenfold-sync/lock"
+    notes = {"folder": identity_of(lock, lock.stat()), "lock changed": lock.stat().st_ctime_ns}
+    notes["database"] = lock.with_name("synced.db").stat().st_ino
     with closing(sqlite3.connect(lock.with_name("synced.db"))) as record, record:
-        record.execute("UPDATE notes SET value = ? WHERE key = 'folder'", [identity_of(lock, lock.stat()).encode()])
+        for key, value in notes.items():
+            record.execute("UPDATE notes SET value = ? WHERE key = ?", [str(value).encode(), key])
     with LiveGrid(frozen.folder) as servers, tenfold.connect_blocking(servers.home) as grid:
         (directory := grid.open("synced:")).stat()
         log = grid.open(log_of(directory.twin))

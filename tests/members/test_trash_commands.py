@@ -111,7 +111,8 @@ def test_expiry_frees_the_space_without_a_walk(shared_grid, monkeypatch):
     monkeypatch.setattr("tenfold.client.directory.expiring.KEPT_S", 0)
     with tenfold.connect_blocking(member.home) as grid:
         assert grid.usage().trash_bytes == 0
-    wait_for(lambda: usage(member)["used_bytes"] < 28_000)  # The aliases, the directory, its trash and the list.
+    # The aliases, which are empty; and the directory, its trash and the list, with a page each.
+    wait_for(lambda: usage(member)["used_bytes"] <= 4 * 5700 + 3 * 4096)
 
 
 def test_the_servers_keep_a_wrong_clock_from_emptying_the_trash(shared_grid, monkeypatch):

@@ -39,7 +39,7 @@ async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
         for _ in range(1_000_000 // HEADER_BYTES + 20):
             await journal.create(b"rollback")
             await journal.remove()
-    wait_for(lambda: used(member) <= 2 * HEADER_BYTES)
+    wait_for(lambda: used(member) <= 2 * HEADER_BYTES + 4096)  # An emptied directory keeps a page.
 
 
 def test_names_can_be_moved_and_removed_when_the_quota_is_full(shared_grid):
@@ -68,7 +68,7 @@ def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid
     member("put", tmp_path / "tree/d0/f0", "work:first")
     member("rm", "work:first")  # That begins the trash and the member's list of trashes, which stay.
     member("trash", "empty", "work:")
-    wait_for(lambda: used(member) <= 4 * HEADER_BYTES + 2 * 4096)  # Both lists have a page.
+    wait_for(lambda: used(member) <= 4 * HEADER_BYTES + 4 * 4096)  # Each of the four has a page.
     before = used(member)
 
     started = time.monotonic()
