@@ -1,4 +1,4 @@
-# A device of 0.4.0 deletes what was removed far over quota (open)
+# A device of 0.4.0 deletes what was removed far over quota
 
 **Found by:** an independent tester of the operator's tools.
 
@@ -13,6 +13,8 @@ If that is refused for room, it deletes its own member's files, as it does for i
 | Letting a trash pass the quota without limit | Servers cannot tell a trash from any other file |
 | Refusing the removal | The member could then not tidy up through a mount or a synced folder, which have no final removal |
 
-So only the old release's own code could change it. [Upgrading](../docs/upgrading.md#while-040-remains) says what to do.
+So in 0.5.0 only the old release's own code could have changed it.
 
-**Test:** `tests/members/test_known_limits.py`, `test_a_removal_far_over_quota_leaves_no_row_that_0_4_0_would_free`, is expected to fail.
+**Fix, in 0.6.0:** The removal moves the directory to [format 3](directory-format-3.md), which older releases refuse.
+
+**Test:** `tests/members/test_directory_format.py`, `test_an_earlier_release_cannot_see_the_row_of_a_removal_far_over_quota`.
