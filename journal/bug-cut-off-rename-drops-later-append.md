@@ -1,4 +1,4 @@
-# After a cut-off save by renaming, a cap gives the old text (open)
+# After a cut-off save by renaming, a cap gave the old text
 
 **Found by:** an independent tester of names and the trash.
 
@@ -6,7 +6,7 @@
 
 **Cause:** The directory is saved before the pointer, and until then nothing in the old file says that it is replaced.
 
-**Fix:** None. The append is kept, as a conflict copy, just as if it had come a moment before a rename that succeeded.
+**In 0.5.0:** No fix. The append is kept, as a conflict copy, just as if it had come a moment before a rename that succeeded.
 
 **Tried in vain:** Making the replaced file a pointer before the directory is saved. Name and cap then always agree, and the test below
 passed. But the old text is given up before the rename is certain. Five of the 14 fault tests in `test_cap_races.py` that were run with it ended with
@@ -17,5 +17,6 @@ rename never happened. Letting them look in the directory's header instead costs
 directories, which can still be undone when its new name is saved. Showing the old text under the name until the pointer has moved needs the old file's key, which
 the directory's readers must not get.
 
-**Test:** `tests/members/test_known_limits.py`, `test_a_cap_shows_what_its_name_does_after_a_rename_that_died`, which is expected
-to fail.
+**Fix:** The rows are marked first, and the pointer's save decides for both. See [renaming-once.md](renaming-once.md).
+
+**Test:** `tests/members/test_renames.py`, `test_a_cap_shows_what_its_name_does_after_a_rename_that_died`.

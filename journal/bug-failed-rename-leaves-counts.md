@@ -1,4 +1,4 @@
-# A rename that fails can leave its target's `once` counts on its source (open)
+# A rename that fails can leave its target's `once` counts on its source
 
 **Found by:** a reading of the code.
 
@@ -16,5 +16,6 @@ applied in the first case, and not in the second.
 **Weighed in vain:** Answering "unavailable" while the target lives would refuse repeats during every rotation, and for as long as a mount has the old file open. That was then tried, and both cases of
 `test_numbered_appends_go_on_through_rotations` failed. The wrong answer would return once the target is deleted. Taking the counts back after a failure would take them from a rival whose own rename of the same file succeeds.
 
-**Test:** `tests/members/test_known_limits.py`, `test_a_rename_that_fails_leaves_no_counts_on_its_source`, which is expected to fail. The attempt failed
-`test_the_moved_files_own_cap_has_the_counts_as_soon_as_it_has_the_name`, in `tests/simulation/test_replaced_files.py`.
+**Fix:** Counts no longer pass on. The save that decides a rename refuses a file that has any. See [renaming-once.md](renaming-once.md).
+
+**Test:** `tests/members/test_once_commands.py`, `test_a_rename_over_a_file_with_counts_is_refused_and_changes_neither`.

@@ -1,4 +1,4 @@
-# A file's first `once` count reaches its heir late if it lands during the rename (open)
+# A file's first `once` count reaches its heir late if it lands during the rename
 
 **Found by:** an independent tester of the core, in a race of `mv -f`, `rm` and `unshare`. The last two only delay the end of the replaced file.
 
@@ -10,4 +10,6 @@ the next number, and would apply a repeat of number 1. Ending it hands the count
 **Tried in vain:** Always naming the former file is not enough, since its names are hashed with a salt that the heir lacks. Always handing over the salt too passed the test below.
 But then every save by renaming makes one more version of the new file, and both MOVE cases of `test_a_locks_holder_must_itself_read_a_colleagues_save` failed. It was undone.
 
-**Test:** `tests/members/test_known_limits.py`, `test_a_files_first_count_passes_on_at_once_if_it_lands_during_the_rename`, which is expected to fail.
+**Fix:** Counts no longer pass on. The save that decides a rename refuses a file that has any. See [renaming-once.md](renaming-once.md).
+
+**Test:** `tests/simulation/test_replaced_files.py`, `test_a_first_count_that_lands_after_the_rows_are_marked_stops_the_rename`.

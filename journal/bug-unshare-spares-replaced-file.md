@@ -13,8 +13,10 @@ For a single file it frees the replaced files of that name.
 **That was not all,** as a tester of the fix found. A file could be replaced between its directory's fresh key and its own turn. Each listing now frees the replaced files that had old caps.
 Freeing an upload's row also made that `put` say that too few servers had answered. Those words stood in for every doubt without a cause, and now say that the file was deleted, unshared or changed.
 
-**Still open:** If the name is changed after the save and is then unshared alone, the replaced file keeps its own cap until the mount closes it. Only the old name ties its row to its heir,
-and that may be in another directory by then. Freeing all replaced files of the directory would break other open files and still miss that. Unsharing the directory ends the cap. Its test is expected to fail.
+**Open in 0.5.0:** If the name is changed after the save and is then unshared alone, the replaced file keeps its own cap until the mount closes it. Only the old name ties its row to its heir,
+and that may be in another directory by then. Freeing all replaced files of the directory would break other open files and still miss that. Unsharing the directory ends the cap.
+
+**Since 0.6.0** a replaced file is only a pointer to its heir, so closing the heir ends its cap. See [renaming-once.md](renaming-once.md).
 
 **Cost:** A mount can no longer read such a file to its end. Unsharing a single file lists its directory.
 

@@ -1,5 +1,7 @@
 # Keeping a cap through a rename
 
+The order of the saves has changed since: see [renaming-once.md](renaming-once.md).
+
 ## The problem
 
 Release 0.2.0 kept a file's cap through an editor's save by turning the rename into a copy ([save-by-renaming.md](save-by-renaming.md)).

@@ -1,0 +1,91 @@
+# A rename over a file takes effect once
+
+## The problem
+
+Up to 0.5.0 a rename over a file took effect twice: for the name when the directory was saved, and for the caps when the
+pointer was ([pointers.md](pointers.md)). Five known issues came from the gap between the two, and four had a failing test.
+
+- After a kill the cap showed the old text, and an append that was confirmed through it ended in a conflict copy.
+- A rename that failed left the target's `once` counts on its source, where a new edit passed for a repeat.
+- A file's first count could land in the gap, and be applied twice.
+- So could a count that nine renames had pushed out of the record.
+- A replaced file that a mount had open kept its content, so its cap outlasted `unshare`.
+
+Each earlier fix had patched the gap: noted sequence numbers, rescue copies, inherited counts under several salts, and a
+header section that named the former file.
+
+## Which save decides
+
+| Option | Outcome |
+|---|---|
+| The directory's, and the pointer follows | 0.5.0 |
+| The pointer's, and the directory follows | Tried for 0.5.0. Five of 14 fault tests ended with a name that had no file. The model finds that in 6 states |
+| The directory's, after a mark in the file | Not built. A cap's holder cannot read the directory, so a dead rename would block them |
+| The directory marks both rows, and then the pointer's | Chosen. It is how `unshare` already worked |
+
+An edit and the rename are now saves of one file, so they are ordered. An edit that comes first is replaced, as on a disk.
+One that comes second goes on to the new file. Nothing is left to rescue.
+
+## Calling off
+
+A rival that meets marked rows could finish the rename or call it off. Finishing would replace, perhaps days later, edits that
+were confirmed after the renaming process had died. So it calls off, by a save that the deciding one cannot follow.
+
+The first idea was to decide only on the version that was seen, so that any save calls the rename off. A busy appender would
+then starve a log's rotation. So the header keeps the last turn that was called off, in 8 bytes, and other edits do not matter.
+A rival first looks eight times, or two editors would keep calling each other off. That affects only how often one repeats.
+
+## Moves from another directory
+
+The plan was that the same save would decide these. It cannot. Whoever may write the source must be able to call a dead move
+off, and would need the write cap of the file that was to be replaced: a move out of a shared directory would give its
+writers a private file. The replaced file is also deleted afterwards, and the source's row would lose its answer.
+
+So the move's own verdict decides. The replaced file first announces its heir and the verdict's key. Readers ask the verdict, and
+a writer gives it, so a dead mover blocks nobody. The price: if the move is called off after that, the holders of the
+target's caps have been able to learn the moved file's, which they were about to be given.
+
+## Counts
+
+No order of two saves passes counts on correctly ([bug-failed-rename-leaves-counts.md](bug-failed-rename-leaves-counts.md)). Keeping them
+in the pointer would make every numbered edit a change to two files. So the deciding save refuses a file that has counts.
+`sed -i` on a ledger now fails; editing in place, `put` and synced folders work. A hard link with counts is refused too, though
+no save of it is made. If its very first count races with the rename, that edit stays in the old file, under its other name.
+
+## What the plan had missed
+
+- **A hard link, or a lost file,** cannot become a pointer, but its name may have pointers. The first of those decides. The others are
+  first made to lead through it; without that the model shows two caps that disagree, after 2,667 states.
+- **The mark `turning` is not needed.** Older pointers lead through the replaced file, so they can be turned before the rows are rewritten. If one
+  cannot be turned, the replaced file simply stays as a further pointer.
+- **A reader can be overtaken.** It reads marked rows, and by the time it asks, the deciding file is deleted or leads to a later save.
+  It then reads the rows again.
+- **A watcher** used to wait at a second pointer, since the first was about to be turned. After a kill that would be for ever, so it follows the chain.
+- **`put` of a new name** replaced a file that got the name during its upload, and kept that file's caps. The upload has no row that
+  readers can see. It is now copied into that file, which is what `put` does with any file that exists.
+- **vim** gives the new file its name before it removes the old, so a gap remains that no protocol can close. A colleague's save in
+  it is copied first, and the deciding save holds only for the copied version, as for `mv -f`. Giving the old file itself the conflict's name
+  needs no copy, and was tried first. But the cap then left the name for good, and 12 cases of an existing test failed. It remains as the fallback.
+
+## The model
+
+`python -m model.renames` runs five races, with and without a hard link, in every order: 19,485 states, in under a second. It checks the promises after
+every step, which covers kills. Each of its eight rules is needed. It treats a save as atomic, and has its own copy of the rules.
+`tests/members/test_renames.py` cuts off and overtakes the real code at every step.
+
+## What it costs
+
+Round trips in the simulator, for a small file, from the call of `Directory.rename`.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Until name and caps have changed, which is when a mount returns | 5 | 5 |
+| A name's first save, until a command returns | 5 | 7 |
+| A later save, until a command returns, having freed the old file | 7 | 11 |
+| A later save, until all chores have ended | 9 | 13 |
+| Create, rename and look up, in a loop without pauses | 12.1 | 14.2 |
+
+A later save makes two more saves than before: the replaced file becomes a pointer before it is deleted, and the rows are rewritten.
+Whoever reads a marked row pays one round trip more, or two if they asked for only one of the two names.
+
+The source did not shrink. Rescue copies and the merging of counts stay in `legacy/renames.py`, because a killed 0.5.0 can have left either to do.
