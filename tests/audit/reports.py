@@ -177,7 +177,7 @@ def repeats_amid_outages(grid, watch, random):
 
 @script(10)
 def repeats_after_a_new_key(grid, watch, random):
-    """A ledger is unshared, or saved by an editor that renames, between an append and its repeat."""
+    """A ledger is unshared, or an editor tries to rename over it, between an append and its repeat."""
 
     def unshare(place):
         grid.do("unshare", place)
@@ -187,7 +187,7 @@ def repeats_after_a_new_key(grid, watch, random):
         cap = grid.do("cap", "write", place).decode().strip()
         for _ in range(2):
             grid.do("put", "-", f"{place}.new", data=grid.do("get", place))
-            grid.do("mv", "-f", f"{place}.new", place)
+            assert grid.run("mv", "-f", f"{place}.new", place).returncode == 4
         return [place, cap]
 
     top, counts = grid.do("mkdir").decode().strip(), {}

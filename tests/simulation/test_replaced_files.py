@@ -1,6 +1,7 @@
 """What a program was promised of a file still holds when another file is renamed onto it."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -8,8 +9,11 @@ import pytest
 from tenfold.client.directory import pointers
 from tenfold.client.directory.errors import HasCountsError
 from tenfold.client.read.following import FileReplacedError
-from tenfold.errors import UnvouchedError
+from tenfold.errors import UnavailableError, UnvouchedError
+from tenfold.format.caps import WriteCap
+from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.format.verdict import Ticket, Verdict
 from tenfold.protocol.wire.messages import Write
 from tests.simulation.splicing import opened
 from tests.simulation.world import simulated
@@ -111,3 +115,91 @@ async def test_a_first_count_that_lands_after_the_rows_are_marked_stops_the_rena
     new = await log.device.run((log.folder / "new").open())
     assert not (await log.device.run(new.append(b"b", once="till:1"))).repeated
     assert await file.read() == b"a"
+
+
+async def cut_off(*_, **__):
+    raise UnavailableError("cut off")
+
+
+@simulated(converges=False)
+async def test_a_watcher_goes_through_a_replaced_file_though_the_pointer_is_never_turned(world):
+    log = await Log().make(world)
+    await log.rotate()
+    file = await opened(world, log.cap.read_cap())
+    versions = file.file.watch()
+    assert (await file.device.run(anext(versions))).size == 0
+    new = await log.device.run((log.folder / "new").create(b"a"))
+    with mock.patch.object(pointers, "_turn", cut_off):
+        await log.device.run((log.folder / "new").rename(log.folder / "log"))
+    async with asyncio.timeout(10):
+        assert (await file.device.run(anext(versions))).size == 1
+        await log.device.run(new.append(b"b"))
+        assert (await file.device.run(anext(versions))).size == 2
+    await file.device.run(versions.aclose())
+
+
+async def announced(world, *, is_linked=False):
+    """A log that holds "old" and announces a file that holds "newer". With a function that gives the verdict."""
+
+    async def announce(grid):
+        await grid.file(log.cap).append(b"old")
+        if is_linked:
+            await (log.folder / "twin").link(log.folder / "log")
+        await (log.folder / "new").create(b"newer")
+        old, heir = [await (log.folder / name).entry() for name in ("log", "new")]
+        plan = await pointers.plan(
+            SimpleNamespace(session=grid), old, heir, pointers.Terms(True, True, pointers.unused)
+        )
+        await pointers.announce(grid, plan, ticket)
+
+    log, ticket = await Log().make(world), Ticket(WriteCap(bytes(range(32))), b"a number")
+    await log.rotate()
+    await log.device.run(announce(log.device.grid))
+    return log, lambda done: log.device.run(log.device.grid.file(ticket.cap).decide(ticket.number, done=done))
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+@simulated(converges=False)
+async def test_readers_and_watchers_follow_the_verdict_of_a_move_whose_session_then_dies(world, is_linked):
+    log, decide = await announced(world, is_linked=is_linked)
+    file = await opened(world, log.cap.read_cap())
+    versions = file.file.watch()
+    assert ((await file.device.run(anext(versions))).size, await file.read()) == (3, b"old")
+    await decide(True)
+    assert await file.read() == b"newer"
+    async with asyncio.timeout(10):
+        assert (await file.device.run(anext(versions))).size == 5
+    await file.device.run(versions.aclose())
+
+
+@pytest.mark.parametrize(("done", "text"), [(None, b"newer+"), (True, b"newer+"), (False, b"old+")])
+@simulated(converges=False)
+async def test_an_edit_finishes_an_announced_move_unless_that_is_called_off(world, done, text):
+    log, decide = await announced(world)
+    if done is not None:
+        await decide(done)
+    file = await opened(world, log.cap)
+    stat = await file.append(b"+")
+    assert (await file.read(), Header.parse(stat.header).section(Tag.HEIR)) == (text, b"")
+    assert await decide(False) is (Verdict.OFF if done is False else Verdict.DONE)
+
+
+@simulated(seeds=range(2), converges=False)
+async def test_busy_editors_and_an_appender_do_not_starve_each_other(world):
+    async def save(device, draft):
+        folder = device.grid.path(log.folder.root)
+        for _ in range(4):
+            await device.run((folder / draft).create(draft.encode()))
+            await device.run((folder / draft).rename(folder / "log"))
+
+    log, editors = await Log().make(world), [world.device() for _ in range(4)]
+    editors[0].latency_s = 0.15
+    file = await opened(world, log.cap)
+    saving = asyncio.gather(*map(save, editors, "abcd"))
+    while not saving.done():
+        await file.append(b"+")
+        await asyncio.sleep(0.1)
+    await saving
+    (entry,) = await log.device.run(log.folder.entries())
+    assert entry.pointers == (log.cap,)
+    assert await file.read() == await log.device.run(log.device.grid.file(entry.cap).read())
