@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 import tenfold
+from model import closing as model
 from tenfold.client.directory import expiring, trash, unlinking
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.trashed import KEPT_S, How
@@ -120,6 +121,18 @@ class TestEmptiedDirectories:
             await home.run("restore d")
             await home.do("put top:new text", "empty .")
             assert await home.files() == FILES | {"d/new": "text"}
+
+    async def test_one_can_be_removed_far_over_quota(self):
+        home = await Household.make(*TREE, "mkdir d/new")
+        home.world.quotas["ann"] = -(10**7)
+        await home.do("rm d/new", *BOTTOM_UP)
+        home.world.quotas.clear()
+        await home.do("restore d")
+        assert await home.files() == FILES and "d/new" in await home.entries()
+
+    @pytest.mark.parametrize("without", ["", *model.RULES])
+    def test_the_model_needs_each_rule_and_no_more(self, without):
+        assert bool(model.exhaust(without)[1]) == bool(without)
 
 
 class TestPauses:

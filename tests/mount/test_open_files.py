@@ -94,7 +94,7 @@ def test_a_repeated_open_that_overtakes_a_removal_can_be_written_to(grid, root, 
             handle = await files.open(await nodes.look_up(nodes.root, "log", 1), os.O_WRONLY, None)
             with monkeypatch.context() as earlier:  # The removal asked before the file was opened.
                 earlier.setattr(files.opened, "is_open", lambda _: False)
-                await names.remove(nodes.root, "log", 1, final=True)
+                await names.remove(nodes.root, "log", 1)
             await grid.twin.chores.finished()
             await files.change(handle, None, memoryview(b"more"))
             await files.save(handle)
@@ -120,8 +120,10 @@ def test_a_removal_does_not_wait_for_the_end_of_a_long_save(go_during_save):
     assert "log" not in go_during_save("removed", is_long=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting for it would hold up the whole directory")
-@pytest.mark.parametrize("how", ["removed", "replaced"])
+_LONG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting for it would hold up the whole directory")
+
+
+@pytest.mark.parametrize("how", ["removed", pytest.param("replaced", marks=_LONG)])
 def test_nor_does_the_file_come_back_then(go_during_save, how):
     assert go_during_save(how, is_long=True) == {"new" if how == "removed" else "log": b"new"}
 

@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from tenfold.client.directory.asking import is_closed
+from tenfold.client.directory.births import how_if_young, young_row
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NoSuchEntryError, NotEmptyError, preparing
 from tenfold.client.directory.fingerprints import fingerprint_of, stamp_of
@@ -22,7 +23,7 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import closing
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.write.draft import Draft
-from tenfold.errors import ConflictError, DeletedError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.errors import ConflictError, DeletedError, NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.sections import Tag
@@ -55,13 +56,9 @@ async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, fin
                 version = await Removal(holder.session).empty(entry.cap, label, above, recursive=False, final=final)
                 if final:
                     await Removal(holder.session).empty_trash(entry.write_cap, above)
-            try:
-                if await _close(holder, entry, version, began_us, final=final):
-                    return True
-            except RefusedError:
-                if final:
-                    raise
-                return False  # It cannot be marked, as if its owner is far over quota. It goes to the trash as it is.
+            if await _close(holder, entry, version, began_us, final=final):
+                return True
+            await holder.session.chores.finished(entry.cap)
             if await has_other_names(holder.session, entry):
                 raise ConflictError(f"{entry.name!r} was moved or linked by someone else meanwhile")
         raise NotEmptyError(f"{label} is not empty")
@@ -108,8 +105,10 @@ async def _close(holder: Upkeep, entry: Entry, version: str, began_us: int, *, f
             raise ConflictError
         await (table.file.delete(if_version=version) if final else table.edit(_keep_rows, check=mark_emptied))
     except TenfoldError as error:
-        if not isinstance(error, OutcomeUnknownError | NotFoundError):
-            holder.later(entry.name, lambda old: entry if old == closed else old)
+        if isinstance(error, ConflictError | RefusedError):
+            with suppress(TenfoldError):  # Another remover may rely on this mark, and has to be stopped first.
+                await stop_closing(holder.session, entry)
+                holder.later(entry.name, lambda old: entry if old == closed else old)
         if isinstance(error, ConflictError):
             return False
         raise
@@ -142,9 +141,16 @@ async def _take_holds(holder: Upkeep, child: Cap) -> None:
     for hold in list(holder.session.chores.holds.values()):
         if hold.directory == child and hold.row.state is State.HELD:
             with preparing():
-                await holder.edit(partial(Rows.hide, entry=hold.row, state=State.HELD))
+                await holder.edit(partial(_hold_here, hold.row))
                 await below.edit(partial(Rows.set, name=hold.row.name, entry=None))
             below.let_go(hold.row)
+
+
+async def _hold_here(row: Entry, rows: Rows) -> None:
+    if how := how_if_young(row):
+        await rows.renew(young_row(rows.session.peers.host.random.randbytes(4), row, State.HELD, row.sequence, how))
+    else:
+        await rows.hide(row, State.HELD)
 
 
 async def stop_closing(session: Session, directory: Entry) -> None:

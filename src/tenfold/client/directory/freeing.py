@@ -3,13 +3,16 @@
 import asyncio
 from functools import partial
 
+from tenfold.client.directory.births import SavedSince, how_if_young, unless_saved_since
 from tenfold.client.directory.chores import RETRY_S
 from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.fingerprints import take_fingerprint
 from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.register import LastName
-from tenfold.client.directory.removing import Removal
+from tenfold.client.directory.removing import Before, Removal
 from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.trashed import How
 from tenfold.errors import TenfoldError
 
 
@@ -17,12 +20,12 @@ async def free(holder: Holder, row: Entry) -> None:
     try:
         if row.turning:  # A replaced file stays until no pointer leads to it.
             await legacy_renames.turn(holder, row)
-        free = partial(
-            Removal(holder.session).free, row, frozenset([holder.cap]), partial(legacy_renames.rescuer, holder)
-        )
+        free = partial(Removal(holder.session).free, row, frozenset([holder.cap]), partial(_before_deleting, holder))
         other_is_gone = holder.session.chores.moved_out.pop(row.name, None)
         try:
             await free(unless_last=bool(other_is_gone))
+        except SavedSince:
+            return await holder.edit(partial(_trash_instead, row))
         except LastName:
             if other_is_gone and await other_is_gone():
                 return await holder.edit(partial(_trash_instead, row))
@@ -36,13 +39,19 @@ async def free(holder: Holder, row: Entry) -> None:
     holder.later(row.name, lambda _: None)
 
 
+def _before_deleting(holder: Holder, row: Entry) -> Before:
+    return partial(unless_saved_since, row) if how_if_young(row) else legacy_renames.rescuer(holder, row)
+
+
 async def _retry(holder: Holder, row: Entry) -> None:
     if await holder.session.chores.pause(holder.cap, RETRY_S):
         await free(holder, row)
 
 
 async def _trash_instead(seen: Entry, rows: Rows) -> None:
-    """A move gave this name up for another, which someone has removed since."""
+    """A young file has been saved to, or a move gave this name up for another, which someone has removed since."""
     if (row := await rows.row(seen.name)) and row.state is State.DISCARDED:
         await rows.set(row.name, None)
-        await rows.trash(row.but(name=row.name.partition(HIDDEN)[0], digest=b""))
+        entry = row.but(name=row.name.partition(HIDDEN)[0], digest=b"", sequence=0)
+        entry = entry.but(fingerprint=await take_fingerprint(rows.session, entry))
+        await rows.trash(entry, how=how_if_young(row) or How.REMOVED)

@@ -11,6 +11,9 @@ from tenfold.format.caps import ANY_FORMAT, Cap, parse_cap
 
 MAX_NAME_BYTES = 255
 
+TRASH_LABEL = re.compile(r"([0-9a-f]{14})([0-9a-f]{4})([rsec])")
+"""What a name in a trash starts with. See `trashed.py`."""
+
 _ALIAS = re.compile(r"[^\s:/\\'\"]+")
 _CAP = re.compile(r"[\s\ufeff\u200b'\"`<\u2018\u201c]*" + ANY_FORMAT, re.IGNORECASE)
 
@@ -63,7 +66,9 @@ def split_path(path: str, start: Iterable[str] = ()) -> tuple[str, ...]:
                 raise PathError("a path cannot lead above the cap or alias that it starts from")
             names.pop()
         elif name not in ("", "."):
-            names.append(clean_name(name))
+            label = TRASH_LABEL.match(name)  # It does not count towards the length of a name that is looked up.
+            clean_name(name[label.end() :] if label and name != shortened(name) else name)
+            names.append(name)
     return tuple(names)
 
 

@@ -7,11 +7,10 @@ the latest date that anyone gave, be it the remover or the servers, so that no s
 """
 
 import enum
-import re
 from typing import NamedTuple, Self
 
 from tenfold.client.directory.entry import HIDDEN, Entry, State
-from tenfold.client.directory.names import fold
+from tenfold.client.directory.names import TRASH_LABEL, fold
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -24,8 +23,6 @@ EARLIER = "."
 
 PRECAUTION = 0xFFFF
 """The nonce of a copy that nobody has removed, and that is kept only in case. It gives way before the rest."""
-
-_LABEL = re.compile(r"([0-9a-f]{14})([0-9a-f]{4})([rsec])")
 
 
 def trash_cap(directory: WriteCap) -> WriteCap:
@@ -65,12 +62,12 @@ class Label(NamedTuple):
     @classmethod
     def split(cls, text: str) -> tuple[Self, str] | None:
         """The label that the text starts with, and the rest."""
-        match = _LABEL.match(text)
+        match = TRASH_LABEL.match(text)
         return (cls(int(match[1], 16), int(match[2], 16), How(match[3])), text[match.end() :]) if match else None
 
 
 def is_bound_for_trash(row: Entry) -> bool:
-    return row.state is State.HELD and bool(_LABEL.fullmatch(row.name.partition(HIDDEN)[2]))
+    return row.state is State.HELD and bool(TRASH_LABEL.fullmatch(row.name.partition(HIDDEN)[2]))
 
 
 def row_for(entry: Entry, label: Label, directory: WriteCap, own_us: int = 0) -> Entry:

@@ -4,6 +4,7 @@ from collections.abc import Hashable
 from functools import partial
 
 from tenfold.client.directory import pointing
+from tenfold.client.directory.births import young_row
 from tenfold.client.directory.chores import Chore, ended
 from tenfold.client.directory.closing import remove_directory, stop_closing
 from tenfold.client.directory.entry import Entry, Kind, State
@@ -51,14 +52,15 @@ async def remove(
         if entry.state is State.CLOSING and entry.counted and entry.cap != holder.cap and not final:
             await stop_closing(holder.session, entry)
         await rows.set(entry.name, None)
-        if not final and await _is_worth_keeping(holder, entry):
+        hold = entry.kind is Kind.FILE and in_use(entry)
+        if not final and (sequence := await _version_not_worth_keeping(holder, entry)) is None:
             await rows.trash(entry.but(fingerprint=await fingerprint(entry), began_us=began_us), how=how)
+        elif not final and entry.sole_name and entry.kind is Kind.FILE:
+            nonce = holder.session.peers.host.random.randbytes(4)
+            await rows.renew(young_row(nonce, entry, State.HELD if hold else State.DISCARDED, sequence or 0, how))
         else:
-            rest, hold = entry, entry.kind is Kind.FILE and in_use(entry)
-            if not final and rest.sole_name and (last := holder.session.file(rest.write_cap).last_seen):
-                rest = rest.but(replaced_at=(last.sequence,))  # Other devices can go on saving to it.
-            await doubt_name(holder.session, rest)
-            await rows.discard(rest, hold=hold)
+            await doubt_name(holder.session, entry)
+            await rows.discard(entry, hold=hold)
         return entry
 
     holder.cap.write_cap()
@@ -80,7 +82,6 @@ async def remove(
         removed = replaced or await holder.edit(partial(unlink, any_kind=whole), freeing=freeing)
     except _FoundDirectory as found:
         seen = removed = found.entry
-        how = How.EMPTIED if seen.counted else how
         if not await remove_directory(holder, seen, recursive=recursive, final=final, began_us=began_us):
             await holder.edit(partial(unlink, any_kind=True), freeing=freeing)
     release(holder, removed, in_use)
@@ -97,16 +98,18 @@ def release(holder: Upkeep, entry: Entry | None, in_use: InUse) -> None:
         holder.session.chores.release(entry.cap, in_use)
 
 
-async def _is_worth_keeping(holder: Upkeep, entry: Entry) -> bool:
-    """A directory may hold older things, however young it is."""
-    is_young = entry.kind is not Kind.DIRECTORY and holder.session.chores.births.is_recent(
-        entry, holder.session.peers.host.wall_us()
-    )
+async def _version_not_worth_keeping(holder: Upkeep, entry: Entry) -> int | None:
+    """Its number, or 0 if there is no file. None means that the entry is to go to the trash. See `births.py`.
+
+    A directory may hold older things, however young it is.
+    """
+    session = holder.session
+    is_young = entry.kind is not Kind.DIRECTORY and session.chores.births.is_recent(entry, session.peers.host.wall_us())
     if not entry.counted or (entry.state is State.NAMED and not is_young):
-        return not is_young
-    file = holder.session.file(entry.write_cap)
+        return 0 if is_young else None
+    file = session.file(entry.write_cap)
     try:
         stat = await file.stat()
     except UnavailableError as error:
-        return not isinstance(error, NotFoundError)
-    return not (is_young and file.is_all_own(stat))
+        return 0 if isinstance(error, NotFoundError) else None
+    return stat.sequence if is_young and file.is_all_own(stat) else None
