@@ -138,7 +138,7 @@ def test_unsharing_a_tree_ends_every_cap_and_keeps_every_name(grid, root, cli):
         }
 
     before, caps = described(), [cap for _, entry in tree.walk() if entry.counted for cap in entry.caps]
-    cli("unshare", f"{root.cap()}/tree")
+    cli("unshare", "--links", "keep", f"{root.cap()}/tree")
     assert len(caps) == 7 and all(is_gone(grid, cap) for cap in caps)
     assert described() == before and others.read() == b"theirs"
     (tree / "big").remove()

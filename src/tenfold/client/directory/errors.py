@@ -55,6 +55,16 @@ class BeingUnsharedError(ConflictError):
         super().__init__(f"{name!r} is being unshared; if that was interrupted, run 'tenfold unshare' again")
 
 
+class SealedError(ConflictError, OSError):
+    errno = codes.EBUSY
+
+    def __init__(self, name: str) -> None:
+        super().__init__(
+            f"{name!r} cannot be moved or linked into a tree that is being unshared; if that was interrupted, run"
+            " 'tenfold unshare' again"
+        )
+
+
 class NotKeptError(ConflictError):
     def __init__(self, name: str) -> None:
         super().__init__(f"someone else keeps changing {name!r}")

@@ -26,7 +26,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 
-from tenfold.client.directory import nesting, pointing, unlinking
+from tenfold.client.directory import nesting, pointing, sealing, unlinking
 from tenfold.client.directory.chores import Chore, ended
 from tenfold.client.directory.closing import has_nothing_to_restore, stop_closing
 from tenfold.client.directory.entry import Entry, Kind, State
@@ -83,6 +83,8 @@ async def rename(
 ) -> Entry | None:
     """See `Directory.rename`."""
     target.cap.write_cap()
+    if target.cap != source.cap:
+        await sealing.check_open(target.session, target.cap, new_name)
     freeing: list[Chore] = []
 
     async def move() -> Moved:
@@ -134,6 +136,8 @@ async def further_name(destination: Upkeep, name: str, source: Upkeep, source_na
 
 
 async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
+    if destination.cap != source.cap:
+        await sealing.check_open(destination.session, destination.cap, new_name)
     stamp = await _stamp(source, name)
     stamped, token = stamp.entry, stamp.entry.mover
     entry = stamped.without_caps().but(name=new_name, mover=0, token=token, owned=stamped.kind is Kind.FILE)

@@ -62,17 +62,13 @@ class Relinking:
     def note_moved(self, former: Sequence[Cap], new: WriteCap) -> None:
         self.moved |= dict.fromkeys(self._indexes(former), new)
 
-    def follows(self, link: Cap) -> bool:
-        """Whether a link leads to a file that has been moved, by its old cap or already by its new one."""
-        return link.index in self.moved or link in self.moved.values()
-
     async def relink_aliases(self, former: Sequence[Cap]) -> None:
         indexes = self._indexes(former)
         await each([link for link in self._known if link[1].cap and link[1].cap.index in indexes], self._relink)
 
-    async def relink(self, links: Iterable[Link]) -> None:
-        """`links` are in directories that have their fresh keys."""
-        await each([*links, *await self._all_aliases()], self._relink)
+    async def relink(self, links: Iterable[Link]) -> bool:
+        """`links` are in directories that have their fresh keys. Returns False if one is no longer where it was."""
+        return all(await each([*links, *await self._all_aliases()], self._relink))
 
     async def forget(self) -> None:
         """Every link has been met."""
@@ -91,13 +87,15 @@ class Relinking:
     async def _all_aliases(self) -> list[Link]:
         return [(self._aliases, entry) for entry in await self._aliases.entries()] if self._aliases else []
 
-    async def _relink(self, link: Link) -> None:
+    async def _relink(self, link: Link) -> bool:
         holder, entry = link
-        if (old := entry.cap) and (new := self.moved.get(old.index)):
-            new = self.moved.get(new.index, new)  # It may have been put under an old key meanwhile, and moved again.
-            cap = new if isinstance(old, WriteCap) else new.read_cap() if isinstance(old, ReadCap) else new.verify_cap()
+        if not ((old := entry.cap) and (new := self.moved.get(old.index))):
+            return True
+        new = self.moved.get(new.index, new)  # It may have been put under an old key meanwhile, and moved again.
+        cap = new if isinstance(old, WriteCap) else new.read_cap() if isinstance(old, ReadCap) else new.verify_cap()
 
-            def relinked(now: Entry | None) -> Entry | None:
-                return now.but(cap=cap) if now and now.cap == old else now
+        def relinked(now: Entry | None) -> Entry | None:
+            return now.but(cap=cap) if now and now.cap == old else now
 
-            await holder.edit(lambda rows: rows.swap(entry.name, relinked))
+        now = await holder.edit(lambda rows: rows.swap(entry.name, relinked))
+        return bool(now and now.cap == cap)

@@ -15,7 +15,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import pairwise
 
-from tenfold.client.directory import moving
+from tenfold.client.directory import moving, sealing
 from tenfold.client.directory.asking import Presence, is_unmade, presence
 from tenfold.client.directory.closing import reopen
 from tenfold.client.directory.concurrency import each
@@ -233,6 +233,7 @@ class Restoring:
             await call_off(Name(holder, item.entry))
         if item.how is How.EMPTIED:
             await reopen(self._session, item.entry.write_cap)
+        await sealing.lift(self._session, target.cap)
         await holder.rename(item.entry.name, target, name, replace=False)
         self.begun = True
 

@@ -13,19 +13,19 @@ A tree goes from the top down, so that no fresh key is ever put where an old cap
 found inside it is not fresh for that reason, so that copy is finished and then moved again.
 A directory's trash becomes an entry in the trash of its copy, and then moves like any directory inside the tree.
 Its hidden rows are freed at once: their files have old caps, and whoever held them can no longer reach the directory.
-Meanwhile a file may be moved to a directory that is done, so at the end the tree is searched for such files.
+Each directory is visited once. Its copy is sealed until the end, so no file can slip into it: see `sealing.py`.
 """
 
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from tenfold.client.api.conflicts import Conflicts
-from tenfold.client.directory import ancestry
+from tenfold.client.directory import ancestry, sealing
 from tenfold.client.directory.asking import Presence, is_superseded, presence
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
@@ -34,25 +34,36 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
-from tenfold.client.directory.latecomers import SEARCHES, Latecomers
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
+from tenfold.client.directory.outward_links import Choice, Copying, OutwardLinksError, describe, outward_links
+from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import Relinking
 from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.sealing import Seal
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import Label, earlier_row, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import earlier_row, is_bound_for_trash, trash_cap
 from tenfold.client.directory.walking import Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.once import rekeyed
-from tenfold.errors import ConflictError, DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
+from tenfold.errors import (
+    BadInputError,
+    ConflictError,
+    DeletedError,
+    NotFoundError,
+    RefusedError,
+    TenfoldError,
+    UnvouchedError,
+)
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
 
@@ -119,17 +130,15 @@ async def call_off(name: Name) -> None:
 class Unsharing:
     """Of one file or tree."""
 
-    def __init__(self, session: Session, aliases: Directory | None) -> None:
-        self._session = session
+    def __init__(self, session: Session, aliases: Directory | None, choice: Choice | None = None) -> None:
+        """`choice` says what becomes of links that lead out of the tree. Without one, they are refused."""
+        if choice not in (None, *get_args(Choice)):
+            raise BadInputError(f"links must be 'keep' or 'copy', not {choice!r}")
+        self._session, self._choice = session, choice
         self._links = Relinking(session, aliases)
-        self._met: dict[tuple[Cap, str], Name] = {}
-        """The links in the directories that have their fresh keys."""
-        self._shared: set[Cap | None] = set()
-        """What was in the tree at the start, or has been made under an old key since."""
-        self._latecomers = Latecomers(session, {})
-        self._tried: set[Cap | None] = set()
-        self._tries = 0
-        self._is_searching = False
+        self._seal = Seal(session.peers.host.random.randbytes(KEY_BYTES))
+        self._met: dict[WriteCap, list[Name]] = {}
+        """The links in each directory that has its fresh key, and in its trash."""
         self._refusal: TenfoldError | None = None
         """Why a file keeps its caps, though the others need not."""
 
@@ -139,57 +148,73 @@ class Unsharing:
         with preparing():
             walk = await Walk(self._session).through([Place.of(cap)] * cap.directory)
             await self._links.prepare(walk)
-        self._shared = {*walk.places, *(cap for item in walk.items if item.entry.counted for cap in item.entry.caps)}
-        self._latecomers = Latecomers(self._session, walk.versions, len(self._shared))
+            if not self._choice and (links := await outward_links(self._session, cap, walk)):
+                raise OutwardLinksError(links)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
-                left = await self._move_tree(top)
+                async with self._sealed(top[0]) if cap.directory else nullcontext():
+                    left = await self._move_tree(top)
+                    await self._relink()
             except TenfoldError:
                 with suppress(TenfoldError):
-                    await self._links.relink(self._met.values())
+                    await self._links.relink(self._met_links)
                 raise
-            await self._links.relink(self._met.values())
             if self._refusal:
                 raise self._refusal
             if not any(entry.write_cap.directory for entry in left):  # Its links are changed once it has a fresh key.
                 await self._links.forget()
-            self._warn_of_links()
             if left:
                 raise PathError(
                     f"{left[0].name!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
                     " other names that 'ln' gave; remove those, also from the trash, or unshare a directory that has"
                     " them all"
                 )
+            if self._met:
+                await self._see_to_outward_links(self._links.moved[cap.index])
 
-    def _warn_of_links(self) -> None:
-        """A writer of the tree may have moved a file out, and put a link to it in its place."""
-        links = [entry for _, entry in self._met.values() if not Label.split(entry.name)]
-        if names := [one.name for one in links if isinstance(one.cap, WriteCap) and not self._links.follows(one.cap)]:
-            log.warning("these links lead out of the tree, and their caps still work: %s", ", ".join(map(repr, names)))
+    @asynccontextmanager
+    async def _sealed(self, top: Name) -> AsyncIterator[None]:
+        """Makes the seal, and lifts it after the block. Raises if it has not held throughout."""
+        session, seal = self._session, self._seal
+        with preparing():
+            row = await top.holder.edit(lambda rows: rows.hide(Entry.for_cap(top.entry.name, seal.cap), State.HELD))
+        try:
+            await making(lambda sections: session.file(seal.cap).create(b"", None, new_key=False, sections=sections))
+            yield
+            if not await seal.holds(session):
+                raise ConflictError("a restore, another unsharing or a long pause has let files be moved in the tree")
+        finally:
+            error = await asyncio.shield(top.holder.give_up(row))
+        if error:
+            raise error
+
+    @property
+    def _met_links(self) -> list[Name]:
+        return [link for links in self._met.values() for link in links]
+
+    async def _see_to_outward_links(self, top: WriteCap) -> None:
+        """Only now can no old cap add another, or see the key of a copy."""
+        links = await outward_links(self._session, top, await Walk(self._session).through([Place.of(top)]))
+        if self._choice == "copy":
+            copying = Copying(self._session, self._links.moved.values())
+            for link in links:
+                await copying.replace(Directory(self._session, link.holder), link.entry)
+        elif links and self._choice == "keep":
+            log.warning("%s", describe(links))
+        elif links:
+            raise OutwardLinksError(links)
 
     async def _move_tree(self, top: list[Name]) -> list[Entry]:
         """Returns a name of each of the files that also have one outside."""
         if not await self._are_all(top):
             return [top[0].entry]
         left = await self._move_each(await self._move(top, inside=False))
-        self._shared.update(entry.cap for entry in left)
-        with suppress(TenfoldError):  # The search takes those whose other name was only what a dead move had left.
-            await self._session.trash.settle_names(*left)
-        new, clean = self._links.moved.get(top[0].entry.write_cap.index), 0
-        for _ in range(_ATTEMPTS):
-            if self._refusal or not (new and new.directory) or clean == SEARCHES:
-                return left
-            await self._links.relink(self._met.values())  # The search then finds one that was moved before that.
-            tries, self._is_searching = self._tries, True
-            missed = await self._missed(new)
-            while self._latecomers.is_gathering:  # At once, since more arrive while these are moved.
-                missed = await self._missed(new)
-            left = await self._move_each(missed)
-            clean = clean + 1 if self._tries == tries else 0
-        raise ConflictError("someone keeps moving files in the tree")
+        with suppress(TenfoldError):  # The other name may be only what a dead move has left.
+            await self._session.trash.settle_names(*(names[0].entry for names in left))
+        return [names[0].entry for names in await self._move_each([name for names in left for name in names])]
 
-    async def _move_each(self, found: list[Name]) -> list[Entry]:
-        """With all that is under them. Returns those that it had to leave."""
+    async def _move_each(self, found: list[Name]) -> list[list[Name]]:
+        """With all that is under them. Returns the names of each file that it had to leave."""
         waiting: defaultdict[Cap | None, list[Name]] = defaultdict(list)
         while found:
             for name in found:
@@ -198,30 +223,7 @@ class Unsharing:
             ready = [waiting.pop(cap) for cap in caps if await self._are_all(waiting[cap])]
             below = await each(ready, partial(self._move, inside=True), _AT_ONCE)
             found = [name for names in below for name in names]
-        return [names[0].entry for names in waiting.values()]
-
-    async def _missed(self, top: WriteCap) -> list[Name]:
-        """The names under a fresh key that still have caps from before. What was made under one is left in peace."""
-
-        async def names_in(cap: WriteCap) -> list[Name]:
-            with suppress(NotFoundError):
-                return await self._names_in(cap)
-            return []
-
-        def is_missed(entry: Entry) -> bool:
-            return not self._shared.isdisjoint(entry.caps)
-
-        fresh = {*self._links.moved.values()}
-        missed, level, entered = list[Name](), [top], {top}
-        while level:
-            found = [name for names in await each(level, names_in) for name in names]
-            unknown = [entry for _, entry in found if not is_missed(entry)]
-            self._shared |= await self._latecomers.among(unknown, but=fresh)
-            missed += [name for name in found if is_missed(name.entry) and name.entry.cap not in self._tried]
-            caps = dict.fromkeys(name.entry.write_cap for name in found if not is_missed(name.entry))
-            entered.update(level := [cap for cap in caps if cap.directory and cap not in entered])
-        self._latecomers.note_searched()
-        return missed
+        return list(waiting.values())
 
     async def _are_all(self, names: list[Name]) -> bool:
         entry = names[0].entry
@@ -230,32 +232,27 @@ class Unsharing:
     async def _move(self, names: list[Name], *, inside: bool, former: Sequence[Cap] = ()) -> list[Name]:
         """Returns the counted names in it, if any. `former` are the caps that it has just been moved from."""
         entry = names[0].entry
-        self._tried.add(entry.cap)
-        self._tries += 1
         if await self._is_dangling(names[0]):
             return []
         recorded = next((name.entry.next_cap for name in names if name.entry.next_cap), None)
         new = (recorded or names[0].holder.new_entry("", entry.kind).write_cap).write_cap()
         times: tuple[Stat, Stat] | None = None
         hidden: list[Entry] = []
-        may_wait = self._is_searching and len(names) == 1 and not (recorded or former)
+        is_exposed = bool(recorded and inside)
+        seal = self._seal if new.directory and not is_exposed else None
+        if new.directory:  # Another unsharing must not count on a seal that the copy will not have.
+            await sealing.lift(self._session, entry.write_cap, but=self._seal)
         try:
             names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
-            may_wait = False
             for holder, old in names:  # A replaced file may have edits that are kept only as it becomes a pointer.
                 if old.turning:
                     await legacy_renames.turn(holder, old)
             former = [*former, *names[0].entry.caps]
             await self._links.expect(former, new)
             with self._session.trash.sparing(entry.write_cap):
-                times = await (copy := _Copy(self._session, names, new)).take_over()
+                times = await (copy := _Copy(self._session, names, new, seal)).take_over()
             hidden = [row for row in copy.rows if row.hidden]
-            self._shared.update(cap for row in copy.rows if row.counted and not row.hidden for cap in row.caps)
-        except (NoSuchEntryError, DeletedError) as gone:
-            if may_wait and isinstance(gone, NoSuchEntryError):  # It has moved on, and the next search finds it.
-                self._shared.update(entry.caps)
-                self._tried.discard(entry.cap)
-                return []
+        except (NoSuchEntryError, DeletedError):
             if not await is_superseded(self._session, entry.but(next_cap=new)):
                 if await presence(self._session.file(new)) is Presence.DELETED:
                     await _call_off_each(names)
@@ -269,8 +266,6 @@ class Unsharing:
             self._refusal = refusal  # Smaller files may fit.
             return []
         self._links.note_moved(former, new)
-        if new.directory:
-            self._latecomers.note_closed(entry.write_cap, times[0] if times else None)
         freeing: list[Chore] = []
         for holder, old in names:
             await holder.edit(partial(_rewrite, old, times), freeing=freeing)
@@ -282,10 +277,12 @@ class Unsharing:
             await self._give_up(Directory(self._session, new), hidden)
         elif not inside:
             await each(names, self._give_up_replaced)
-        if recorded and inside:
+        if is_exposed:
             names = [Name(holder, old.but(next_cap=new).superseded()) for holder, old in names]
             return await self._move(names, inside=True, former=former)
         await self._links.relink_aliases(former)
+        if seal and await sealing.seal_of(self._session, new) != seal:
+            raise ConflictError(f"someone else is unsharing {entry.name!r} too")
         return await self._names_in(new) if new.directory else []
 
     async def _give_up(self, holder: Directory, rows: list[Entry]) -> None:
@@ -300,17 +297,31 @@ class Unsharing:
         await self._give_up(name.holder, [row for row in rows if not is_bound_for_trash(row)])
 
     async def _names_in(self, cap: WriteCap) -> list[Name]:
+        """The counted ones. It looks where a removed name goes in that order, so it meets each at least once."""
         below, trash = Directory(self._session, cap), Directory(self._session, trash_cap(cap))
+        names = [Name(below, child) for child in await below.entries()]
         hidden = (await Table(self._session, cap).listing()).hidden
         await file_and_drop(self._session, cap, list(filter(is_bound_for_trash, hidden)))
-        replaced = [row for row in hidden if row.replaced_at and row.cap in self._shared]  # Since the fresh key.
-        await self._give_up(below, [row for row in replaced if not is_bound_for_trash(row)])
-        names = [Name(below, child) for child in await below.entries()]
+        await self._give_up(below, [row for row in hidden if row.replaced_at and not is_bound_for_trash(row)])
         with suppress(NotFoundError):
             names += [Name(trash, child) for child in await trash.entries()]
-        links = [name for name in names if name.entry.cap and not name.entry.counted]
-        self._met |= {(link.holder.cap, link.entry.name): link for link in links}
+        if links := [name for name in names if name.entry.cap and not name.entry.counted]:
+            self._met[cap] = links
         return [name for name in names if name.entry.cap and name.entry.counted]
+
+    async def _relink(self) -> None:
+        """A link may have been renamed since it was met, or have gone to the trash."""
+
+        async def meet_again(cap: WriteCap) -> None:
+            del self._met[cap]
+            with suppress(NotFoundError):
+                await self._names_in(cap)
+
+        for _ in range(_ATTEMPTS):
+            if await self._links.relink(self._met_links):
+                return
+            await each(list(self._met), meet_again)
+        raise ConflictError("someone keeps changing the links in the tree")
 
     async def _is_dangling(self, name: Name) -> bool:
         """Whether someone has deleted the file by its cap, and so left no cap that works. A pointer can come back."""
@@ -334,8 +345,8 @@ class _Copy:
     it read the old file, so neither can put back older content.
     """
 
-    def __init__(self, session: Session, names: list[Name], new: WriteCap) -> None:
-        self._session, self._names = session, names
+    def __init__(self, session: Session, names: list[Name], new: WriteCap, seal: Seal | None) -> None:
+        self._session, self._names, self._seal = session, names, seal
         self._entry = names[0].entry
         self._old = session.file(self._entry.write_cap)
         self._new = session.file(WriteCap(new.body))  # As a plain file, even a directory takes bytes.
@@ -380,7 +391,7 @@ class _Copy:
             await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
             keys = self._old.cap.read_cap().read_key, self._cap.read_cap().read_key
             draft.sections[Tag.ONCE] = rekeyed(version.header.section(Tag.ONCE), *keys)
-            draft.sections[Tag.REVIVAL] = version.header.section(Tag.REVIVAL)
+            draft.sections |= {tag: version.header.section(tag) for tag in (Tag.REVIVAL, Tag.SIDE)}
             await conflicts.take_over(self._old.cap, version.header, displaced, draft)
             for cap in self._entry.pointers:
                 with suppress(NotFoundError):
@@ -407,6 +418,7 @@ class _Copy:
             await tree.set(fold(row.name), row.pack(self._cap))
         await tree.flush(draft)
         draft.sections[Tag.ANCESTORS] = ancestry.for_copy(version.header.section(Tag.ANCESTORS), old, self._cap)
+        draft.sections[Tag.SEAL] = self._seal.section_for(self._cap) if self._seal else b""
         draft.modified_us = version.header.modified_us
 
 

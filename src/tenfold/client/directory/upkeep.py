@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
-from tenfold.client.directory import pointing, rules
+from tenfold.client.directory import pointing, rules, sealing
 from tenfold.client.directory.asking import Presence, outcome_of, presence
 from tenfold.client.directory.chores import FREEING_AT_ONCE, RIDE_S, Chore, Hold, Rider
 from tenfold.client.directory.concurrency import each
@@ -123,6 +123,8 @@ class Upkeep:
         """
         cap, chores = entry.write_cap, self._chores
         file = self.session.file(cap)
+        if cap.directory and (seal := await sealing.inherited(self.session, self.cap, cap)):
+            sections = (sections or {}) | seal
         async with chores.making.setdefault(cap, asyncio.Lock()):
             new_key = cap in chores.new_keys
             chores.new_keys.discard(cap)

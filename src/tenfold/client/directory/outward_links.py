@@ -1,0 +1,105 @@
+"""The links that lead out of a tree with a write cap, which an unsharing cannot take back.
+
+Any writer of the tree can move a file out and put such a link in its place, and would then go on reading what is saved
+under that name. Nothing tells this from a link that the member made. So the member chooses: keep the links, or have
+each replaced by a copy of what it leads to. A link with a read cap needs no choice, since nothing is saved through it.
+"""
+
+from collections.abc import Iterable, Sequence
+from itertools import compress
+from typing import Literal
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.walking import Item, Walk
+from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.write.copying import copy_content
+from tenfold.errors import DeletedError, UnavailableError
+from tenfold.format.caps import WriteCap
+
+Choice = Literal["keep", "copy"]
+
+
+class OutwardLinksError(PathError):
+    def __init__(self, links: Sequence[Item]) -> None:
+        super().__init__(f"{describe(links)}; remove them, or add '--links copy' for private copies, or '--links keep'")
+
+
+def describe(links: Sequence[Item]) -> str:
+    paths = ", ".join(repr("/".join([*link.place.names, link.name])) for link in links)
+    return f"these links lead out of the tree, and their caps still work: {paths}"
+
+
+async def outward_links(session: Session, top: WriteCap, walk: Walk) -> list[Item]:
+    """`walk` has been through the tree. Links in its trash are left out."""
+    inside = {top.index, *(cap.index for item in walk.items if item.entry.counted for cap in item.entry.caps)}
+    writable = [item for item in walk.items if isinstance(item.entry.cap, WriteCap) and not item.removed_us]
+    links = [item for item in writable if item.entry.write_cap.index not in inside]
+    return list(compress(links, await each(links, lambda link: _is_alive(session, link.entry))))
+
+
+async def _is_alive(session: Session, link: Entry) -> bool:
+    """A file that is out of reach may come back."""
+    try:
+        await session.file(link.write_cap).stat()
+    except UnavailableError as error:
+        return not isinstance(error, DeletedError)
+    return True
+
+
+class Copying:
+    """Replaces links by copies. What they lead to stays as it is."""
+
+    def __init__(self, session: Session, private: Iterable[WriteCap]) -> None:
+        """What is `private` is in the tree already."""
+        self._session = session
+        self._copies = {cap.index: cap for cap in private}
+        """By the originals' indexes. What is met again gets a link, which also ends a cycle."""
+
+    async def replace(self, holder: Directory, link: Entry) -> None:
+        await self._copy(link, holder, replacing=True)
+
+    async def _copy(self, source: Entry, holder: Directory, *, replacing: bool = False) -> None:
+        """The copy gets the source's name in `holder` once it is whole, and is freed if this is cut off."""
+
+        async def name_it(rows: Rows, entry: Entry) -> None:
+            if replacing:
+                await rows.found(source.name, source)
+            await rows.set(source.name, entry)
+
+        async def receive(rows: Rows) -> None:
+            await rows.receive(arrival)
+            await name_it(rows, copy)
+
+        original = self._session.file(source.write_cap)
+        if known := self._copies.get(original.cap.index):
+            return await holder.edit(lambda rows: name_it(rows, Entry.for_cap(source.name, known, source.mode)))
+        copy = holder.new_entry(original.cap.index.hex(), source.kind, source.mode)
+        self._copies[original.cap.index] = copy.write_cap
+        async with holder.expecting(copy) as arrival:
+            await arrival.file.create(b"", None, new_key=True)
+            if original.cap.directory:
+                await self._copy_entries(source.write_cap, Directory(self._session, copy.write_cap))
+            else:
+                copy = await self._copy_file(source, copy)
+            await holder.edit(receive)
+
+    async def _copy_file(self, source: Entry, copy: Entry) -> Entry:
+        async def copy_version(version: Snapshot) -> Entry:
+            with original.pinned(version):
+                saved = await self._session.file(copy.write_cap).commit(lambda draft: copy_content(version, draft))
+            return copy.timed(source.modified_ns(version.stat), saved)
+
+        original = self._session.file(source.write_cap)
+        return await original.look(copy_version)
+
+    async def _copy_entries(self, source: WriteCap, copy: Directory) -> None:
+        for entry in await Directory(self._session, source).entries():
+            if not isinstance(entry.cap, WriteCap):
+                await copy.add(entry)
+            elif await _is_alive(self._session, entry):
+                await self._copy(entry, copy)
