@@ -13,8 +13,6 @@ from tests.audit.timed import AIMED
 
 PLANS = ("any", "lies", "three")
 SCRIPTS = ("copied_devices", "refused_is_true", "unshare_amid_writes", *AIMED, "power_cuts", "deleter_dies")
-SINCE_0_3_0 = ("removed_text_is_freed",)
-"""These need every server to be of a later release."""
 
 
 def main():
@@ -32,7 +30,7 @@ def main():
         return not result.returncode
 
     parts = {plan: ["tests.audit", "run", "--seconds", "90", "--devices", "7", "--faults", plan] for plan in PLANS}
-    parts |= {name: ["tests.audit.timed", name] for name in SCRIPTS if not (options.older and name in SINCE_0_3_0)}
+    parts |= {name: ["tests.audit.timed", name] for name in SCRIPTS}
     with ThreadPoolExecutor(options.jobs) as threads:
         failed = [name for name, held in zip(parts, threads.map(holds, parts.values()), strict=True) if not held]
     print(f"{len(parts) - len(failed)} of {len(parts)} held", *failed, sep="\nFAILED ")

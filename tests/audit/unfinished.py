@@ -2,12 +2,11 @@
 
 import contextlib
 import shutil
-import sys
 import time
 from collections import Counter
 
 from tests.audit import network
-from tests.audit.outside import OLDER_PYTHON, each, output, python_for, wait_until
+from tests.audit.outside import each, python_for, wait_until
 from tests.audit.programs import Program
 from tests.audit.scripting import script
 
@@ -27,7 +26,6 @@ async def append(cap, file):
 wait()
 await asyncio.gather(*map(append, caps[1:], files))
 """
-IS_MIXED = sys.executable != OLDER_PYTHON
 
 
 @contextlib.contextmanager
@@ -80,8 +78,7 @@ def _sleep_and_die(grid, watch, random, cases):
         final = grid.do("get", cap)
         watch.lines.append(f"{reached} reached, claim first {claims_first}: {set(shown)}, then {final}")
         assert final in (b"head\nslept\n", b"head\ndead\nslept\n")
-        # Servers of release 0.3.0 do not record what came in time.
-        assert IS_MIXED or (shown == sorted(shown) and final.startswith(shown[-1])), "a read showed what was dropped"
+        assert shown == sorted(shown) and final.startswith(shown[-1]), "a read showed what was dropped"
 
 
 @script(10, cuts=True)
@@ -132,23 +129,15 @@ def conflicts_of(grid, cap):
 
 
 def _twins(grid, watch, random, cases, liars=()):
-    def read(cap):
-        """Servers of release 0.4.0 fence nothing, so a newer device may have to wait for the next save."""
-        result = grid.run("get", cap)
-        if IS_MIXED and cap not in confirmed and result.returncode == 3 and b"a save is unfinished" in result.stderr:
-            watch.lines.append("undecided until the next save")
-            return None
-        return output(result)
-
     def check(cap):
-        shown = read(cap)
+        shown = grid.do("get", cap)
         grid.do("append", cap, "-", data=b"next\n")
         final, kept = grid.do("get", cap), conflicts_of(grid, cap)
         assert final in [b"base\n" + line + b"next\n" for line in (b"", b"one\n", b"two\n")], final
         if (line := confirmed.get(cap)) and line not in final:
             assert liars and b"base\n" + line in kept, f"{line} was confirmed, and is lost: {final}, {kept}"
             return "displaced"
-        assert liars or shown is None or final == shown + b"next\n", (shown, final)
+        assert liars or final == shown + b"next\n", (shown, final)
         return f"{'confirmed' if line else 'unconfirmed'}{' with a conflict' * len(kept)}"
 
     grid.corrupt(grid.others(liars), ["deaf"])
@@ -164,10 +153,10 @@ def _twins(grid, watch, random, cases, liars=()):
             each(grid.wipe, order[:2])
             grid.start(*order[:2])
         watch.start()
-        for cap in () if liars or IS_MIXED else caps:
+        for cap in () if liars else caps:
             watch.within(40, f"ten shares after {count}, {then}", lambda cap=cap: grid.check(cap)["shares"] == 10)
         grid.wait_until_ready()
-        stopped = [] if liars or IS_MIXED else [random.choice(order)]
+        stopped = [] if liars else [random.choice(order)]
         grid.kill(*stopped)
         watch.lines.append(f"{count} first, {overlap} both, {then}: {dict(Counter(each(check, caps)))}")
         grid.start(*stopped)

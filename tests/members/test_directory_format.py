@@ -128,8 +128,10 @@ async def test_an_earlier_release_cannot_empty_or_delete_a_directory_that_has_on
     home = await Household.make("mkdir d", "put d/f text", "rm d/f")
     directory = await home.cap("d")
     for cap in directory, trash_cap(directory):
-        with as_an_earlier_release(), pytest.raises(TenfoldError, match="newer release"):
-            await home.session().path(cap).remove(recursive=True)
+        path = home.session().path(cap)
+        for call in path.entries(), path.remove(recursive=True):
+            with as_an_earlier_release(), pytest.raises(TenfoldError, match="newer release"):
+                await call
     await home.do("restore d/f")
     assert await home.files() == {"d/f": "text"}
 
