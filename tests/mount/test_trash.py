@@ -5,6 +5,7 @@ import os
 import shutil
 import sqlite3
 import subprocess
+import sys
 from contextlib import closing
 
 import duckdb
@@ -125,13 +126,28 @@ def expire(root, monkeypatch):
     assert root.trash() == []
 
 
-def test_a_pause_in_one_removal_does_not_part_the_tree(root, here, monkeypatch, caplog):
-    """Every gap between two removals counts as a pause here."""
+_IN_BATCHES = """
+import os
+def remove(path):
+    while os.path.isdir(path) and (names := os.listdir(path)):
+        remove(f"{path}/{names[0]}")
+    (os.rmdir if os.path.isdir(path) else os.unlink)(path)
+remove("tree")
+"""
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["rm -r tree", "find tree -delete", f"{sys.executable} -c '{_IN_BATCHES}'"],
+    ids=["rm", "find", "batches"],
+)
+@pytest.mark.parametrize("pause_us", [0, restoring.PAUSE_US], ids=["every gap is a pause", "none is"])
+def test_a_restore_undoes_just_the_command_that_removed_the_tree(root, here, monkeypatch, caplog, command, pause_us):
     make_tree(root)
     (root / "tree/draft").create(b"unwanted")
     cap = (root / "tree/sub").cap()
-    sh("rm tree/draft; rm -r tree", here.path)
-    monkeypatch.setattr(restoring, "PAUSE_US", 0)
+    sh(f"rm tree/draft; {command}", here.path)
+    monkeypatch.setattr(restoring, "PAUSE_US", pause_us)
     (root / "tree").restore()
     assert sh("find tree -type f | sort", here.path).split() == ["tree/a", "tree/sub/b"]
     assert (root / "tree/sub").cap() == cap and "'tree/draft' had been removed earlier" in caplog.text

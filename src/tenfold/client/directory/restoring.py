@@ -3,10 +3,9 @@
 A directory comes back itself, with its caps. If it was emptied name by name, it is first filled again where it lies,
 and so appears whole. If another directory has its name by now, its names are moved into that one.
 
-A mount sees only single removals, and nothing in them says where the removal of a tree began. Bringing back all that
-was ever removed from it would revive old lock files and journals, which can spoil what lies beside them. So the
-remover notes when it began, if it knows, and earlier removals are included as far back as the first pause.
-Every name that this leaves in the trash is reported.
+Bringing back all that was ever removed from such a tree would revive old lock files and journals, which can spoil what
+lies beside them. So a mount or a synced folder notes when it began to remove the tree. Separate commands cannot, and
+their removals are taken as far back as the first pause. Either way, every name that stays in the trash is reported.
 """
 
 import logging
@@ -137,12 +136,12 @@ class Restoring:
         if not (item.inside and (top := self._taken_apart(item))):
             return
         under = (await Walk(self._session).through([item.inside])).items
-        if not self._everything:
-            noted_us = top.entry.began_us or (item.entry.mtime_ns // 1000 if item.how is How.CLOSED else 0)
-            began_us = noted_us or item.removed_us
-            times = sorted({began_us, *(min(began_us, one.removed_us) for one in under)}, reverse=True)
+        noted_us = top.entry.began_us or (item.entry.mtime_ns // 1000 if item.how is How.CLOSED else 0)
+        self._since_us = 0 if self._everything else noted_us
+        if not (self._everything or noted_us):
+            times = sorted({item.removed_us, *(min(item.removed_us, one.removed_us) for one in under)}, reverse=True)
             self._since_us = next((late for late, early in pairwise(times) if late - early > PAUSE_US), times[-1])
-            if self._since_us < began_us:
+            if self._since_us < item.removed_us:
                 with preparing():
                     await Table(self._session, top.holder).edit(lambda rows: rows.swap(top.entry.name, noted))
         self._report_left(item.inside, under)
