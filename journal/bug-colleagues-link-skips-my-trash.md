@@ -1,4 +1,4 @@
-# A colleague's private `ln` makes a removal skip the trash (open)
+# A colleague's private `ln` makes a removal skip the trash
 
 Found as a lead by an independent tester of the clients. Bob linked Ann's file from their shared directory into his own. After Ann's `rm`, `trash restore` found nothing, and only Bob could reach the file.
 
@@ -10,3 +10,5 @@ Found as a lead by an independent tester of the clients. Bob linked Ann's file f
 Ann's `unshare` was then refused however often she repeated it, and her final removal freed nothing.
 
 **Test.** `tests/members/test_skipping_the_trash.py`: `test_a_name_goes_to_the_trash_though_a_colleague_has_linked_its_file`, an expected failure.
+
+**Later.** Release 0.6.0 [removes the cause](trash-decides-late.md), and with it the expected failures above.

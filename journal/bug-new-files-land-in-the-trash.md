@@ -14,3 +14,5 @@ Found as a lead by an independent tester of the clients. After `tenfold rm -r ho
  A tree that was first moved to another directory and removed there is not noticed, nor is the mount's own top, which has an expected failure. Saves to files that exist still reach them in the trash.
 
 **Test.** `tests/mount/test_trash.py`, `test_nothing_is_added_to_a_working_directory_while_it_is_in_the_trash`, which fails without the fix.
+
+**Later.** Release 0.6.0 [removes the cause](trash-decides-late.md), and with it the expected failures above.

@@ -17,3 +17,5 @@ A program that holds such a lock and removes its live log before its database lo
 **Limits.** A mount of 0.4.0 still puts spent logs into the trash, and so does a database that does not sync.
 
 **Tests.** `tests/mount/test_trash.py`: `test_a_log_that_its_database_has_done_with_is_not_restored_beside_it`, which fails without the fix, and `test_one_that_anyone_else_removes_goes_to_the_trash`.
+
+**Later.** Release 0.6.0 [removes the cause](trash-decides-late.md), and with it the expected failures above.

@@ -1,4 +1,4 @@
-# A restored tree lacks its hard links (open)
+# A restored tree lacks its hard links
 
 Found by an independent tester of the clients. On a mount, after `git clone repo work; rm -r repo work`, `trash restore repo` exited with 0, and the repository had no objects. They come back with `work`.
 
@@ -11,3 +11,5 @@ Found by an independent tester of the clients. On a mount, after `git clone repo
 `docs/members.md` said that anything removed "in any way" is kept. It now lists the exceptions.
 
 **Test.** `tests/members/test_known_limits.py`, `test_a_tree_that_was_removed_name_by_name_comes_back_with_its_hard_links`, expected to fail.
+
+**Later.** Release 0.6.0 [removes the cause](trash-decides-late.md), and with it the expected failures above.

@@ -13,3 +13,5 @@ sees a new name may make one: the first fix sent journals to the trash for that,
 **Cost:** One round trip more for removing a young file, such as SQLite's journal.
 
 **Test:** `tests/members/test_skipping_the_trash.py`, the two tests of young files. One runs on real servers.
+
+**Later.** Release 0.6.0 makes no conflict copy. The deletion holds only for the version that the remover saw, and a later one goes to the trash, with its cap.
