@@ -115,7 +115,7 @@ async def test_a_file_that_gets_another_name_while_it_is_replaced_keeps_its_cont
         if names.get("c/x") == b"b":
             assert await shown(tree, tree.files[1]) == b"b"
         await tree.assert_all_can_be_freed()
-    assert linked >= {b"b", None}
+    assert linked == {b"b", b"a/x"}
 
 
 async def test_a_name_costs_one_pointer_however_often_it_is_saved():

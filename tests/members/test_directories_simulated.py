@@ -91,7 +91,7 @@ async def test_round_trips(world):
         "create with a time": 6,
         "rename": 2,
         "remove for good": 4,
-        "move": 18,
+        "move": 14,
         "remove": 6,
     }
 

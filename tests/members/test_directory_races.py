@@ -244,11 +244,11 @@ async def test_links_survive_the_removal_of_their_other_names():
     await tree.assert_all_can_be_freed()
 
 
-async def test_a_directory_is_not_moved_under_one_that_is_linked_into_it():
-    """The two would keep each other for ever."""
+async def test_a_directory_may_be_moved_under_one_that_is_linked_into_it():
+    """A link keeps nothing alive, so that is no ring."""
     tree = await Tree.make(0)
     await tree.run("ln c a/c")
-    assert "into itself" in str((await tree.run("mv a c/d/a"))[0])
+    assert (await tree.run("mv a c/d/a"))[0] is None
     await tree.assert_all_can_be_freed()
 
 

@@ -54,7 +54,6 @@ class TestHardLinks:
         home = await Household.make(*TREE, "ln d/f d/twin", "rm d/twin", "unshare d", "restore d/twin", "final d/f")
         assert (await home.files())["d/twin"] == "one"
 
-    @pytest.mark.xfail(strict=True, reason="a move deletes the register of a last name")
     async def test_it_comes_back_after_its_other_name_has_moved(self):
         home = await Household.make(*TREE, "ln d/f twin", "rm twin", "mv d/f f", "restore twin", "final f")
         assert (await home.files())["twin"] == "one"

@@ -7,12 +7,13 @@ from contextlib import suppress
 
 import pytest
 
-from tenfold.client.directory import moving
-from tenfold.client.directory.rings import open_rings
+from tenfold.client.directory.legacy.rings import open_rings
+from tenfold.client.directory.register import Register
 from tenfold.client.directory.table import Table
 from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tests.members.memory import MemoryGrid, World
 from tests.members.moves import contents, pick, plant, survey
+from tests.members.old_moves import add_second_name
 
 ALL = {name.encode() for name in "abcdef"}
 
@@ -93,7 +94,9 @@ async def test_a_directory_is_not_moved_into_itself_through_a_link_or_an_alias(c
     before = await forest.look(survey)
     assert "into itself" in str(await forest.run(command))
     after = await forest.look(survey)
-    assert after.keys() == before.keys() and not any(entry.mover for entry in after.values())
+    assert after.keys() == before.keys()
+    for cap in [forest.top, *forest.caps.values()]:
+        assert not any(row.move for row in (await Table(MemoryGrid(forest.world), cap).stored()).entries)
     await forest.assert_all_can_be_freed()
 
 
@@ -216,7 +219,7 @@ async def test_renaming_back_during_an_unfinished_move_takes_effect(name, by_way
     assert confirmed > 50
 
 
-@pytest.mark.parametrize(("move", "kept"), [("mv a/d b/d", b"df"), ("mv d:f b/f", b"f"), ("ln a/d b/d", b"df")])
+@pytest.mark.parametrize(("move", "kept"), [("mv a/d b/d", b"df"), ("mv d:f b/f", b"f"), ("ln a/a.txt b/a.txt", b"a")])
 @pytest.mark.parametrize("final", [False, True])
 async def test_what_is_moved_out_of_a_tree_while_that_is_removed_is_whole_or_gone(move, kept, final):
     outcomes = set()
@@ -235,8 +238,7 @@ async def test_what_is_moved_out_of_a_tree_while_that_is_removed_is_whole_or_gon
 
 
 @pytest.mark.parametrize("cut", [0, 0.5])
-@pytest.mark.parametrize("verb", ["mv", "ln"])
-async def test_an_empty_directory_that_is_removed_during_its_move_leaves_no_dead_name(verb, cut):
+async def test_an_empty_directory_that_is_removed_during_its_move_leaves_no_dead_name(cut):
     outcomes = set()
     for seed in range(200):
         forest = await Forest.make(seed)
@@ -247,7 +249,7 @@ async def test_an_empty_directory_that_is_removed_during_its_move_leaves_no_dead
                 await asyncio.sleep(0)
             await (grid.path(forest.top) / "x").remove()
 
-        error, _ = await forest.race([f"{verb} x b/x", remove], cut)
+        error, _ = await forest.race(["mv x b/x", remove], cut)
         there = ("b", "x") in await forest.look(survey)
         assert isinstance(error, OutcomeUnknownError) or there == (error is None)
         outcomes.add(there)
@@ -255,32 +257,27 @@ async def test_an_empty_directory_that_is_removed_during_its_move_leaves_no_dead
     assert outcomes == {False, True}
 
 
-async def ring(monkeypatch, seed, outer):
+async def ring(seed, outer):
     """`a` and `b` are in each other, as 0.3.0 could leave them. Those in `outer` also have their old names."""
 
-    async def allow(*_):
-        pass
-
     async def knot(grid):
-        top, a, b = (grid.directory(cap) for cap in (forest.top, forest.caps["a"], forest.caps["b"]))
-        await moving.link(top, "a", b, "a")
-        await moving.link(top, "b", a, "b")
+        top = grid.directory(forest.top)
+        await add_second_name(grid, forest.top, "a", forest.caps["b"], "a")
+        await add_second_name(grid, forest.top, "b", forest.caps["a"], "b")
         for name in {"a", "b"} - {*outer}:
             entry = await top.get(name)
             await top.edit(lambda rows, name=name: rows.set(name, None))
-            await moving.Register(grid, entry).remove()
+            await Register(grid, entry).remove()
 
     forest = await Forest.make(seed)
-    with monkeypatch.context() as patch:
-        patch.setattr(moving, "_rule_out_a_ring", allow)
-        assert await forest.run(knot) is None
+    assert await forest.run(knot) is None
     return forest
 
 
 @pytest.mark.parametrize("outer", ["a", "ab", "ba"])
-async def test_an_old_ring_is_freed_with_its_last_outer_name_and_not_before(monkeypatch, outer):
+async def test_an_old_ring_is_freed_with_its_last_outer_name_and_not_before(outer):
     for steps in itertools.count(step=3):
-        forest = await ring(monkeypatch, steps, outer)
+        forest = await ring(steps, outer)
         for name in outer:
             for one in "abdef":
                 assert await (MemoryGrid(forest.world).path(forest.caps[one]) / f"{one}.txt").info()
@@ -297,9 +294,9 @@ async def test_an_old_ring_is_freed_with_its_last_outer_name_and_not_before(monk
 
 
 @pytest.mark.parametrize("outer", ["", "a", "ab"])
-async def test_tidying_opens_an_old_ring_and_gives_one_that_dropped_out_a_name(monkeypatch, outer):
+async def test_tidying_opens_an_old_ring_and_gives_one_that_dropped_out_a_name(outer):
     for seed in range(10):
-        forest = await ring(monkeypatch, seed, outer)
+        forest = await ring(seed, outer)
         assert [one.name for one in await forest.tidy("a", "b")] == ([] if outer else ["a"])
         assert {*(await forest.look()).values()} == ALL
         assert await forest.tidy("a", "b") == []

@@ -8,6 +8,7 @@ import pytest
 
 from tenfold.client.directory import moving
 from tenfold.errors import NotFoundError
+from tests.members.old_moves import add_second_name
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 
 
@@ -69,11 +70,11 @@ def test_tidy_opens_a_ring(cli, grid, root, monkeypatch):
         pass
 
     a, b = (grid.path((root / name).mkdir()) for name in "ab")
+    top, inner = root.cap(), a.cap()
     with monkeypatch.context() as patch:
         patch.setattr(moving, "_rule_out_a_ring", allow)
         (root / "a").rename(b / "a")
-        holder, source = grid.twin.directory(a.cap()), grid.twin.directory(root.cap())
-        grid.thread.run(lambda: moving.link(source, "b", holder, "b"))
+    grid.thread.run(lambda: add_second_name(grid.twin, top, "b", inner, "b"))
     assert (root / "b/a/b").find()
     cli("tidy", root.cap())
     assert [path.twin.names for path, _ in root.walk()] == [(), ("b",), ("b", "a")]

@@ -11,6 +11,7 @@ from tenfold.client.directory.trashed import KEPT_S
 from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.protocol.wire.status_messages import Usage
 from tests.members.household import Household, at_each_step, cut_off
+from tests.members.old_moves import add_second_name
 
 TREE = ["mkdir d/sub", "put d/f one", "put d/sub/g two"]
 FILES = {"d/f": "one", "d/sub/g": "two"}
@@ -43,7 +44,9 @@ async def test_a_file_that_never_left_its_directory_is_left_alone():
 
 
 async def test_nothing_is_taken_out_of_a_directory_that_has_another_name():
-    home = await Household.make(*TREE, "ln d e", "rm d/f", "rm-r d", "mkdir d")
+    home = await Household.make(*TREE)
+    await add_second_name(home.session(), home.top, "d", home.top, "e")
+    await home.do("rm d/f", "rm-r d", "mkdir d")
     assert isinstance(await home.run("restore d"), FileExistsError)
     await home.do("final d", "restore d/f", "final d")
     assert await home.files() == {"e/f": "one", "e/sub/g": "two"}

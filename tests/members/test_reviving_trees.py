@@ -167,7 +167,6 @@ async def test_a_refused_move_leaves_nothing_that_could_pass_for_a_lost_name(ref
     assert (await home.entries())["f"].token == before["f"].token
 
 
-@pytest.mark.xfail(strict=True, reason="a register that was never made looks like one that was on the lost disks")
 async def test_nor_does_one_that_died():
     async for home in cut_off(["mkdir d", "put f text"], "mv f d/f"):
         if "d/f" not in await home.entries():

@@ -5,7 +5,6 @@ from contextlib import suppress
 
 import pytest
 
-from tenfold.client.directory.table import Table
 from tenfold.errors import ConflictError, OutcomeUnknownError, UnavailableError
 from tests.members.household import Household, at_each_step, cut_off
 
@@ -13,21 +12,19 @@ NOTE = ["mkdir a", "mkdir b", "put a/note draft", "save a/note text"]
 
 
 @pytest.mark.parametrize("removal", [["final {}"], ["rm-r {}", "empty ."]], ids=len)
-@pytest.mark.parametrize(("removed", "kept"), ["ab", "ba"])
-async def test_a_move_that_wakes_does_not_delete_the_name_that_was_kept(removed, kept, removal):
-    async def remove_one(home):
-        if {"a/d", "b/d"} <= {*await home.entries()}:
-            await home.do(*(command.format(f"{removed}/d") for command in removal), f"put {kept}/d/f more")
-            return True
+@pytest.mark.parametrize("removed", ["a/d", "b/d"])
+async def test_a_move_that_wakes_neither_undoes_a_removal_nor_deletes_what_was_not_removed(removed, removal):
+    async def remove(home):
+        (name,) = {"a/d", "b/d"} & {*await home.entries()}
+        await home.do(f"put {name}/f more", *(command.format(name) for command in removal if name == removed))
+        return name
 
-    named = in_trash = 0
-    async for home, _, chose in at_each_step(["mkdir a/d", "mkdir b", "put a/d/f text"], "mv a/d b/d", remove_one):
-        if chose and not await home.files():  # It had already looked at the other name.
-            await home.do(f"restore {kept}/d")
-            in_trash += 1
-        named += bool(chose)
-        assert not chose or await home.files() == {f"{kept}/d/f": "more"}
-    assert named > in_trash
+    names = set()
+    async for home, error, name in at_each_step(["mkdir a/d", "mkdir b", "put a/d/f text"], "mv a/d b/d", remove):
+        names.add(name)
+        assert await home.files() == ({} if name == removed else {"b/d/f": "more"})
+        assert isinstance(error, FileNotFoundError) if name == removed == "a/d" else error is None
+    assert len(names) == 2
 
 
 async def test_crossing_moves_leave_a_file_and_no_dead_name():
@@ -48,17 +45,6 @@ async def test_a_move_that_dies_after_its_source_was_replaced_leaves_no_name_tha
         assert (await home.files()).get("b/x", "old") == "old" or "a/x" not in await home.files()
 
 
-async def test_the_two_names_of_a_move_that_died_are_independent():
-    both = 0
-    async for home in cut_off(NOTE, "mv a/note b/note"):
-        if len(await home.files()) == 2:
-            both += 1
-            await home.do("save a/note private")
-            assert await home.files() == {"a/note": "private", "b/note": "text"}
-            assert {await home.shown(cap) for cap in (await home.entries())["b/note"].caps} == {"text"}
-    assert both
-
-
 async def test_a_cap_outlives_a_move_that_died_and_the_old_name_and_ends_with_the_file():
     for steps in itertools.count():
         home = await Household.make(*NOTE[:2], "put a/x x", "rm a/x", "empty .", seed=steps)
@@ -66,8 +52,6 @@ async def test_a_cap_outlives_a_move_that_died_and_the_old_name_and_ends_with_th
         await home.do(*NOTE[2:])
         cap = await home.cap("a/note")
         await home.run("mv a/note b/note", grid := home.session(steps=steps))
-        if len(await home.files()) == 2:
-            await home.do("rm a/note", "empty .")
         home.world.now_s += 60
         (name,) = await home.files()
         await home.do(f"save {name} later")
@@ -77,13 +61,6 @@ async def test_a_cap_outlives_a_move_that_died_and_the_old_name_and_ends_with_th
         if grid.steps >= 0:
             break
     assert await home.shown(cap) is None
-
-
-async def test_a_move_that_died_leaves_no_hidden_row_with_which_an_older_release_would_delete_the_cap():
-    async for home in cut_off(NOTE, "mv a/note b/note"):
-        grid = home.session()
-        for entry in (await Table(grid, home.top).listing()).entries:
-            assert not any(row.pointers for row in (await Table(grid, entry.cap).listing()).hidden)
 
 
 async def test_a_move_keeps_the_cap_of_a_name_that_was_saved_by_renaming():

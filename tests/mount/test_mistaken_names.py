@@ -2,15 +2,13 @@
 
 import os
 import sqlite3
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 import pytest
 
 from tenfold.client.directory import moving
-from tenfold.client.directory.register import Register
-from tenfold.errors import BygoneError, TenfoldError, UnavailableError
-from tenfold.frontends.mount.namesakes import Namesakes
-from tests.members.household import Household
+from tenfold.errors import TenfoldError, UnavailableError
+from tests.members.old_moves import add_second_name
 from tests.mount.mounting import at_once, needs_fuse, sh
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 
@@ -92,75 +90,38 @@ async def cut_off(*arguments):
     raise UnavailableError("cut off")
 
 
-@needs_fuse
-def test_a_directory_whose_move_did_not_get_to_its_new_name_is_still_a_directory(here, grid, root, photos, monkeypatch):
-    monkeypatch.setattr(moving, "_receive", cut_off)
-    monkeypatch.setattr(Register, "remove", cut_off)
-    with pytest.raises(TenfoldError):
-        photos.rename(root / "archive/photos")
-    assert len(grid.thread.run(Register(grid.twin, photos.entry()).tokens)) == 2
-    assert sh("find live -type f", here.path) == "live/photos/picture"
+def move_and_die(source, target, monkeypatch, *, decided):
+    async def nothing(_):
+        pass
+
+    with monkeypatch.context() as patch, nullcontext() if decided else pytest.raises(TenfoldError):
+        patch.setattr(moving.Change, "_rewrite", nothing)
+        if not decided:
+            patch.setattr(moving.Change, "_commit", cut_off)
+        source.rename(target)
 
 
 @needs_fuse
-def test_removing_one_of_the_two_names_that_a_move_has_left_spares_the_files(here, root, photos, monkeypatch):
-    monkeypatch.setattr(moving, "_drop", cut_off)
-    with pytest.raises(TenfoldError):
-        photos.rename(root / "archive/photos")
-    assert sh("ls archive; rm -r live/photos; ls live", here.path) == "photos"
-    assert (root / "archive/photos/picture").open().read() == b"x"
+@pytest.mark.parametrize("decided", [False, True])
+def test_a_directory_whose_move_died_is_a_directory_under_one_name(here, root, photos, monkeypatch, decided):
+    move_and_die(photos, root / "archive/photos", monkeypatch, decided=decided)
+    kept, other = ("archive", "live") if decided else ("live", "archive")
+    assert sh("find * -mindepth 1", here.path).split() == [f"{kept}/photos", f"{kept}/photos/picture"]
+    assert sh(f"rm -r {other}; cd {kept}/photos; echo y >new; cat picture new", here.path) == "xy"
 
 
 @needs_fuse
-@pytest.mark.parametrize(("removed", "kept"), [("live", "archive"), ("archive", "live")])
-def test_removing_either_name_spares_the_files_before_the_mount_has_seen_the_other(
-    here, root, photos, monkeypatch, removed, kept
-):
-    monkeypatch.setattr(moving, "_drop", cut_off)
-    with pytest.raises(TenfoldError):
-        photos.rename(root / "archive/photos")
-    sh(f"rm -r {removed}/photos", here.path)
-    assert (root / kept / "photos/picture").open().read() == b"x"
-
-
-@needs_fuse
-def test_a_second_name_that_a_move_has_left_is_found_again_after_it_is_renamed(here, root, photos, monkeypatch):
-    with monkeypatch.context() as patch, pytest.raises(TenfoldError):
-        patch.setattr(moving, "_drop", cut_off)
-        photos.rename(root / "archive/photos")
-    assert (here / "live/photos").is_symlink()
-    (root / "archive/photos").rename(root / "archive/pictures")
-    sh("rm -r live", here.path)
-    assert (root / "archive/pictures/picture").open().read() == b"x"
-
-
-@needs_fuse
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="nothing records where a killed move's other name is")
 def test_removing_the_old_name_spares_the_files_if_the_new_one_is_out_of_reach(here, grid, photos, monkeypatch):
     elsewhere = grid.path(grid.create(directory=True).cap) / "photos"
-    monkeypatch.setattr(moving, "_drop", cut_off)
-    with pytest.raises(TenfoldError):
-        photos.rename(elsewhere)
-    sh("rm -r live/photos", here.path)
+    move_and_die(photos, elsewhere, monkeypatch, decided=True)
+    assert "No such file" in sh("rm -r live/photos", here.path, code=1)
+    sh("rm -r live", here.path)
     assert (elsewhere / "picture").open().read() == b"x"
 
 
-@pytest.mark.parametrize("failure", [UnavailableError, BygoneError])
-async def test_a_search_that_too_few_servers_answer_does_not_pass_for_one_that_found_no_name(monkeypatch, failure):
-    async def fail(_):
-        raise failure
-
-    home = await Household.make("mkdir live/photos", "mkdir archive", "alias top .")
-    monkeypatch.setattr(moving, "_drop", cut_off)
-    await home.run("mv live/photos archive/photos")
-    grid, live, entry = home.session(), await home.cap("live"), (await home.entries())["live/photos"]
-    namesakes = Namesakes(grid)
-    with monkeypatch.context() as patch:
-        patch.setattr(grid.file(await home.cap("archive")), "look", fail)
-        if failure is BygoneError:  # That may never end, and must not make the directory above unavailable.
-            assert not await namesakes.has_any(live, entry)
-            return
-        with pytest.raises(UnavailableError):
-            await namesakes.has_any(live, entry)
-    assert await namesakes.has_any(live, entry)
-    await grid.chores.close()
+@needs_fuse
+def test_a_second_name_from_an_older_release_is_a_symlink_and_the_first_is_not(here, grid, root, photos):
+    live, archive = ((root / name).cap() for name in ("live", "archive"))
+    grid.thread.run(lambda: add_second_name(grid.twin, live, "photos", archive, "photos"))
+    assert sh("find * -type f", here.path) == "live/photos/picture"
+    assert sh("cat archive/photos/picture; rm -r archive; cat live/photos/picture", here.path) == "xx"

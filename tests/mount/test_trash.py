@@ -199,7 +199,6 @@ def test_nor_to_a_mounts_top(root, shared_grid, start_mount, monkeypatch):
     assert (root / "tree/new").open().read() == b"text"
 
 
-@pytest.mark.xfail(strict=True, reason="a directory with two names is a symlink under both, so that rm -r stays out")
 def test_a_tree_that_is_moved_off_the_mount_includes_a_directory_with_another_name(root, here, tmp_path):
     make_tree(root)
     (root / "other").link(root / "tree/sub")

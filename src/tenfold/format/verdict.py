@@ -35,7 +35,9 @@ def sections_for(number: bytes, *, done: bool) -> dict[int, bytes]:
     return {Tag.VERDICT: number} if done else {}
 
 
-def verdict_of(header: Header, number: bytes) -> Verdict:
+def verdict_of(header: Header, number: bytes | None) -> Verdict:
+    """Without a number, it is that on whichever ticket was decided."""
     if not header.deleted:
         return Verdict.OPEN
-    return Verdict.DONE if header.section(Tag.VERDICT) == number else Verdict.OFF
+    shown = header.section(Tag.VERDICT)
+    return Verdict.DONE if shown and number in (shown, None) else Verdict.OFF

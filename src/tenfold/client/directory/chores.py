@@ -89,8 +89,8 @@ class Chores:
         """For each directory that this session has revived, when its names had last changed."""
         self.settling: list[Cap | None] = []
         """Files whose other names are taken to be real, for one edit. See `legacy/renames.py`."""
-        self.moved_out: dict[str, Callable[[], Awaitable[bool]]] = {}
-        """By its row, a name that a move is giving up, and how to ask whether the other name has been removed."""
+        self.searches: dict[object, bool] = {}
+        """Whether the other end of an old move was found. See `legacy/moves.py`."""
         self.put_off: dict[str, float] = {}
         """By its row, until when a file whose edits could not be kept is left alone. Each try shows the row again."""
         self._work: dict[Cap, _Work] = {}

@@ -9,7 +9,6 @@ from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.fingerprints import take_fingerprint
 from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.legacy import renames as legacy_renames
-from tenfold.client.directory.register import LastName
 from tenfold.client.directory.removing import Before, Removal
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.trashed import How
@@ -20,16 +19,9 @@ async def free(holder: Holder, row: Entry) -> None:
     try:
         if row.turning:  # A replaced file stays until no pointer leads to it.
             await legacy_renames.turn(holder, row)
-        free = partial(Removal(holder.session).free, row, frozenset([holder.cap]), partial(_before_deleting, holder))
-        other_is_gone = holder.session.chores.moved_out.pop(row.name, None)
-        try:
-            await free(unless_last=bool(other_is_gone))
-        except SavedSince:
-            return await holder.edit(partial(_trash_instead, row))
-        except LastName:
-            if other_is_gone and await other_is_gone():
-                return await holder.edit(partial(_trash_instead, row))
-            await free()
+        await Removal(holder.session).free(row, frozenset([holder.cap]), partial(_before_deleting, holder))
+    except SavedSince:
+        return await holder.edit(partial(_trash_instead, row))
     except TenfoldError:
         if row.replaced_at:
             holder.session.chores.put_off[row.name] = asyncio.get_running_loop().time() + RETRY_S
@@ -49,7 +41,7 @@ async def _retry(holder: Holder, row: Entry) -> None:
 
 
 async def _trash_instead(seen: Entry, rows: Rows) -> None:
-    """A young file has been saved to, or a move gave this name up for another, which someone has removed since."""
+    """A young file has been saved to since its removal."""
     if (row := await rows.row(seen.name)) and row.state is State.DISCARDED:
         await rows.set(row.name, None)
         entry = row.but(name=row.name.partition(HIDDEN)[0], digest=b"", sequence=0)

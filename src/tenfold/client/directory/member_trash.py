@@ -18,10 +18,10 @@ from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.emptying import discard, finish_freeing, half_freed
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.expiring import due_among, expire, seems_due
 from tenfold.client.directory.giving_way import GivingWay
-from tenfold.client.directory.nesting import Edge
+from tenfold.client.directory.legacy import moves as legacy_moves
 from tenfold.client.directory.recounting import disown_moved, recount
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import notes_cap
@@ -228,42 +228,8 @@ class MemberTrash:
     # ---- Names that are counted, but not there ----
 
     async def settle_names(self, *entries: Entry) -> bool:
-        """Frees the rows that unfinished moves of the entries' files have left, which count as their names.
-
-        Returns False if one is still counted under a name that the member cannot reach, and that may not be there.
-        """
-        linked = [entry for entry in entries if entry.register]
-        unconfirmed = await each(linked, lambda entry: Register(self._session, entry).unconfirmed())
-        doubtful = [(entry, tokens) for entry, tokens in zip(linked, unconfirmed, strict=True) if tokens]
-        if not doubtful:
-            return True
-        reach = await self._reach()
-        return all([await self._settle(entry, tokens, reach) for entry, tokens in doubtful])
-
-    async def _settle(self, entry: Entry, tokens: set[int], reach: Walk) -> bool:
-        session = self._session
-        rows = [edge for edge in reach.hidden if edge.entry.cap == entry.cap]
-        for holder, row in rows:
-            if row.state is not State.HELD and (error := await asyncio.shield(Directory(session, holder).give_up(row))):
-                raise error
-        found = [one.entry for one in reach.items if one.entry.cap == entry.cap] + [edge.entry for edge in rows]
-        missing = tokens - {one.token for one in found if one.counted}
-        return not (missing and missing & await Register(session, entry).unconfirmed())  # They may have gone meanwhile.
-
-    async def row_of(self, entry: Entry, token: int) -> Edge | None:
-        """The file's hidden row or name with this token, if it is within the member's reach and not in the trash."""
-        reach = await self._reach()
-        edges = [*reach.hidden, *(item.edge for item in reach.items if not item.removed_us)]
-        for edge in edges:
-            if (edge.entry.cap, edge.entry.token) == (entry.cap, token) and edge.entry.counted:
-                return edge
-        if reach.outage:
-            raise reach.outage
-        return None
-
-    async def doubt_removed(self) -> None:
-        """Has no hard link that lies in the trash pass for one that is in use."""
-        await self._doubt_removed(await self._reach())
+        """See `legacy/moves.py`. This release's moves leave nothing that has to be looked for."""
+        return await legacy_moves.finish(self._session, entries, self._reach)
 
     async def _doubt_removed(self, reach: Walk) -> None:
         with suppress(TenfoldError):

@@ -4,24 +4,26 @@ A directory does not know what is above it, and a path does not say: it may star
 So the answer comes from reading down from the outer one, through the names that keep a directory alive. Those in
 a trash do too.
 
-Those names must never form a ring, which would keep itself alive outside every tree. Whoever gives a directory a name
-first adds an expected row for it, and then reads down from the directory, through such rows too. Of the rows that would
-make up a ring, one is added last, and whoever added it sees all the others.
+Those names must never form a ring, which would keep itself alive outside every tree. Whoever moves a directory first
+marks the destination, and then reads down from the directory, through the arriving rows of open moves too. Of the rows
+that would make up a ring, one is added last, and whoever added it sees all the others.
 """
 
-from collections import defaultdict
-from collections.abc import AsyncGenerator, Iterable, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from typing import NamedTuple
 
+from tenfold.client.directory import rules
+from tenfold.client.directory.asking import verdict_on
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.entry import Entry, Role, State
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import NotFoundError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.verdict import Verdict
 
 PASSING = (State.EXPECTED, State.DISCARDED)
 """The states of rows that are about to become names, or have just ceased to be."""
@@ -48,9 +50,12 @@ async def lies_in(session: Session, trail: Sequence[Entry], top: Entry) -> bool:
 
 
 async def way_down(session: Session, top: Cap, end: Cap, *, passing: bool = False) -> list[Edge] | None:
-    """The rows that lead from `top` to `end`, last first, if any do. With `passing`, rows in those states count too."""
+    """The rows that lead from `top` to `end`, last first, if any do. With `passing`, rows in those states count too.
+
+    So do the names that open moves would make. Only those entries have a `move`.
+    """
     came_by: dict[bytes, Edge | None] = {top.index: None}
-    async with aclosing(_edges_under(session, top, passing=passing)) as edges:
+    async with aclosing(edges_under(session, top, passing=passing)) as edges:
         while end.index not in came_by:
             if not (edge := await anext(edges, None)):
                 return None
@@ -64,44 +69,7 @@ async def way_down(session: Session, top: Cap, end: Cap, *, passing: bool = Fals
     return way
 
 
-async def ring_of(session: Session, directory: Entry) -> list[Entry]:
-    """A directory's names, if they are kept alive by nothing but itself. Release 0.3.0 could leave such a ring."""
-    top = directory.write_cap
-
-    async def read() -> list[Edge]:
-        edges = _edges_under(session, top, passing=False)
-        return [edge async for edge in edges if edge.entry.kind is Kind.DIRECTORY]
-
-    edges = await read()
-    inner = [edge.entry for edge in edges if edge.entry.cap == top]
-    if not inner or top in reachable(edges, await held_from_outside(session, edges)):
-        return []
-    return inner if edges == await read() else []  # Directories that move while they are read can look like a ring.
-
-
-async def held_from_outside(session: Session, edges: Iterable[Edge]) -> list[Cap]:
-    """The directories that have other names than these."""
-    names: defaultdict[Cap, list[Entry]] = defaultdict(list)
-    for _, entry in edges:
-        if entry.register:
-            names[entry.write_cap].append(entry)
-    counted = await each(names.values(), lambda seen: Register(session, seen[0]).tokens())
-    return [cap for cap, tokens in zip(names, counted, strict=True) if {*tokens} - {one.token for one in names[cap]}]
-
-
-def reachable(edges: Iterable[Edge], tops: Iterable[Cap]) -> set[Cap]:
-    below: defaultdict[Cap, list[Cap]] = defaultdict(list)
-    for holder, entry in edges:
-        below[holder].append(entry.write_cap)
-    found, waiting = set[Cap](), list(tops)
-    while waiting:
-        if (cap := waiting.pop()) not in found:
-            found.add(cap)
-            waiting += below[cap]
-    return found
-
-
-async def _edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGenerator[Edge]:
+async def edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGenerator[Edge]:
     """A level at a time. Each directory is entered once."""
 
     async def counts(row: Entry) -> bool:
@@ -109,11 +77,21 @@ async def _edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGen
             return bool(row.write_cap.directory and row.register) and row.token in await Register(session, row).tokens()
         return row.counted and (passing or row.state not in PASSING)
 
+    async def as_it_stands(row: Entry) -> Entry | None:
+        assert row.move
+        if not (verdict := await verdict_on(session, row.move.ticket)):
+            return row.but(move=None)
+        if passing and verdict is Verdict.OPEN and row.move.role is Role.ARRIVING:
+            return row
+        return rules.counts_as(row, rules.Pending.MOVING, verdict)
+
     async def edges_of(cap: Cap) -> list[Edge] | None:
         try:
-            _, entries, hidden = await Table(session, cap).listing()
+            _, rows, hidden = await Table(session, cap).stored()
         except NotFoundError:
             return None
+        moving = await each([row for row in rows if row.move], as_it_stands)
+        entries = [row for row in (*(one for one in rows if not one.move), *moving) if row]
         if isinstance(cap, WriteCap) and cap not in trashes:  # It is read next, so a row that is filed is not missed.
             trashes.add(trash := trash_cap(cap))
             hidden.append(Entry.for_cap("", trash, owned=True))

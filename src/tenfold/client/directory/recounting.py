@@ -3,7 +3,7 @@
 It may lack its last changes, and so still own a file that was moved or restored since, or still expect one that has
 had its name. Freeing such a row would delete a file that is in use. So an expected file is given its name, and a file
 that two rows own is counted under both, as a hard link. If the other row is out of the member's reach, the
-register of the move shows that there is one, and the entry becomes a link.
+verdict of the move or the register of the link shows that there is one, and the entry becomes a link.
 """
 
 import logging
@@ -12,6 +12,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 
+from tenfold.client.directory import tickets
 from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import DEFAULT_MODES, HIDDEN, Entry, State
@@ -19,20 +20,21 @@ from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.pointers import lasting_cap
-from tenfold.client.directory.register import FIRST, MustBegin, Register, Use, first_register
+from tenfold.client.directory.register import FIRST, Register, first_register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import Label, trash_cap
-from tenfold.errors import BygoneError, NotFoundError
+from tenfold.errors import BygoneError, NotFoundError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
+from tenfold.format.verdict import Verdict
 
 log = logging.getLogger(__name__)
 
 
 async def name_arrivals(session: Session, directory: WriteCap) -> None:
-    """For a directory that has just been revived. A row with a register is a move's, which a trash can have too."""
+    """For a directory that has just been revived. A row with a register is an older release's move."""
 
     async def has_arrived(row: Entry) -> bool:
         with suppress(BygoneError):
@@ -70,7 +72,7 @@ async def recount(session: Session, names: Iterable[Edge]) -> None:
                 if edge != first and edge.entry.register == kept.register and edge.entry.token in tokens:
                     tokens.remove(edge.entry.token)
                 elif edge != first:
-                    await Register(session, kept).add(token := new_token(session), new_key=False, stays=False)
+                    await Register(session, kept).add(token := new_token(session))
                     await _rewrite(session, edge, register=kept.register, token=token, pointers=(), turning=False)
 
     by_file: defaultdict[Cap | None, list[Edge]] = defaultdict(list)
@@ -81,30 +83,42 @@ async def recount(session: Session, names: Iterable[Edge]) -> None:
 
 
 async def disown_moved(session: Session, directory: WriteCap) -> None:
-    """If the directory has been revived, its sole names that had been moved or linked since become links."""
+    """If the directory has been revived, its names that had been moved, or first linked, since become links."""
 
     async def was_used(since_us: int, entry: Entry) -> bool:
-        with suppress(MustBegin):
-            return await Register(session, entry).use(since_us=since_us) is Use.USED
+        with suppress(UnvouchedError):
+            return await Register(session, entry).was_used(since_us=since_us)
         return False
+
+    async def was_moved(entry: Entry, source: WriteCap) -> bool:
+        verdict = Verdict.OFF
+        with suppress(UnvouchedError, BygoneError):
+            while verdict is Verdict.OFF:
+                verdict = await session.file(tickets.move_cap(source, entry := tickets.next_attempt(entry))).verdict(
+                    None
+                )
+        return verdict is Verdict.DONE
 
     async def disown(entry: Entry) -> None:
         # It may also have gone to the trash first, and been restored.
-        registers = [entry.but(register=first_register(cap, entry)) for cap in (directory, trash_cap(directory))]
+        holders = directory, trash_cap(directory)
+        registers = [entry.but(register=first_register(cap, entry)) for cap in holders if entry.sole_name]
         # A name that release 0.4.0 has moved back has the first token again. Only the times show that it is back.
         label = Label.split(entry.name)
         since_us = 0 if entry.token else max(names_us, label[0].removed_us if label else 0)
-        if any(await each(registers, partial(was_used, since_us))):
+        if any(await each(holders, partial(was_moved, entry))) or any(
+            await each(registers, partial(was_used, since_us))
+        ):
             cap = await lasting_cap(session, entry) or entry.cap
-            link = {"cap": cap, "owned": False, "token": 0, "pointers": (), "turning": False, "next_cap": None}
+            link = {"cap": cap, "owned": False, "register": 0, "token": 0, "pointers": (), "turning": False}
             with suppress(NoSuchEntryError):
-                await _rewrite(session, Edge(directory, entry), **link)
+                await _rewrite(session, Edge(directory, entry), next_cap=None, **link)
                 log.warning("%r had been moved, and is now only a link", label[1] if label else entry.name)
 
     with suppress(NotFoundError, BygoneError):
         if (header := await session.file(directory).own_header()).section(Tag.REVIVAL):
             names_us = session.chores.revived_us.get(directory, header.modified_us)
-            await each([one for one in (await Table(session, directory).listing()).entries if one.sole_name], disown)
+            await each([one for one in (await Table(session, directory).listing()).entries if one.counted], disown)
 
 
 async def _counted(session: Session, edge: Edge) -> Entry:

@@ -1,28 +1,34 @@
-"""Counting the names of a file that has, or is about to have, more than one.
+"""Counting the names of a file that has hard links.
 
 The names may be in different directories, and no save spans two files. So they share a small third file, the
 *register*, which lists a token for each. Adding or removing a token twice does no harm, so any step can be repeated.
 
 The first name has the token 0, and a register that has not been made yet stands for just that name. A register is
-deleted after its file, or once its last name has become a sole name again, so a deleted one leaves nothing to do.
-A token that is removed before it was added is listed as negative, so that it cannot be added later.
+deleted after its file, so a deleted one leaves nothing to do.
+
+The token of a name that is being made is *pending*: it counts if the verdict of that `ln` says so (`linking.py`).
+Whoever needs the count calls an open one off. So no token stands for a name that is not there.
+
+A name in the trash may still be counted. So a name is also listed as *in use* until it is about to go there, and only
+such a name makes another one spare.
 
 A group that has lost its disks cannot tell a register that was never made from one that was on them. There, a register
 is made before an entry names it, and lists just the first name.
-
-A move or link that is cut off leaves a token that stands for no name, and a name in the trash is still counted. So a
-hard link that is known to be in use is also listed as `~token`, and only such a name makes another one spare.
 """
 
-import enum
 import logging
+from collections.abc import Callable
 from contextlib import suppress
+from typing import Annotated, TypeVar
 
 import msgspec
 
+from tenfold.client.directory import tickets
+from tenfold.client.directory.asking import verdict_on
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError, preparing
-from tenfold.client.directory.overdraft import Sections, making
+from tenfold.client.directory.legacy.registers import fields_of
+from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
@@ -30,216 +36,249 @@ from tenfold.errors import BygoneError, DeletedError, NotFoundError, RefusedErro
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.sections import Tag
+from tenfold.format.verdict import Ticket, Verdict
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 FIRST = 0
 _UNKNOWN = 1 << 64
 """Stands for the names that a register may have listed, if it may have been on disks that are lost."""
 
-
-class LastName(Exception):
-    """The name is still counted, because the file has no other."""
+_Tokens = set[Annotated[int, msgspec.Meta(ge=0)]]
 
 
-class MustBegin(Exception):
-    """The register may be named only after `begin`."""
+class _Names(msgspec.Struct, omit_defaults=True):
+    counted: _Tokens = msgspec.field(default_factory=set)
+    in_use: _Tokens = msgspec.field(default_factory=set)
+    pending: _Tokens = msgspec.field(default_factory=set)
+    barred: _Tokens = msgspec.field(default_factory=set)
+    """These are not added again, as by a session that wakes up late."""
+    old: bool = False
+    """An older release has made the register. See `legacy/moves.py`."""
 
-    def __init__(self, register: "Register") -> None:
-        self.register = register
+    def drop(self, token: int) -> None:
+        self.counted.discard(token)
+        self.in_use.discard(token)
+
+    def pack(self) -> bytes:
+        return msgspec.msgpack.encode(self, order="deterministic")
 
 
-class Use(enum.Enum):
-    UNMADE = enum.auto()
-    BEGUN = enum.auto()
-    """It lists just the first name."""
-    USED = enum.auto()
+class _Unchanged(Exception):
+    """Ends an edit without a save."""
 
 
 class Register:
+    """That of an entry's file. "This name" is the entry's."""
+
     def __init__(self, session: Session, entry: Entry) -> None:
         self.file = session.file(WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8))))
-        self._session, self._entry = session, entry
+        self._session, self._entry, self._token = session, entry, entry.token
+
+    def ticket(self, token: int) -> Ticket:
+        return tickets.for_link(self.file.cap.write_cap(), token)
+
+    # ---- Reading ----
 
     async def tokens(self) -> list[int]:
-        return [token for token in await self._listed() if token >= 0]
-
-    async def use(self, *, since_us: int = 0) -> Use:
-        """One that is deleted has been used, unless that was before this time. Raises `MustBegin` if nobody can say."""
-
-        async def use(version: Snapshot) -> Use:
-            is_bare = _decode(await version.read(0, version.size)) == [FIRST]
-            return Use.BEGUN if is_bare and not version.header.section(Tag.REVIVAL) else Use.USED
-
-        try:
-            return await self.file.look(use)
-        except BygoneError:
-            return Use.USED
-        except UnvouchedError:
-            raise MustBegin(self) from None
-        except NotFoundError as error:
-            return Use.USED if isinstance(error, DeletedError) and error.deleted_us >= since_us else Use.UNMADE
-
-    async def begin(self) -> None:
-        with suppress(DeletedError):
-            await self._create(msgspec.msgpack.encode([FIRST]))
-
-    async def add(self, token: int, *, new_key: bool, stays: bool) -> int:
-        """Counts a further name, provided that this entry's own still counts. That one either `stays` or is to go.
-
-        Returns how many are counted then.
-        """
-        own, count = self._entry.token, 0
-
-        def with_token(tokens: list[int]) -> bytes:
-            nonlocal count
-            count = 1 + sum(one >= 0 for one in tokens)
-            return msgspec.msgpack.encode([*(one for one in tokens if one != ~own), token, *[~own] * stays])
-
-        def add(raw: bytes) -> bytes:
-            tokens = _decode(raw)
-            if own not in tokens or -token in tokens:
-                raise NotFoundError
-            return with_token(tokens)
-
-        async def create(sections: Sections) -> bool:
-            both, first_try = with_token([FIRST]), not any(sections.values())
-            return await self.file.create(both, None, new_key=new_key and first_try, shared=True, sections=sections)
-
-        try:
-            if not (own == FIRST and await making(create)):
-                await self.file.update(add)
-        except NotFoundError:
-            raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None
-        return count
-
-    async def count_again(self) -> bool:
-        """Counts the name of an entry that is to leave the trash. Returns False if its file has ended.
-
-        The same save bars the token, so a session that wakes late cannot add it once more.
-        """
-        token = self._entry.token
-
-        def add(raw: bytes) -> bytes:
-            if token not in (tokens := _decode(raw)) and (-token in tokens or all(one < 0 for one in tokens)):
-                raise NotFoundError
-            return msgspec.msgpack.encode(sorted({*tokens, token, -token}))
-
-        try:
-            await self.file.update(add)
-            return not (await self._session.file(self._entry.write_cap).own_header()).section(Tag.SUCCESSOR)
-        except UnvouchedError:
-            raise
-        except NotFoundError:
-            return False
-
-    async def confirm(self) -> None:
-        """The entry has its name. If this fails, the file's other names only go to the trash needlessly."""
-
-        def confirm(raw: bytes) -> bytes:
-            if self._entry.token not in (tokens := _decode(raw)):
-                raise NotFoundError
-            return msgspec.msgpack.encode(sorted({*tokens, ~self._entry.token}))
-
-        with suppress(TenfoldError):
-            await self.file.update(confirm)
-
-    async def doubt(self) -> None:
-        """The entry is going to the trash, or for good."""
-
-        def doubt(raw: bytes) -> bytes:
-            if ~self._entry.token not in (tokens := _decode(raw)):
-                raise NotFoundError
-            return msgspec.msgpack.encode([token for token in tokens if token != ~self._entry.token])
-
-        with suppress(NotFoundError):
-            await self.file.update(doubt)
+        return sorted((await self._read()).counted)
 
     async def confirmed(self) -> set[int]:
         """The tokens of the names that are known to be in use."""
-        tokens = await self._listed()
-        return {token for token in tokens if token >= 0 and ~token in tokens}
+        return (await self._read()).in_use
 
     async def unconfirmed(self) -> set[int]:
-        """The other names' tokens, if they are in the trash or may stand for an end of an unfinished move."""
-        tokens = await self._listed()
-        return {token for token in tokens if token >= 0 and ~token not in tokens} - {self._entry.token}
+        """The other tokens that a killed move or link of an older release may have left."""
+        names = await self._read()
+        return names.counted - names.in_use - {self._token} if names.old else set()
+
+    async def was_used(self, *, since_us: int = 0) -> bool:
+        """Whether it has ever listed a further name, unless it was deleted before this time.
+
+        Raises `UnvouchedError` if nobody can say.
+        """
+
+        async def was_used(version: Snapshot) -> bool:
+            names = _parse(await version.read(0, version.size))
+            return names != _Names({FIRST}, old=names.old) or bool(version.header.section(Tag.REVIVAL))
+
+        try:
+            return await self.file.look(was_used)
+        except BygoneError:
+            return True
+        except UnvouchedError:
+            raise
+        except NotFoundError as error:
+            return isinstance(error, DeletedError) and error.deleted_us >= since_us
+
+    # ---- Adding ----
+
+    async def begin(self) -> bool:
+        """Comes before a sole name is given this register. Returns False if it must take another."""
+        try:
+            return not await self.was_used()
+        except UnvouchedError:
+            with suppress(DeletedError):
+                await self._create(_Names({FIRST}))
+            return not await self.was_used()
 
     async def start(self, tokens: list[int], confirmed: set[int]) -> None:
         """For a file that does not have its names yet."""
-        raw = msgspec.msgpack.encode([*tokens, *(~token for token in tokens if token in confirmed)])
-        if not await self._create(raw):
-            await self.file.update(lambda _: raw)
+        names = _Names({*tokens}, confirmed & {*tokens})
+        if not await self._create(names):
+            await self.file.update(lambda _: names.pack())
 
-    async def remove_if_spare(self) -> bool:
-        """Stops counting this entry's name, if the file is known to have another. Returns whether so."""
+    async def expect(self, token: int) -> None:
+        """Lists a further name as pending."""
+        await self._add(lambda names: names.pending.add(token), _Names({FIRST}, in_use={FIRST}))
 
-        def remove(raw: bytes) -> bytes:
-            tokens = _decode(raw)
-            left = [token for token in tokens if self._entry.token not in (token, ~token)]
-            if self._entry.token in tokens and not any(~token in left for token in left):
-                raise NotFoundError
-            return msgspec.msgpack.encode(left)
+    async def add(self, token: int) -> None:
+        """Counts a further name that is there already."""
+        await self._add(lambda names: names.counted.add(token), _Names({FIRST}))
+
+    async def settle(self) -> None:
+        """Records the verdict on this name."""
+        await self._edit(lambda _: None, only_own=True)
+
+    async def count_again(self) -> bool:
+        """Counts the name of an entry that is to leave the trash. Returns False if its file has ended."""
+
+        def add(names: _Names) -> None:
+            if self._token not in names.counted and (self._token in names.barred or not names.counted):
+                raise _Unchanged
+            names.counted.add(self._token)
+            names.barred.add(self._token)
 
         try:
-            await self.file.update(remove)
-        except NotFoundError:
+            await self._edit(add)
+            return not (await self._session.file(self._entry.write_cap).own_header()).section(Tag.SUCCESSOR)
+        except UnvouchedError:
+            raise
+        except (_Unchanged, NotFoundError):
             return False
-        return True
 
-    async def remove(self, *, unless_last: bool = False) -> bool:
-        """Stops counting this entry's name. Returns whether the file is then to be deleted."""
+    async def confirm(self) -> None:
+        """This name is in use. If this fails, the file's other names only stay counted in the trash."""
+        with suppress(TenfoldError):
+            await self._edit(lambda names: names.in_use.update(names.counted & {self._token}), only_own=True)
 
-        token = self._entry.token
+    # ---- Removing ----
 
-        async def remove(draft: Draft) -> bool:
-            tokens = _decode(await draft.read(0, draft.size))
-            left = sorted({*tokens, *([] if token in tokens else [-token])} - {token, ~token})
-            if unless_last and [one for one in tokens if one >= 0] == [token]:
-                raise LastName
-            await draft.truncate(0)
-            await draft.write(0, msgspec.msgpack.encode(left))
-            return all(other < 0 for other in left)
+    async def doubt(self) -> None:
+        """This name is going to the trash, or for good."""
+
+        def doubt(names: _Names) -> None:
+            if self._token not in names.in_use:
+                raise _Unchanged
+            names.in_use.remove(self._token)
+
+        with suppress(_Unchanged, NotFoundError):
+            await self._edit(doubt, only_own=True)
+
+    async def doubt_all(self) -> None:
+        """Any of the names may lie in a removed tree. Each then keeps the file alive while it is in the trash."""
+        with suppress(TenfoldError):
+            await self._edit(lambda names: names.in_use.clear(), only_own=True)
+
+    async def remove_if_spare(self) -> bool:
+        """Stops counting this name, if the file has another in use. Returns whether so."""
+
+        def remove(names: _Names) -> bool:
+            if self._token in names.counted and names.in_use <= {self._token}:
+                raise _Unchanged
+            names.drop(self._token)
+            return True
+
+        with suppress(_Unchanged, NotFoundError):
+            return await self._edit(remove)
+        return False
+
+    async def remove(self) -> bool:
+        """Stops counting this name. Returns whether the file is then to be deleted."""
+
+        def remove(names: _Names) -> bool:
+            names.barred |= {self._token} - names.counted - {FIRST}
+            names.drop(self._token)
+            return not names.counted
 
         while True:
             try:
-                return await self.file.edit(remove)
+                return await self._edit(remove)
             except DeletedError:
                 await self.file.delete(missing_ok=True)  # Servers free it only on a notice, which may not have left.
                 return False
             except NotFoundError:
-                if _UNKNOWN in await self._listed():
-                    if unless_last:
-                        raise LastName from None
+                if _UNKNOWN in await self.tokens():
                     name = self._entry.name.partition(HIDDEN)[0]
                     log.warning("%r is kept, and its caps work: the list of its names may be on lost disks", name)
                     return False
-                if token == FIRST and unless_last:
-                    raise LastName from None
-                if token == FIRST:
+                if self._token == FIRST:
                     return True
             try:
-                if await self._create(msgspec.msgpack.encode([FIRST, -token])):
+                if await self._create(_Names({FIRST}, barred={self._token})):
                     return False
             except (NotFoundError, RefusedError):  # Then the token cannot be added either.
                 return False
 
-    async def _listed(self) -> list[int]:
-        try:
-            return _decode(await self.file.read())
-        except UnvouchedError:
-            return [FIRST, _UNKNOWN]
-        except NotFoundError as error:
-            return [] if isinstance(error, DeletedError) else [FIRST]
+    # ---- Internals ----
 
-    async def _create(self, raw: bytes) -> bool:
-        return await making(lambda sections: self.file.create(raw, None, new_key=False, sections=sections))
+    async def _add(self, change: Callable[[_Names], None], first: _Names) -> None:
+        """Provided that this name still counts. `first` is what an unmade register starts from."""
+
+        def add(names: _Names) -> None:
+            if self._token not in names.counted:
+                raise NotFoundError
+            change(names)
+
+        change(first)
+        try:
+            if not (self._token == FIRST and await self._create(first)):
+                await self._edit(add, only_own=True)
+        except NotFoundError:
+            raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None
+
+    async def _read(self) -> _Names:
+        try:
+            names = _parse(await self.file.read())
+        except UnvouchedError:
+            return _Names({FIRST, _UNKNOWN})
+        except NotFoundError as error:
+            return _Names() if isinstance(error, DeletedError) else _Names({FIRST})
+        return await self._decided(names, names.pending)
+
+    async def _edit(self, change: Callable[[_Names], T], *, only_own: bool = False) -> T:
+        """With `only_own`, the change does not depend on the count, so other names that are being made are let be."""
+
+        async def edit(draft: Draft) -> T:
+            names = _parse(await draft.read(0, draft.size))
+            result = change(await self._decided(names, {self._token} if only_own else names.pending))
+            await draft.truncate(0)
+            await draft.write(0, names.pack())
+            return result
+
+        return await self.file.edit(edit)
+
+    async def _decided(self, names: _Names, tokens: set[int]) -> _Names:
+        """A name whose verdict is lost may be there, so it counts."""
+        for token in sorted(names.pending & tokens):
+            verdict = await verdict_on(self._session, self.ticket(token), call_off=True)
+            names.pending.remove(token)
+            if verdict is not Verdict.OFF:
+                names.counted.add(token)
+            if verdict is Verdict.DONE:
+                names.in_use.add(token)
+        return names
+
+    async def _create(self, names: _Names) -> bool:
+        return await making(lambda sections: self.file.create(names.pack(), None, new_key=False, sections=sections))
 
 
 def first_register(holder: WriteCap, entry: Entry) -> int:
-    """The register that a sole name gets when it is moved or linked. Each move leaves the new name another token.
+    """The register that a sole name gets when it is linked.
 
-    Servers remember a deleted file, so a directory that has lost its last changes can tell which names had left it.
+    Servers remember a deleted file, so a directory that has lost its last changes can tell which names had got one.
     """
     return int.from_bytes(tagged_hash("first-register", holder.body + entry.token.to_bytes(8))[:8]) >> 1 or 1
 
@@ -258,8 +297,9 @@ async def has_other_names(session: Session, entry: Entry) -> bool:
     return not entry.owned
 
 
-def _decode(raw: bytes) -> list[int]:
+def _parse(raw: bytes) -> _Names:
     try:
-        return msgspec.msgpack.decode(raw, type=list[int])
+        names: _Names | list[int] = msgspec.msgpack.decode(raw, type=_Names | list[int])
     except msgspec.DecodeError:
         raise MalformedDirectoryError("the list of a file's names cannot be decoded") from None
+    return _Names(*fields_of(names), old=True) if isinstance(names, list) else names

@@ -16,15 +16,15 @@ from tenfold.client.directory.asking import Presence, is_closed, is_superseded, 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NotEmptyError
-from tenfold.client.directory.nesting import ring_of
+from tenfold.client.directory.legacy.finding_rings import leaves_a_ring
+from tenfold.client.directory.legacy.strays import keep_strays, strays_cap, strays_of
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
 from tenfold.client.write.draft import Draft
-from tenfold.errors import BygoneError, ConflictError, NotFoundError, RefusedError
-from tenfold.format import pointer
+from tenfold.errors import BygoneError, ConflictError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.sections import Tag
@@ -47,28 +47,6 @@ def lease_cap(cap: WriteCap) -> WriteCap:
     return WriteCap(tagged_hash("lease", cap.body))
 
 
-def with_pointers_packed(row: Entry) -> Entry:
-    """For the row of a name that has moved. Release 0.4.0 would delete the pointers with it, if it saw them."""
-    packed = Entry.for_cap("-", row.write_cap).but(pointers=row.pointers).pack(row.write_cap)
-    return row.without_caps().but(digest=packed) if row.pointers else row
-
-
-def strays_cap(cap: WriteCap) -> WriteCap:
-    """The directory that lists the pointers to this file which no entry does. They go when this one does."""
-    return WriteCap(tagged_hash("strays", cap.body), directory=True)
-
-
-async def strays_of(session: Session, cap: WriteCap) -> dict[WriteCap, int]:
-    """Each with its turn. One that leads elsewhere has reached an entry after all. Raises if none was ever listed."""
-    found = {}
-    for stray in (await Table(session, strays_cap(cap)).listing()).entries:
-        with suppress(NotFoundError):
-            header = await session.file(stray.write_cap).own_header()
-            if pointer.successor(header, stray.write_cap) == cap:
-                found[stray.write_cap] = pointer.turn_of(header)
-    return found
-
-
 def change_log_cap(cap: WriteCap) -> WriteCap:
     """The file in which the devices that sync this directory announce changes. It goes when this one does."""
     return WriteCap(tagged_hash("change-log", cap.body))
@@ -83,32 +61,18 @@ class Removal:
         self._session = session
         self._freed: set[Entry] = set()
 
-    async def free(
-        self,
-        row: Entry,
-        above: frozenset[Cap] = frozenset(),
-        rescuer: Rescuer = lambda _: None,
-        *,
-        unless_last: bool = False,
-    ) -> None:
-        """Deletes the pointers of a discarded row, and its file unless that has another name.
-
-        That name may be where an unfinished move took this one. The pointers then stay, as strays of the file.
-        """
+    async def free(self, row: Entry, above: frozenset[Cap] = frozenset(), rescuer: Rescuer = lambda _: None) -> None:
+        """Deletes the pointers of a discarded row, and its file unless that has another name."""
         cap, before = row.write_cap, rescuer(row)
         if row in self._freed or cap in above:
             return
         register = Register(self._session, row) if row.register else None
-        if row.mover and row.digest:
-            await self._keep_strays(row.but(pointers=Entry.parse("-", row.digest, cap).pointers))
-        elif row.pointers and not row.turning and register and await register.unconfirmed():
-            await self._keep_strays(row)
-        else:
+        if not await keep_strays(self._session, row):
             for old in row.pointers:
                 await self.delete_file(old.write_cap(), missing_ok=True)
         if is_closed := await is_superseded(self._session, row):
             await self._free_copy(row, above, rescuer)
-        if not register or await register.remove(unless_last=unless_last) or await self._leaves_a_ring(row):
+        if not register or await register.remove() or await leaves_a_ring(self._session, row):
             if before and row.next_cap and not is_closed:  # Until it is deleted, an unsharing may yet close it.
                 try:
                     await self._delete(cap, missing_ok=True, before=partial(_unless_closed, before))
@@ -163,7 +127,7 @@ class Removal:
 
     async def delete_if_empty(self, trash: WriteCap) -> None:
         with suppress(NotFoundError, ConflictError):
-            version, entries, hidden = await Table(self._session, trash).listing()
+            version, entries, hidden = await Table(self._session, trash).without_moves()
             if not entries and all(row.state is State.DISCARDED for row in hidden):
                 await self._free_each(hidden, frozenset([trash]))
                 await self._session.file(trash).delete(if_version=version)
@@ -176,7 +140,7 @@ class Removal:
         table, above = Table(self._session, cap), above | {cap}
         for _ in range(PASSES):
             async with self._session.chores.freeing:
-                version, entries, hidden = await table.listing()
+                version, entries, hidden = await table.without_moves()
             if not recursive:
                 for entry in entries:
                     if not await is_closed(self._session, entry):
@@ -202,16 +166,6 @@ class Removal:
         """The copy's versions have numbers of their own, so all of them pass for later than a replaced file's."""
         await self.free(row.superseded().but(replaced_at=(1,) if any(row.replaced_at[:1]) else ()), above, rescuer)
 
-    async def _keep_strays(self, row: Entry) -> None:
-        strays = [Entry.for_cap(cap.index.hex(), cap) for cap in row.pointers]
-
-        async def add(rows: Rows) -> None:
-            for stray in strays:
-                await rows.set(stray.name, stray)
-
-        with suppress(NotFoundError, RefusedError):  # Then only their space is lost.
-            await Table(self._session, strays_cap(row.write_cap)).make_and_edit(add)
-
     async def _delete_strays(self, cap: WriteCap) -> None:
         with suppress(NotFoundError):
             for stray in await strays_of(self._session, cap):
@@ -219,11 +173,6 @@ class Removal:
                 await self.delete_if_made(lease_cap(stray))
                 await self._delete_strays(stray)
             await self._delete(strays_cap(cap), missing_ok=True)
-
-    async def _leaves_a_ring(self, row: Entry) -> bool:
-        """Stops counting a directory's other names if they all lie under it. One that has moved has a better name."""
-        names = await ring_of(self._session, row) if row.write_cap.directory and not row.mover else []
-        return any([await Register(self._session, name).remove() for name in names])
 
     async def _free_each(self, rows: list[Entry], above: frozenset[Cap]) -> None:
         await each(rows, partial(self.free, above=above), 64)

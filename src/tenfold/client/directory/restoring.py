@@ -14,7 +14,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import pairwise
 
-from tenfold.client.directory import moving, sealing
+from tenfold.client.directory import sealing
 from tenfold.client.directory.asking import Presence, is_unmade, presence
 from tenfold.client.directory.closing import reopen
 from tenfold.client.directory.concurrency import each
@@ -24,6 +24,7 @@ from tenfold.client.directory.entry import HIDDEN, Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
 from tenfold.client.directory.filing import dropped, file_rows
 from tenfold.client.directory.fingerprints import Stamp, fingerprint_of, stamps_under
+from tenfold.client.directory.legacy.moves import mark_unfinished
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.register import Register, has_other_names
@@ -210,8 +211,8 @@ class Restoring:
             return await discard(self._session, [item])
         if there and there.names_same(entry) and entry.counted >= there.counted:
             # It is the other end of an unfinished move, or a link. The removed entry takes its place.
-            if not there.mover:
-                await moving.mark_unfinished(target, there)
+            if await self._look(item):
+                await mark_unfinished(target, there)
         elif there or item.how is How.CLOSED:
             if not (inside and entry.counted and await self._may_merge(entry, there)):
                 return self._taken.append(item.path)

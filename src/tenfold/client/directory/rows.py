@@ -88,7 +88,8 @@ class Rows:
         await self.set(row.name, rules.counts_as(row, change, outcome))
         match change, outcome:
             case Pending.MOVING, Outcome.DONE if row.move and row.move.heir:
-                await self.discard(row)
+                heir = await pointers.succeed(self, row.but(move=None), row.move.heir, row.move.ticket)
+                await self.set(row.name, heir)
             case Pending.UNSHARING, Outcome.DONE:
                 await self.discard(row.but(next_cap=None))
             case Pending.CLOSING, Outcome.DONE:
@@ -207,8 +208,7 @@ class Rows:
         """The entry whose place this one would take, if it may."""
         self.session.chores.asides.note_arrival(self._cap, entry.name, entry.cap)
         old = await self.get(entry.name)
-        # A move that was cut off has left the file with both names, and may be repeated.
-        if old is None or (old.names_same(entry) and old.mover and entry.mover):
+        if old is None:
             return old
         if not replace or old.kind is entry.kind is Kind.DIRECTORY:
             raise EntryExistsError(f"{old.name!r} already exists")

@@ -209,7 +209,7 @@ class Unsharing:
         if not await self._are_all(top):
             return [top[0].entry]
         left = await self._move_each(await self._move(top, inside=False))
-        with suppress(TenfoldError):  # The other name may be only what a dead move has left.
+        with suppress(TenfoldError):  # The other name may be only what an older release's dead move has left.
             await self._session.trash.settle_names(*(names[0].entry for names in left))
         return [names[0].entry for names in await self._move_each([name for names in left for name in names])]
 
@@ -299,10 +299,12 @@ class Unsharing:
     async def _names_in(self, cap: WriteCap) -> list[Name]:
         """The counted ones. It looks where a removed name goes in that order, so it meets each at least once."""
         below, trash = Directory(self._session, cap), Directory(self._session, trash_cap(cap))
+        await below.table.without_moves()  # No name may arrive once the directory has been listed.
         names = [Name(below, child) for child in await below.entries()]
         hidden = (await Table(self._session, cap).listing()).hidden
         await file_and_drop(self._session, cap, list(filter(is_bound_for_trash, hidden)))
-        await self._give_up(below, [row for row in hidden if row.replaced_at and not is_bound_for_trash(row)])
+        replaced = [row for row in hidden if row.replaced_at or row.state is State.DISCARDED]
+        await self._give_up(below, [row for row in replaced if not is_bound_for_trash(row)])
         with suppress(NotFoundError):
             names += [Name(trash, child) for child in await trash.entries()]
         if links := [name for name in names if name.entry.cap and not name.entry.counted]:
@@ -436,8 +438,7 @@ def _tokens(names: list[Name]) -> list[int]:
 async def _record(old: Entry, new: WriteCap, rows: Rows) -> Entry:
     """This also calls off any move of the entry, which would leave the fresh key behind."""
     entry = await rows.found(old.name, old)
-    is_settled = entry.register == old.register or entry.sole_name  # A move's last step drops the register.
-    if entry.next_cap not in (None, new) or not is_settled:
+    if entry.next_cap not in (None, new) or entry.register != old.register:
         raise NoSuchEntryError
     entry = await legacy_renames.with_strays(rows.session, entry)
     await rows.set(entry.name, entry := entry.but(next_cap=new, mover=0, state=State.NAMED))

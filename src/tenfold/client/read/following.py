@@ -74,7 +74,7 @@ class Follower:
         """The current version, even if that is a pointer."""
         return (await self._finder.current()).header
 
-    async def verdict(self, number: bytes) -> Verdict:
+    async def verdict(self, number: bytes | None) -> Verdict:
         """On the ticket with this file's cap and that number. Raises `UnvouchedError` if it may be on lost disks."""
         try:
             return verdict_of(self._finder.deletion or (await self._finder.find())[0].header, number)

@@ -24,7 +24,7 @@ from tenfold.base.waiting import together
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.client.directory.moving import mark_unfinished
+from tenfold.client.directory.legacy.moves import mark_unfinished
 from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.trash import remove_unless_changed

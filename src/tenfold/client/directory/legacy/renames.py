@@ -15,8 +15,9 @@ from tenfold.client.directory.arriving import copy_as_conflict
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, MAX_POINTERS, Entry, Kind
 from tenfold.client.directory.holder import Holder
+from tenfold.client.directory.legacy.strays import strays_of
 from tenfold.client.directory.register import FIRST, Register, has_other_names
-from tenfold.client.directory.removing import Before, strays_of
+from tenfold.client.directory.removing import Before
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
@@ -68,7 +69,7 @@ async def finish(holder: Holder, seen: Entry) -> Entry:
     return seen
 
 
-async def turn(holder: Holder, seen: Entry, *, is_mover: bool = False) -> None:
+async def turn(holder: Holder, seen: Entry) -> None:
     """Has the pointers of this entry, or of the one that has taken this row's name, lead to its file."""
 
     def without_stamp(now: Entry | None) -> Entry | None:
@@ -92,7 +93,7 @@ async def turn(holder: Holder, seen: Entry, *, is_mover: bool = False) -> None:
 
     name = seen.name.partition(HIDDEN)[0]
     (entry,), _ = await holder.table.get_each([name])
-    if entry and entry.turning and entry.mover and not is_mover:
+    if entry and entry.turning and entry.mover:
         entry = await holder.edit(lambda rows: rows.swap(name, without_stamp))
     if entry and entry.turning:
         await each(entry.pointers, partial(turn_one, entry))

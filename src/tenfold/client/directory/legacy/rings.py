@@ -9,7 +9,8 @@ from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
-from tenfold.client.directory.nesting import Edge, reachable, ring_of, way_down
+from tenfold.client.directory.legacy.finding_rings import reachable, ring_of
+from tenfold.client.directory.nesting import Edge, way_down
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import trash_cap
@@ -44,12 +45,12 @@ async def open_rings(
     order = {cap: at for at, cap in enumerate(listings)}
     for holder, entry in [edge for edge in edges if order.get(edge.entry.write_cap, len(order)) <= order[edge.holder]]:
         cap = entry.write_cap
-        if holder in reachable(edges, [cap]) and await ring_of(session, entry):
+        if Edge(holder, entry) in edges and holder in reachable(edges, [cap]) and await ring_of(session, entry):
             if not haven or haven in reachable(edges, [cap]):
                 yield Dropped(cap, "")
                 continue
-            named = await _name_again(Directory(session, haven), Directory(session, holder), entry.name)
-            edges.append(Edge(haven, named))
+            named = await _name_again(Directory(session, haven), Directory(session, holder), entry)
+            edges[edges.index(Edge(holder, entry))] = Edge(haven, named)
             await _drop_inner_names(session, edges)
             yield Dropped(cap, named.name)
 
@@ -85,7 +86,10 @@ async def _drop(session: Session, inner: Edge, outer: Edge) -> None:
         await asyncio.wait(freeing)
 
 
-async def _name_again(haven: Directory, holder: Directory, name: str) -> Entry:
+async def _name_again(haven: Directory, holder: Directory, entry: Entry) -> Entry:
     with suppress(EntryExistsError):
-        return await haven.link(name, holder, name)
-    return await haven.link(f"{name[:60]} ({haven.session.peers.host.random.randbytes(4).hex()})", holder, name)
+        await holder.rename(entry.name, haven, entry.name, replace=False)
+        return entry
+    name = f"{entry.name[:60]} ({haven.session.peers.host.random.randbytes(4).hex()})"
+    await holder.rename(entry.name, haven, name, replace=False)
+    return entry.but(name=name)

@@ -1,0 +1,13 @@
+"""Servers that have lost their disks cannot tell a file that was never made from one that was on them.
+
+So there a file is made before anything names it, where otherwise its absence would say enough.
+"""
+
+from tenfold.client.directory.session import Session
+from tenfold.format.caps import Cap
+
+
+def knows_of_loss(session: Session, cap: Cap) -> bool:
+    """Other groups count too: the file's may have lost the same disks, and not have been heard from since."""
+    groups = session.peers.groups
+    return any(view.era for view in (groups.view(cap.index), *groups.views().values()))
