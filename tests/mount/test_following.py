@@ -1,4 +1,4 @@
-"""A program that only reads gets every device's appends once, also beside one that appends on the same mount."""
+"""A program that only reads gets every device's appends once and in order, also beside one that appends here."""
 
 import os
 
@@ -34,7 +34,7 @@ def test_a_reader_beside_an_idle_appender_sees_a_colleagues_append(log):
     assert stored.read() == start + b"theirs\nmine\nmore\n"
 
 
-def test_a_reader_gets_an_append_that_has_landed_before_one_that_it_has_seen(log, here):
+def test_a_reader_gets_both_devices_appends_in_the_order_that_the_file_has(log, here):
     stored, appender, reader = log
     expected, seen = stored.read(), b""
     for number in range(3):
@@ -42,9 +42,10 @@ def test_a_reader_gets_an_append_that_has_landed_before_one_that_it_has_seen(log
         appender.write(mine := b"mine %d\n" % number)
         seen += reader.read()
         os.fsync(appender.fileno())
+        assert (here / "log").read_bytes() == expected + theirs + mine
         seen += reader.read()
         expected += theirs + mine
-    assert sorted(seen.splitlines()) == sorted(expected.removeprefix(b"start\n").splitlines())
+    assert seen == expected.removeprefix(b"start\n")
     assert stored.read() == (here / "log").read_bytes() == expected
 
 
@@ -52,9 +53,9 @@ def test_an_appender_cannot_cut_off_a_colleagues_append_that_a_reader_has_seen(l
     stored, appender, reader = log
     stored.append(b"theirs\n")
     wait_for(reader.read)
-    appender.truncate(0)
     with pytest.raises(OSError, match=STALE):
-        os.fsync(appender.fileno())
+        appender.truncate(0)
+    appender.close()
     assert stored.read().endswith(b"theirs\n")
 
 

@@ -123,7 +123,7 @@ def test_an_fcntl_lock_covers_every_descriptor_of_its_process(here, root, opened
     first = opened(here / "file")
     stored.replace(b"two")
     second = opened(here / "file")
-    assert (content(first), content(second)) == (b"one", b"two")
+    assert content(first) == content(second) == b"two"
     stored.replace(b"new")
     fcntl.lockf(first, fcntl.LOCK_SH)
     third = opened(here / "file")

@@ -10,11 +10,11 @@ from functools import partial
 import pytest
 
 from tenfold.errors import DeletedError
-from tenfold.frontends.mount import open_files
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import OpenFile
 from tenfold.frontends.mount.names import Names
 from tenfold.frontends.mount.nodes import Nodes
+from tenfold.frontends.mount.opening import Opening
 from tenfold.frontends.mount.pages import Pages
 from tenfold.frontends.mount.view import View
 from tests.live_grid import wait_for
@@ -74,7 +74,7 @@ def test_an_open_that_comes_just_after_its_file_has_gone_is_sent_back(grid, root
                 if how == "removed"
                 else names.rename(top, "new", top, "log", 1, replace=True)
             )
-            await files.open(node, os.O_RDONLY, 2)
+            await Opening(nodes, files).open(node, os.O_RDONLY, 2)
         finally:
             grid.twin.chores.freeing.release()
             await nodes.close()
@@ -85,24 +85,36 @@ def test_an_open_that_comes_just_after_its_file_has_gone_is_sent_back(grid, root
         grid.thread.run(go_and_open)
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel repeats an open only once, so the second is trusted")
-def test_a_repeated_open_that_overtakes_a_removal_can_be_written_to(grid, root, monkeypatch):
+@pytest.mark.parametrize("how", ["removed", "replaced"])
+def test_a_repeated_open_that_overtakes_a_removal_can_be_written_to(grid, root, how):
+    """These are the kernel's steps. The name loses its file before the first open, and again before the second."""
+
     async def open_and_go():
         nodes = Nodes(grid.twin, await root.twin.cap())
-        names = Names(nodes, files := Files(nodes, Pages(None)))
+        names, top = Names(nodes, files := Files(nodes, Pages(None))), nodes.root
+        opening = Opening(nodes, files)
         try:
-            handle = await files.open(await nodes.look_up(nodes.root, "log", 1), os.O_WRONLY, None)
-            with monkeypatch.context() as earlier:  # The removal asked before the file was opened.
-                earlier.setattr(files.opened, "is_open", lambda _: False)
-                await names.remove(nodes.root, "log", 1)
+            node = await opening.look_up(top, "log", 2)
+            await names.rename(top, "second", top, "log", 1, replace=True)
+            with pytest.raises(OSError, match="Stale"):
+                await opening.open(node, os.O_RDWR, 2)
+            node = await opening.look_up(top, "log", 2)
+            await (
+                names.remove(top, "log", 1)
+                if how == "removed"
+                else names.rename(top, "third", top, "log", 1, replace=True)
+            )
             await grid.twin.chores.finished()
-            await files.change(handle, None, memoryview(b"more"))
+            await files.change(handle := await opening.open(node, os.O_RDWR, 2), None, memoryview(b" and more"))
             await files.save(handle)
+            return bytes(await files.read(handle, 0, 100))
         finally:
             await nodes.close()
 
-    (root / "log").create(b"old")
-    grid.thread.run(open_and_go)
+    for name in "log", "second", "third":
+        (root / name).create(name.encode())
+    assert grid.thread.run(open_and_go) == b"second and more"
+    assert [(root / entry.name).open().read() for entry in root.entries()] == [b"third"]
 
 
 @pytest.fixture
@@ -120,10 +132,7 @@ def test_a_removal_does_not_wait_for_the_end_of_a_long_save(go_during_save):
     assert "log" not in go_during_save("removed", is_long=True)
 
 
-_LONG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting for it would hold up the whole directory")
-
-
-@pytest.mark.parametrize("how", ["removed", pytest.param("replaced", marks=_LONG)])
+@pytest.mark.parametrize("how", ["removed", "replaced"])
 def test_nor_does_the_file_come_back_then(go_during_save, how):
     assert go_during_save(how, is_long=True) == {"new" if how == "removed" else "log": b"new"}
 
@@ -134,7 +143,7 @@ def go_during_a_save(grid, root, monkeypatch, how, *, is_long):
         if is_long:
             await asyncio.wait_for(asyncio.shield(going), 60)
         else:
-            await asyncio.wait([going], timeout=1)  # A sound mount waits for this save.
+            await asyncio.wait([going], timeout=1)
         return await send(*arguments)
 
     async def save_and_go():
@@ -162,25 +171,52 @@ def go_during_a_save(grid, root, monkeypatch, how, *, is_long):
         )
 
     sending, going, send = asyncio.Event(), None, View._send
-    if not is_long:
-        monkeypatch.setattr(open_files, "_SAVE_WAIT_S", 60, raising=False)
     (root / "new").create(b"new")
     grid.thread.run(save_and_go)
     return {entry.name: (root / entry.name).open().read() for entry in root.entries()}
 
 
 @pytest.mark.parametrize("script", ["printf third > new; mv new log", "rm log"])
-def test_another_devices_saves_to_a_file_that_is_kept_only_for_a_reader_here_are_not_lost(here, grid, root, script):
+def test_a_reader_here_keeps_no_file_alive_for_another_devices_saves(here, there, root, script):
+    def is_kept():
+        if root.trash():
+            (root / "log").restore()
+        return b"first and theirs" in [(root / entry.name).open().read() for entry in root.entries()]
+
     sh("printf first > log" if script == "rm log" else "printf 1 > log; printf first > new; mv new log", here.path)
-    stored = grid.open((root / "log").entry().cap)
-    with open(here / "log", "rb"):
-        sh(script, here.path)
-        stored.append(b" and theirs")
-    assert here.stop() == 0
-    if root.trash():  # It was removed only after some seconds.
-        (root / "log").restore()
-    text = b"first and theirs" if script == "rm log" else b"third and theirs"
-    assert text in [(root / entry.name).open().read() for entry in root.entries()]
+    with open(here / "log", "rb") as reader:
+        try:
+            with open(there / "log", "ab") as theirs:
+                sh(script, here.path)
+                theirs.write(b" and theirs")
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+        else:  # The save came before the file's end, or the name had lived for some seconds.
+            wait_for(is_kept)
+        assert reader.read() == b"first"
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["writes", "appends"])
+@pytest.mark.parametrize("fate", ["replaced", "replaced twice", "deleted"])
+def test_a_save_fails_if_another_device_has_ended_the_file(here, there, root, fate, flags):
+    """Even if this mount then removes whatever has the name."""
+    (root / "log").create(b"old")
+    descriptor = os.open(here / "log", os.O_WRONLY | flags)
+    if fate == "deleted":
+        (root / "log").remove(final=True)
+    sh("printf new > new; mv new log;" * (1 + ("twice" in fate)), there.path)
+    successor = (root / "log").open()
+    os.unlink(here / "log")
+    os.write(descriptor, b"stray")
+    for call in os.fsync, os.close:
+        with pytest.raises(OSError, match=os.strerror(errno.ESTALE)):
+            call(descriptor)
+    assert successor.read() == b"new"
+
+
+def test_a_program_works_on_beside_a_lock_file_that_it_has_removed(here):
+    """The lease is deleted with the file, and its next renewal finds that out."""
+    assert sh("flock guard sh -c 'rm guard; sleep 4; echo done > result'; cat result", here.path) == "done"
 
 
 def test_a_link_that_is_open_leads_to_the_file_that_has_replaced_its_own(here, root, grid):
@@ -256,17 +292,16 @@ def test_an_open_succeeds_while_its_file_is_being_replaced(grid, root, monkeypat
 
     async def open_twice():
         nodes = Nodes(grid.twin, await root.twin.cap())
-        files = Files(nodes, None)
+        opening = Opening(nodes, files := Files(nodes, None))
         try:
             monkeypatch.setattr(OpenFile, "current", deleted)
             with pytest.raises(OSError, match=os.strerror(errno.ESTALE)):
-                await files.open(await nodes.look_up(nodes.root, "doc", 0), os.O_RDONLY, 1)
+                await opening.open(await nodes.look_up(nodes.root, "doc", 0), os.O_RDONLY, 1)
             await replace()
-            files.note_lookup(1, nodes.root)
-            node = await nodes.look_up(nodes.root, "doc", 1)
+            node = await opening.look_up(nodes.root, "doc", 1)
             if last_moment == "after it":
                 await replace()
-            await files.close(handle := await files.open(node, os.O_RDONLY, 1))
+            await files.close(handle := await opening.open(node, os.O_RDONLY, 1))
             return handle.view.size
         finally:
             await nodes.close()
@@ -378,7 +413,6 @@ def test_an_open_goes_by_a_symlink_as_it_is_now(here, root, change):
     assert (old.read(), new.read()) == (b"x", b"written")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open file shows the time of the version that it has")
 def test_a_time_that_is_set_shows_in_a_file_that_is_open_at_an_older_version(here, root):
     stored = (root / "file").create(b"x")
     with open(here / "file", "rb") as file:

@@ -1,23 +1,21 @@
-"""Lock holders that opened different versions of a file have a kernel cache each, and still see one content."""
+"""All who write to a file or lock it share one kernel cache, whichever version and name they opened."""
 
-import asyncio
+import contextlib
 import fcntl
 import mmap
 import os
 import random
 import resource
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from tenfold.frontends.mount.pages import Pages, _Claim
 from tests.live_grid import wait_for
-from tests.mount.mounting import at_once, needs_fuse
+from tests.mount.mounting import at_once, needs_fuse, sh
 from tests.mount.test_faults import servers  # noqa: F401
-from tests.mount.test_locked_content import STALE, opened, sharing  # noqa: F401
+from tests.mount.test_locked_content import STALE, content, opened, sharing  # noqa: F401
 from tests.operations.test_cooperative import Member
 
 pytestmark = needs_fuse
@@ -100,8 +98,17 @@ def test_holders_that_read_and_write_across_one_edge_of_a_page_at_once_all_finis
     assert (stored.read(0, 3), stored.read(PAGE - 2, 4)) == (bytes([49] * 3), b"both")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel drops a smaller size if a write overtakes it")
 def test_a_read_ends_where_another_holder_has_cut_the_file(servers, start_mount, opened):  # noqa: F811
+    assert read_at_a_cut(servers, start_mount, opened, is_cut_here=True) == b"b"
+
+
+def test_or_where_another_device_had_cut_it_before_the_lock(servers, start_mount, opened):  # noqa: F811
+    assert read_at_a_cut(servers, start_mount, opened, is_cut_here=False) == b"b"
+
+
+def read_at_a_cut(servers, start_mount, opened, *, is_cut_here):  # noqa: F811
+    """The kernel takes no size from a read that a write has overtaken."""
+
     def is_waiting():
         with open(f"/proc/self/task/{reader}/syscall") as call:
             return call.read().split()[3:5] == [hex(PAGE), hex(last)]  # The read's length and offset.
@@ -111,40 +118,22 @@ def test_a_read_ends_where_another_holder_has_cut_the_file(servers, start_mount,
     for filler in (b"a", b"b"):
         colleague("put", "-", f"{top}/file", stdin=filler * (last + PAGE))
         descriptors.append(opened(mount / "file").fileno())
+    if not is_cut_here:
+        colleague("truncate", f"{top}/file", str(last + 1))
     for descriptor in descriptors:
         fcntl.flock(descriptor, fcntl.LOCK_SH)
     with ThreadPoolExecutor(1) as thread:
         reader = thread.submit(threading.get_native_id).result()
         servers.pause(*range(10))
         try:
-            os.ftruncate(descriptors[0], last + 1)
+            if is_cut_here:
+                os.ftruncate(descriptors[0], last + 1)
             reading = thread.submit(os.pread, descriptors[1], PAGE, last)
             wait_for(is_waiting)
             os.pwrite(descriptors[1], bytes(PAGE), 0)
         finally:
             servers.resume(*range(10))
-    assert reading.result() == b"b"
-
-
-def test_a_write_first_drops_a_page_that_its_own_node_may_have_read_since_the_kernel_took_it():
-    """These are the kernel's requests. A mapping would otherwise send the page back later, without the write."""
-    steps = []
-
-    async def invalidate(node, offset, length):
-        steps.append(("drop", node, offset, length))
-
-    async def read_and_write():
-        view = Mock(size=PAGE, write=lambda offset, data: steps.append(("write", offset)))
-        own, other, shared = SimpleNamespace(id=1), SimpleNamespace(id=2), SimpleNamespace(turn=asyncio.Lock())
-        handle = SimpleNamespace(node=own, other_nodes=[other], view=view, shared=shared)
-        pages = Pages(SimpleNamespace(invalidate=invalidate))
-        async with pages.reading(handle, 0, PAGE, cached=True):
-            pass
-        for offset in (5, 6):
-            await pages.write(handle, offset, memoryview(b"x"), mapped=False)
-
-    asyncio.run(read_and_write())
-    assert steps == [("drop", 1, 0, PAGE), ("write", 5), ("write", 6)]
+    return reading.result()
 
 
 @pytest.fixture
@@ -173,48 +162,155 @@ def test_two_readers_of_a_database_both_keep_a_page_and_see_every_change(databas
     assert os.pread(first, 4, PAGE) == b"n\0!"
 
 
-def test_a_mapped_write_to_a_database_that_two_caches_have_is_refused(database, here):
-    stored, first, _ = database
+def test_a_mapped_write_to_a_database_is_seen_by_the_other_holder_and_saved(database):
+    stored, first, second = database
     with mmap.mmap(first, 0) as memory:
         memory[PAGE] = ord("x")
+        os.pwrite(second, b"y", PAGE + 1)
+        assert os.pread(second, 3, PAGE) == memory[PAGE : PAGE + 3] == b"xy."
+        memory.flush()
+    assert stored.read(PAGE, 3) == b"xy."
+
+
+def test_a_write_to_part_of_a_databases_page_drops_its_own_copy_before_it_is_answered(database):
+    """No copy from before a write is left for any holder to read, although all keep reading that page."""
+    stored, *descriptors = database
+
+    def work(place):
+        for step in range(1000):
+            os.pwrite(descriptors[place % 2], mark := b"%04d" % step, PAGE + 4 * place)
+            assert [os.pread(one, 4, PAGE + 4 * place) for one in descriptors] == [mark, mark]
+
+    at_once(work, *range(6))
+    os.fsync(descriptors[0])
+    assert stored.read(PAGE, 24) == b"0999" * 6
+
+
+@pytest.mark.parametrize("size", [5, 100_001, 300_001, 1_000_001])
+def test_reads_end_where_the_version_that_a_lock_has_brought_does(here, root, opened, size):  # noqa: F811
+    stored = (root / "file").create(b"o" * 3_000_000)
+    descriptor = opened(here / "file").fileno()
+    stored.replace(new := random.Random(size).randbytes(size))
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+    read = b"".join(iter(lambda: os.read(descriptor, 1 << 16), b""))
+    assert len(read) == size and read == new
+
+
+@pytest.fixture
+def overtaken(here, root, opened):  # noqa: F811
+    """A file, a descriptor that opened it before another device saved, and one that opened it afterwards."""
+    stored = (root / "file").create(b"old")
+    early = opened(here / "file")
+    assert content(early) == b"old"
+    stored.replace(b"theirs")
+    return stored, early, opened(here / "file")
+
+
+def test_an_outdated_descriptor_cannot_write_until_it_locks_and_hinders_no_other(overtaken):
+    stored, early, late = overtaken
+    for change in (lambda: early.write(b"X"), lambda: early.truncate(1)):
+        with pytest.raises(OSError, match=STALE):
+            change()
+    assert content(early) == content(late) == b"theirs"
+    os.pwrite(late.fileno(), b"!", 6)
+    late.close()
+    assert stored.read() == b"theirs!"
+    fcntl.flock(early, fcntl.LOCK_EX)
+    early.write(b"T")
+    early.close()
+    assert stored.read() == b"Theirs!"
+
+
+@pytest.mark.parametrize("then", ["nothing", "another maps it", "it locks"])
+def test_nor_can_its_mapping(overtaken, here, then):
+    stored, early, late = overtaken
+    with (
+        mmap.mmap(early.fileno(), 0) as memory,
+        mmap.mmap(late.fileno() if then == "another maps it" else -1, 6),
+        pytest.raises(OSError, match=STALE),
+    ):
+        memory[0] = ord("X")
+        fcntl.flock(early, fcntl.LOCK_EX) if then == "it locks" else memory.flush()
+    here.stop()
+    assert stored.read() == b"theirs"
+
+
+def test_a_refused_write_is_not_saved_with_a_page_that_a_mapping_has_changed(overtaken, here):
+    stored, early, late = overtaken
+    locker = subprocess.Popen(["flock", here / "file", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    with locker, mmap.mmap(late.fileno(), 0) as memory:
+        locker.stdin.write(b"\n")
+        locker.stdout.readline()
+        memory[0] = ord("T")
+        with pytest.raises(OSError, match=STALE):
+            os.pwrite(early.fileno(), b"X", 1)
         with pytest.raises(OSError, match=STALE):
             memory.flush()
-    assert stored.read(PAGE, 1) == b"."
     here.stop()
+    assert stored.read() == b"theirs"
 
 
-def test_a_write_to_a_database_drops_the_copies_beyond_a_page_that_another_write_has_locked():
-    """These are the kernel's requests. The second node's write has locked page 1, and is still being worked on."""
-    dropped = set()
-
-    async def invalidate(node, offset=0, length=0):
-        for page in range(offset // PAGE, (offset + length) // PAGE):
-            if (node, page) == (2, 1):
-                await asyncio.Event().wait()
-            dropped.add((node, page))
-
-    async def write():
-        view = Mock(size=3 * PAGE, base=None, read=AsyncMock(return_value=b"SQLite format 3\0"))
-        own, other = (Mock(id=number, view=view) for number in (1, 2))
-        handle = Mock(node=own, other_nodes=[other], view=view, shared=SimpleNamespace(turn=asyncio.Lock()))
-        await (pages := Pages(SimpleNamespace(invalidate=invalidate, extend=AsyncMock()))).renew([own, other])
-        with pages._caches_of(view).claiming(_Claim(other, range(1, 2))):
-            await pages.write(handle, 0, memoryview(bytes(3 * PAGE)), mapped=False)
-
-    asyncio.run(write())
-    assert dropped == {(2, 0), (2, 2), (1, 0), (1, 1), (1, 2)}
+def test_a_reader_of_an_older_version_can_lock_only_while_nobody_writes_to_a_newer(here, root, opened):  # noqa: F811
+    stored = (root / "file").create(b"old")
+    reader = opened(here / "file", "rb")
+    stored.replace(b"new")
+    with open(here / "file", "r+b"):
+        with pytest.raises(OSError, match=STALE):
+            fcntl.flock(reader, fcntl.LOCK_SH)
+        assert (content(reader), sh("flock file cat file", here.path)) == (b"old", "new")
+    wait_for(lambda: locks(reader))
+    assert content(reader) == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the write may have locked that page, and cannot tell")
-def test_a_write_to_part_of_a_databases_page_drops_its_own_copy_before_it_is_answered():
-    """These are the kernel's requests. That copy may have been read again since the kernel took the write."""
+def locks(file):
+    with contextlib.suppress(OSError):  # The kernel tells of a closed file only after `close` has returned.
+        fcntl.flock(file, fcntl.LOCK_SH)
+        return True
+    return False
 
-    async def write():
-        view = Mock(size=PAGE, base=None, read=AsyncMock(return_value=b"SQLite format 3\0"))
-        own, other = (Mock(id=number, view=view) for number in (1, 2))
-        handle = Mock(node=own, other_nodes=[other], view=view, shared=SimpleNamespace(turn=asyncio.Lock()))
-        await (pages := Pages(channel := AsyncMock())).renew([own, other])
-        await pages.write(handle, 100, memoryview(b"x"), mapped=False)
-        return [call.args for call in channel.invalidate.await_args_list]
 
-    assert (1, 0, PAGE) in asyncio.run(write())
+def test_it_reads_nothing_old_under_an_fcntl_lock_that_its_process_has_taken(here, root, opened):  # noqa: F811
+    stored = (root / "file").create(b"old")
+    reader = opened(here / "file", "rb")
+    assert content(reader) == b"old"
+    stored.replace(b"new")
+    fcntl.lockf(writer := opened(here / "file"), fcntl.LOCK_SH)
+    with pytest.raises(OSError, match=STALE):
+        content(reader)
+    fcntl.lockf(writer, fcntl.LOCK_UN)
+    assert content(reader) == b"old"
+
+
+def test_a_new_reader_can_lock_beside_a_writer_of_an_older_version(here, root, opened):  # noqa: F811
+    stored = (root / "file").create(b"the old text")
+    opened(here / "file")
+    stored.replace(b"new")
+    assert sh("flock file cat file", here.path) == "new"
+
+
+def test_a_writer_takes_over_from_a_holder_that_a_save_without_the_lock_has_overtaken(here, root, opened):  # noqa: F811
+    stored = (root / "file").create(b"old")
+    fcntl.flock(holder := opened(here / "file"), fcntl.LOCK_EX)
+    stored.replace(b"new")
+    with open(here / "file", "r+b", buffering=0) as writer:
+        writer.write(b"N")
+        with pytest.raises(OSError, match=STALE):
+            holder.write(b"O")
+    assert (content(holder), stored.read()) == (b"old", b"New")
+
+
+@pytest.mark.parametrize("link", ["hard", "to a cap", "to the cap of a replaced file"])
+def test_writers_share_a_file_under_two_names(here, root, grid, opened, link):  # noqa: F811
+    (root / "sub").mkdir()
+    stored = (root / "file").create(b"....")
+    (root / "sub/other").link(root / "file" if link == "hard" else grid.path((root / "file").cap()))
+    if "replaced" in link:
+        sh("sed -i s/x/y/ file", here.path)
+    first, second = opened(here / "file"), opened(here / "sub/other")
+    with mmap.mmap(first.fileno(), 0) as memory:
+        memory[0] = ord("1")
+        os.pwrite(second.fileno(), b"2", 1)
+        assert memory[:] == content(second) == b"12.."
+    os.fsync(second.fileno())
+    os.fchmod(second.fileno(), 0o600)
+    assert (stored.read(), (root / "sub/other").entry().mode) == (b"12..", 0o600)

@@ -1,6 +1,19 @@
-"""What the mount keeps for a file while it is open."""
+"""What the mount keeps for a file while it is open, and the rules for who may write to it.
+
+An open file is one file of the grid for as long as it is open. If a name leads through a pointer, that is followed when
+it is opened, and never afterwards.
+
+The kernel keeps a page cache for each node, and two copies of a page cannot be merged. So all who write to a file or
+lock it use one node, its *common node*, whichever name and version they opened. Other nodes have only readers, who keep
+an older version, and may not lock.
+
+The common node moves to the newest version when a program opens or locks the file. The descriptors that were on it are
+then *outdated*: what their programs would write may rest on the older version. They can only append until they lock.
+"""
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from tenfold.client.api.file import File
@@ -8,8 +21,9 @@ from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.frontends.lease import Lease
 from tenfold.frontends.mount.node import Node
-from tenfold.frontends.mount.ranges import Ranges
+from tenfold.frontends.mount.ranges import Lock, Ranges
 from tenfold.frontends.mount.view import Make, View, current
+from tenfold.frontends.sides import Side
 
 
 @dataclass(eq=False)
@@ -18,65 +32,116 @@ class OpenFile:
 
     key: bytes
     file: File
+    """It follows no pointer."""
     make: Make | None = None
     """If the file was named here, and may have no version yet."""
     users: int = 0
     handles: list["Handle"] = field(default_factory=list)
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Held to change or save a view."""
-    unlinked: bool = False
-    """This device has removed or replaced it, and it is not in the trash. Nobody can open this content again."""
+    has_ended: bool = False
+    """This mount has removed or replaced it, and it is not in the trash. Changes stay here, as on a local disk."""
+    side: Side | None = None
+    """Whose database it is, once this mount has claimed it."""
     newest: Snapshot | None = None
     """The version that the holder of the lease last read or saved, if that is known."""
     ranges: Ranges = field(default_factory=Ranges)
     lock_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
-    """Held from finding a range free until locking it, so that nobody changes it while the view catches up."""
+    """Held to open or lock the file, so that neither ends while the kernel still has pages of the version before."""
     lease: Lease | None = None
     lease_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     timer: asyncio.TimerHandle | None = None
+    _doubts: int = 0
 
     async def current(self, size: int = 0) -> Snapshot:
         if self.make:
             await self.make(b"")
         return await current(self.file, size)
 
-    @property
-    def locked_view(self) -> View | None:
-        """All who hold locks under the lease share one view."""
-        holding = {lock.handle for lock in self.ranges.locks} if self.lease else set()
-        return next((handle.view for handle in self.handles if handle.id in holding), None)
+    def common_node(self, *, writable: bool = True) -> Node | None:
+        """Those who came by a read cap have one of their own. A node whose save has failed can only be read."""
+        sharing = (one.node for one in self.handles if (one.writes or one.locks) and not one.view.failure)
+        return next((node for node in sharing if node.writable == writable), None)
 
-    def nodes_on(self, view: View) -> list[Node]:
-        return list(dict.fromkeys(handle.node for handle in self.handles if handle.view is view))
+    def handles_on(self, view: View) -> list["Handle"]:
+        return [handle for handle in self.handles if handle.view is view]
+
+    @property
+    def holders(self) -> list["Handle"]:
+        """The handles through which locks are held."""
+        holding = {lock.handle for lock in self.ranges.locks}
+        return [handle for handle in self.handles if handle.id in holding]
+
+    def is_locked(self, view: View) -> bool:
+        return any(handle.view is view for handle in self.holders)
+
+    def may_lock(self, handle: "Handle") -> bool:
+        """Not if its node could miss what is written through another."""
+        return not handle.is_changeable or self.common_node() in (None, handle.node)
+
+    def is_locked_apart_from(self, handle: "Handle") -> bool:
+        """Whether a lock is still held through a node that was the common one until it failed."""
+        return handle.is_changeable and any(one.is_changeable and one.node is not handle.node for one in self.holders)
+
+    def grant(self, handle: "Handle", lock: Lock) -> None:
+        """A program reads a file again once it has locked it, but not when it only changes a lock that it has."""
+        if not any(held.owner == lock.owner for held in self.ranges.locks):
+            for one in self.handles_on(handle.view):
+                one.is_outdated &= not (one is handle or 0 != one.process == lock.process)
+        self.ranges.set(lock)
+
+    def is_left_out(self, handle: "Handle") -> bool:
+        """Whether its process holds an `fcntl` lock through a node that may show something else.
+
+        Such a lock covers all of a process's descriptors, and SQLite takes it once for all of its connections.
+        """
+        own = {lock.handle for lock in self.ranges.locks if not lock.flock and 0 != lock.process == handle.process}
+        locked = (one for one in self.handles if one.id in own and one.view is not handle.view)
+        return any(one.is_changeable or one.view.saved != handle.view.saved for one in locked)
+
+    @contextlib.contextmanager
+    def doubting_pages(self) -> Iterator[None]:
+        """While the kernel drops pages that the file does not have: an older version's, or a refused write's."""
+        self._doubts += 1
+        try:
+            yield
+        finally:
+            self._doubts -= 1
+
+    def refuses_mapped(self, handle: "Handle") -> bool:
+        """Whether a page that the kernel sends through this handle may hold an outdated write.
+
+        The kernel names just one of the handles that have a mapping. Under a lock, the page is taken for its holder's.
+        """
+        is_outdated = handle.is_outdated and not handle.locks
+        return bool(self._doubts) or is_outdated or self.may_have_outdated_pages(handle.view)
+
+    def may_have_outdated_pages(self, view: View) -> bool:
+        is_locked = self.ranges.locks or (self.lease and self.lease.held)
+        return not is_locked and any(one.is_outdated and one.may_map for one in self.handles_on(view))
 
     def is_followed(self, view: View) -> bool:
         """Whether a program only reads the view, and all who write to it append. Under a lock it must stay as it is."""
-        if self.ranges.locks or len(self.nodes_on(view)) > 1:
-            return False
-        handles = [handle for handle in self.handles if handle.view is view]
+        handles = self.handles_on(view)
         writers = [handle for handle in handles if handle.writes]
-        return len(writers) < len(handles) and all(one.appends for one in writers)
-
-    def merge(self, view: View, into: View) -> None:
-        """Those who had the first view, which has no unsaved changes, go on with the second."""
-        for handle in self.handles:
-            if handle.view is view:
-                handle.view = handle.node.view = into
-        into.file = self.file
-        view.close()
-
-    def discards(self, node: Node) -> bool:
-        """Whether changes through this node go with the file, as those to a removed file do on a local disk."""
-        return self.unlinked and node.removed
+        is_free = not (self.has_ended or self.ranges.locks)
+        return is_free and len(writers) < len(handles) and all(one.appends for one in writers)
 
 
 @dataclass(eq=False, slots=True)
 class Handle:
     id: int
     node: Node
+    named: Node
+    """That of the name by which it was opened, which may not be the name of the common node."""
     view: View
     shared: OpenFile
     writes: bool
+    may_map: bool
+    """It can have a mapping that is written to."""
+    locks: bool = False
+    """It has asked for a lock at some time."""
+    is_outdated: bool = False
     ahead: ReadAhead | None = None
     process: int = 0
     """The one that opened it."""
@@ -88,6 +153,9 @@ class Handle:
     """A save has failed in a `close` that may not have been the program's own."""
 
     @property
-    def other_nodes(self) -> list[Node]:
-        """Those that share its view."""
-        return [node for node in self.shared.nodes_on(self.view) if node is not self.node]
+    def is_changeable(self) -> bool:
+        """Whether programs here could write to its file, so that its locks need the lease."""
+        return self.node.writable and self.view.side is not Side.FOLDERS
+
+    def lies_in(self, *folders: Node | None) -> bool:
+        return self.node.lies_in(*folders) or self.named.lies_in(*folders)

@@ -46,6 +46,8 @@ async def serve(grid: Grid, cap: Cap, mountpoint: Path, stop: asyncio.Event, on_
             await each({handle.node.id for handle in files.handles.values() if handle.writes}, channel.invalidate)
             channel.stop()
         await serving
+        operations.opening.close()
+        await files.finish()
         await each(list(files.handles.values()), operations.close)
         await files.finish()
         await nodes.close()
