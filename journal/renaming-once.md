@@ -42,8 +42,12 @@ off, and would need the write cap of the file that was to be replaced: a move ou
 writers a private file. The replaced file is also deleted afterwards, and the source's row would lose its answer.
 
 So the move's own verdict decides. The replaced file first announces its heir and the verdict's key. Readers ask the verdict, and
-a writer gives it, so a dead mover blocks nobody. The price: if the move is called off after that, the holders of the
+a writer calls the move off after 3 s, so a dead mover blocks nobody. The price: if the move is called off after that, the holders of the
 target's caps have been able to learn the moved file's, which they were about to be given.
+
+At first a writer finished the move instead, which needs no wait and starves nobody. The model found nothing wrong, since name and caps
+still agreed. The test that cuts the real code off did: after a killed `mv` both files looked intact, and a later `put` to the target would finish the move and
+then overwrite the moved file. Only the mover may say that a move is done.
 
 ## Counts
 
@@ -69,7 +73,7 @@ no save of it is made. If its very first count races with the rename, that edit 
 
 ## The model
 
-`python -m model.renames` runs five races, with and without a hard link, in every order: 19,485 states, in under a second. It checks the promises after
+`python -m model.renames` runs five races, with and without a hard link, in every order: 19,512 states, in under a second. It checks the promises after
 every step, which covers kills. Each of its eight rules is needed. It treats a save as atomic, and has its own copy of the rules.
 `tests/members/test_renames.py` cuts off and overtakes the real code at every step.
 

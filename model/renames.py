@@ -113,7 +113,7 @@ def turned(setup, name, heir, turn):
 
 def settle(setup, rows):
     if rows.heir == "M":
-        if done := (yield save("verdict", lambda verdict: bool(verdict))):
+        if done := (yield save("verdict", bool)):
             yield turned(setup, rows.decider, "M", rows.attempt)
     else:
 
@@ -164,7 +164,7 @@ def tidy(setup):
 
 
 def count(setup):
-    """An edit with `once` through a cap. It finishes a move that the file announces."""
+    """An edit with `once` through a cap. It calls off a move that the file announces."""
 
     def edit(now):
         return now._replace(has_counts=True, announced="") if now == file else None
@@ -172,7 +172,7 @@ def count(setup):
     name = "Q"
     while True:
         file = yield read(name)
-        if file.announced and (yield save("verdict", lambda verdict: verdict is not False)):
+        if file.announced and (yield save("verdict", bool)):
             name = file.announced
         elif file.deleted or file.leads_to:
             name = file.leads_to or "Q"

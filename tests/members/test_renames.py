@@ -17,7 +17,7 @@ HISTORIES = {
     "two caps": TWO_CAPS,
     "a hard link": [*TWO_CAPS, "ln note twin"],
 }
-SOURCES = ["tmp"]
+SOURCES = ["tmp", "d/tmp"]
 
 each_history = pytest.mark.parametrize("first", HISTORIES.values(), ids=HISTORIES)
 
@@ -163,3 +163,10 @@ async def test_many_renames_of_one_session_onto_one_name_all_succeed():
     await asyncio.gather(*(home.perform(grid, f"mv-f {number} note") for number in range(12)))
     await grid.chores.close()
     assert [*(await home.files()).values()] == [*await by_caps(home)]
+
+
+async def test_the_last_other_name_of_a_replaced_hard_link_can_be_restored():
+    async for home in cut_off([*HISTORIES["a hard link"], "put tmp new"], "mv-f tmp note"):
+        if (await by_read_cap(home))["note"] == "new":
+            await home.do("rm twin", "put other text", "mv-f other note", "restore twin")
+        assert (await home.files())["twin"] == "old"

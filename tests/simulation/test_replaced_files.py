@@ -172,16 +172,27 @@ async def test_readers_and_watchers_follow_the_verdict_of_a_move_whose_session_t
     await file.device.run(versions.aclose())
 
 
-@pytest.mark.parametrize(("done", "text"), [(None, b"newer+"), (True, b"newer+"), (False, b"old+")])
+@pytest.mark.parametrize(("done", "text"), [(None, b"old+"), (True, b"newer+"), (False, b"old+")])
 @simulated(converges=False)
-async def test_an_edit_finishes_an_announced_move_unless_that_is_called_off(world, done, text):
+async def test_an_edit_calls_an_announced_move_off_unless_that_is_done(world, done, text):
     log, decide = await announced(world)
     if done is not None:
         await decide(done)
     file = await opened(world, log.cap)
     stat = await file.append(b"+")
     assert (await file.read(), Header.parse(stat.header).section(Tag.HEIR)) == (text, b"")
-    assert await decide(False) is (Verdict.OFF if done is False else Verdict.DONE)
+    assert await decide(True) is (Verdict.DONE if done else Verdict.OFF)
+
+
+@simulated(converges=False)
+async def test_it_first_gives_a_slow_mover_time(world):
+    log, decide = await announced(world)
+    file = await opened(world, log.cap)
+    appending = file.append(b"+")
+    await asyncio.sleep(2)
+    assert await decide(True) is Verdict.DONE
+    await appending
+    assert await file.read() == b"newer+"
 
 
 @simulated(seeds=range(2), converges=False)

@@ -197,6 +197,8 @@ async def decide(session: Session, plan: Plan) -> None:
         _check_open(plan, draft)
         return plan.section
 
+    if plan.decider:  # The file lives on, and this name must not make its other one spare.
+        await doubt_name(session, plan.old)
     await _gather(session, plan)
     try:
         await session.file(plan.cap).point(section)
@@ -205,7 +207,7 @@ async def decide(session: Session, plan: Plan) -> None:
 
 
 async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
-    """Has the caps follow the verdict of a move. Whoever next edits the file first finishes that, if it is open."""
+    """Has the caps follow the verdict of a move. If the mover dies, whoever next edits the file calls it off."""
 
     async def add(draft: Draft) -> None:
         _check_open(plan, draft)
