@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 SOURCES := pyproject.toml constraints.txt $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*/*.c src/tenfold/*/*.h)
 
-.PHONY: setup demo test lint wheels test-wheels clean
+.PHONY: setup demo test test-newest-python lint wheels test-wheels clean
 
 setup: .venv/ready
 
@@ -21,6 +21,11 @@ demo: setup
 test: setup
 	scripts/install-system-packages test
 	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
+
+test-newest-python:
+	scripts/install-system-packages build
+	scripts/install-system-packages test
+	scripts/test-newest-python
 
 lint: setup
 	$(BIN)/ruff check .

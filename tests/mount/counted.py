@@ -5,6 +5,7 @@ import os
 import runpy
 import struct
 import sys
+import tempfile
 from pathlib import Path
 
 COUNTED = [sys.executable, __file__]
@@ -21,7 +22,8 @@ def main():
 
     from tenfold.net import _sockets
 
-    os.dup2(os.memfd_create("counts"), _DESCRIPTOR, inheritable=False)
+    with tempfile.TemporaryFile() as file:
+        os.dup2(file.fileno(), _DESCRIPTOR, inheritable=False)
     os.truncate(_DESCRIPTOR, _COUNTS.size)
     counts = memoryview(mmap.mmap(_DESCRIPTOR, _COUNTS.size)).cast("Q")
 
