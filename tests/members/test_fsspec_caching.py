@@ -154,3 +154,10 @@ def test_an_untested_release_refuses_only_writing_through_a_cache_of_whole_files
             with pytest.raises(BadInputError, match="can only read"):
                 cache.open(path, mode)
     assert plain.cat(path) == NEW
+
+
+def test_a_cached_file_in_append_mode_can_be_emptied_and_written_anew(fs, cache, path):  # noqa: F811
+    with cache.open(path, "a+b") as file:
+        file.truncate(0)
+        file.write(b"no")
+    assert fs.cat(path) == cache.cat_file(path) == b"no"
