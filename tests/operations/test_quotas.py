@@ -6,8 +6,10 @@ from functools import partial
 
 import pytest
 
+from tenfold.client.directory.missing_trash import has_trash
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
@@ -220,8 +222,12 @@ async def clear(grid, top):
     await grid.chores.finished()
 
 
+EMPTIED_BYTES = FILE_OVERHEAD_BYTES + RECORD_BYTES
+"""An emptied directory keeps its root page."""
+
+
 def holds_only_an_empty_directory(world):
-    return all(server.server.store.usage(MEMBER) == FILE_OVERHEAD_BYTES for server in world.servers)
+    return all(server.server.store.usage(MEMBER) == EMPTIED_BYTES for server in world.servers)
 
 
 async def use_the_trash(world, top):
@@ -237,7 +243,8 @@ async def assert_nothing_leaks(world, heir, top, final):
     await heir.run(clear(heir.grid, top))
     if not final:
         await heir.run(heir.grid.path(top).empty_trash())
-    kept = FILE_OVERHEAD_BYTES * (1 if final else 2)  # The empty directory, and the empty list of trashes.
+    # The directory is left, and its trash too if a removal got as far as to need one.
+    kept = EMPTIED_BYTES * (2 if not final and await heir.run(has_trash(heir.grid, top)) else 1)
     await world.until(lambda: all(server.server.store.usage(MEMBER) == kept for server in world.servers))
 
 
