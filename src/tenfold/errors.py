@@ -1,5 +1,8 @@
 """The errors that callers see, each with the command line's exit code."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 
 class TenfoldError(Exception):
     """Any failure that Tenfold reports."""
@@ -40,6 +43,15 @@ class UnvouchedError(NotFoundError):
 
     def __init__(self) -> None:
         super().__init__("no server that should hold this file has it; it may have been on disks that they have lost")
+
+
+@contextmanager
+def vouched() -> Iterator[None]:
+    """For a caller that takes `NotFoundError` as proof. A file that may be on missing disks is only unavailable."""
+    try:
+        yield
+    except UnvouchedError as error:
+        raise UnavailableError(str(error)) from None
 
 
 class BygoneError(UnavailableError):

@@ -15,7 +15,7 @@ from tenfold.client.directory.overdraft import Sections, making, overdrawing
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
-from tenfold.errors import DeletedError, NotFoundError, RefusedError
+from tenfold.errors import DeletedError, NotFoundError, RefusedError, vouched
 from tenfold.format.caps import Cap, ReadCap, WriteCap
 from tenfold.format.conflicts import LIST_MARK, MAX_CONFLICTS, NAME_BYTES, cap_of, name_of_list, names_in
 from tenfold.format.sections import Tag
@@ -38,7 +38,7 @@ class Conflicts:
         """Of those that are left. A directory's entries belong to the directory, so its conflicts can only be read."""
         caps: list[Cap] = []
         for file in map(self._file, (await self.unfolded(names))[0]):
-            with suppress(NotFoundError):
+            with suppress(NotFoundError), vouched():
                 await file.stat()
                 caps.append(ReadCap(file.cap.read_cap().body, directory=True) if self._cap.directory else file.cap)
         return caps
@@ -53,7 +53,7 @@ class Conflicts:
         """From a file whose place this one takes: those that it lists, and the twins that its last save displaces."""
         names, _ = await Conflicts(old, self._open).unfolded(names_in(last.section(Tag.CONFLICTS)))
         for name in names:
-            with suppress(NotFoundError):
+            with suppress(NotFoundError), vouched():
                 async with self._open(cap_of(old.write_cap(), name)).snapshot() as kept:
                     await self._add(name, kept, draft)
         for twin in displaced:

@@ -23,7 +23,14 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import closing
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.write.draft import Draft
-from tenfold.errors import ConflictError, DeletedError, NotFoundError, RefusedError, TenfoldError
+from tenfold.errors import (
+    ConflictError,
+    DeletedError,
+    NotFoundError,
+    RefusedError,
+    TenfoldError,
+    vouched,
+)
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.sections import Tag
@@ -31,7 +38,7 @@ from tenfold.format.sections import Tag
 
 async def has_nothing_to_restore(holder: Upkeep, directory: Entry) -> bool:
     """Whether it is empty, and nothing is in its trash or on the way there."""
-    with suppress(NotFoundError):
+    with suppress(NotFoundError), vouched():
         if directory.counted:
             _, entries, hidden = await Table(holder.session, directory.write_cap).listing()
             return not (entries or hidden or await has_trash(holder.session, directory.write_cap))
@@ -42,7 +49,7 @@ async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, fin
     """Does what has to come before the entry is discarded. Returns True if that has taken its name already."""
     assert entry.cap
     label, above = f"the directory {entry.name!r}", frozenset([holder.cap])
-    with suppress(NotFoundError):
+    with suppress(NotFoundError), vouched():
         if entry.cap == holder.cap or await has_other_names(holder.session, entry):
             if not recursive and await Upkeep(holder.session, entry.cap).entries():
                 raise NotEmptyError(f"{label} is not empty")

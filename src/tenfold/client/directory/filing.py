@@ -21,7 +21,7 @@ from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import entry_for, is_bound_for_trash, trash_cap
-from tenfold.errors import NotFoundError, RefusedError, TenfoldError
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, vouched
 from tenfold.format.caps import WriteCap
 
 ROWS_AT_ONCE = 256
@@ -31,7 +31,7 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
     """Afterwards the rows may be dropped."""
 
     async def add(batch: list[Entry], trash: Rows) -> None:
-        with suppress(NotFoundError):  # Whoever deleted the directory has seen to its rows.
+        with suppress(NotFoundError), vouched():  # Whoever deleted the directory has seen to its rows.
             found, _ = await Table(session, directory).get_each([row.name for row in batch])
             for row in found:
                 if row and is_bound_for_trash(row):

@@ -9,7 +9,14 @@ from http import HTTPStatus
 from wsgidav.dav_error import DAVError
 
 from tenfold.client.directory.errors import NoSuchEntryError, PathError
-from tenfold.errors import BadInputError, ConflictError, NotFoundError, RefusedError, TenfoldError
+from tenfold.errors import (
+    BadInputError,
+    ConflictError,
+    NotFoundError,
+    RefusedError,
+    TenfoldError,
+    UnvouchedError,
+)
 from tenfold.format.refusal import Reason
 
 log = logging.getLogger("tenfold.webdav")
@@ -39,7 +46,7 @@ def translated() -> Iterator[None]:
 
 def _status(error: TenfoldError) -> HTTPStatus:
     match error:
-        case NoSuchEntryError() | NotFoundError():
+        case NoSuchEntryError() | NotFoundError() if not isinstance(error, UnvouchedError):
             return HTTPStatus.NOT_FOUND
         case PathError() if error.errno not in (errno.EINVAL, errno.ENAMETOOLONG):
             return HTTPStatus.CONFLICT

@@ -1,0 +1,73 @@
+"""A file of which no server has a trace may be on disks that come back. It never passes for deleted or for empty."""
+
+from contextlib import contextmanager
+from http import HTTPStatus
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from tenfold.client.read.finder import Finder
+from tenfold.errors import RefusedError, UnavailableError, UnvouchedError
+from tenfold.frontends.mount.nodes import Nodes
+from tenfold.frontends.webdav.errors import _status
+from tests.members.household import Household
+from tests.members.test_fsspec import filesystem, top  # noqa: F401
+
+
+@contextmanager
+def missing(world, cap):
+    world.era, version = 1, world.versions.pop(cap.index)
+    yield
+    world.era = 0
+    world.versions.setdefault(cap.index, version)  # Whatever was saved meanwhile outranks it.
+
+
+@pytest.mark.parametrize("command", ["rm d", "mv-f empty d"])
+async def test_a_directory_is_not_removed_or_replaced_as_an_empty_one(command):
+    home = await Household.make("mkdir d", "put d/f text", "mkdir empty")
+    with missing(home.world, await home.cap("d")):
+        assert isinstance(await home.run(command), UnavailableError)
+    assert await home.files() == {"d/f": "text"}
+
+
+async def test_but_it_can_go_to_the_trash_whole():
+    home = await Household.make("mkdir d", "put d/f text")
+    with missing(home.world, await home.cap("d")):
+        await home.do("rm-r d")
+    await home.do("restore d")
+    assert await home.files() == {"d/f": "text"}
+
+
+async def test_a_colleagues_file_does_not_give_way_with_the_removed_tree_that_has_it():
+    home = await Household.make("mkdir d", "fill d/video 3000000")
+    await home.do("put d/notes text", member="sam")
+    notes = await home.cap("d/notes")
+    await home.do("rm-r d")
+    home.world.quotas["ann"] = home.world.used_bytes("ann")
+    with missing(home.world, notes):
+        assert isinstance(await home.run("fill new 2000000"), RefusedError)
+    assert await home.shown(notes) == "text"
+
+
+@pytest.mark.parametrize("call", ["cat_file", "info", "open", "find"])
+def test_fsspec_says_that_it_is_unavailable(filesystem, top, call):  # noqa: F811
+    async def find(self, *arguments, **options):
+        if self.index == index:
+            raise UnvouchedError
+        return await real(self, *arguments, **options)
+
+    filesystem.pipe_file(path := f"{top}/f", b"text")
+    index, real = filesystem.grid.path(path).entry().cap.index, Finder.find
+    with mock.patch.object(Finder, "find", find), pytest.raises(UnavailableError):
+        getattr(filesystem, call)(top if call == "find" else path)
+
+
+def test_so_does_webdav():
+    assert _status(UnvouchedError()) is HTTPStatus.SERVICE_UNAVAILABLE
+
+
+async def test_a_mount_does_not_show_it_as_empty():
+    home = await Household.make("put f text")
+    with missing(home.world, cap := await home.cap("f")), pytest.raises(UnavailableError):
+        await Nodes._stat(SimpleNamespace(grid=home.session()), cap)
