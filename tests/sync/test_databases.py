@@ -1,12 +1,12 @@
 """SQLite databases arrive whole, whoever has them open, in a folder or on a mount."""
 
-import fcntl
+import asyncio
 import os
 import shutil
 import sqlite3
 import subprocess
 import sys
-from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -14,7 +14,10 @@ import tenfold
 from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory
 from tenfold.errors import OutcomeUnknownError
-from tenfold.frontends import lease
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+from tenfold.frontends.masked_caps import lease_section
+from tenfold.frontends.sides import Side, claim, side_of
 from tenfold.frontends.sync import databases, steps
 from tenfold.frontends.sync.planner import Do
 from tests.live_grid import tenfold as run
@@ -104,81 +107,97 @@ def test_no_database_is_sent_to_where_another_has_left_its_log(a, root, on_grid,
     assert on_grid().keys() == {"seeds"}
 
 
-@asynccontextmanager
-async def leased(device):
-    async with tenfold.connect(device.home) as grid:
-        file = grid.file(await (grid.path(device.cap) / "db").cap())
-        async with databases.leased(grid, file):
-            yield
+def store(root, tmp_path, mode, path="db"):
+    """A database with no mark, as `put` and release 0.5.0 leave it."""
+    with connect(scratch := tmp_path / "stored", mode) as database:
+        database.executescript("CREATE TABLE t(x); INSERT INTO t VALUES ('first')")
+    (root / os.path.dirname(path)).mkdir(parents=True, exist_ok=True)
+    (root / path).put(scratch.read_bytes())
 
 
-@pytest.mark.parametrize("then", ["", "rm db", "mv db new"])
-@pytest.mark.parametrize("taken_by", ["itself", "another device"])
-async def test_taking_over_an_abandoned_lease_is_no_edit(a, on_grid, monkeypatch, then, taken_by):
-    async def cut_off(*arguments, **options):
-        raise OutcomeUnknownError("no answer")
-
-    a.write({"other": b""}), make(a, "DELETE")
-    with connect(a / "db", "DELETE") as database:
-        database.executemany("INSERT INTO t VALUES (?)", ROWS)
-    with monkeypatch.context() as patch:
-        patch.setattr(File, "replace", cut_off)
-        with pytest.raises(OutcomeUnknownError):
-            async with planned(a, Do.SEND):
-                pass
-    monkeypatch.setattr(databases, "ABANDONED_S", 0)
-    monkeypatch.setattr(lease, "TERM_S", 0)
-    monkeypatch.setattr(lease.Lease, "seems_abandoned", True)
-    if taken_by == "another device":
-        async with leased(a):
-            pass
-    a.shell(then)
-    files = a.files()
-    await a.once_in_process()
-    assert a.files() == on_grid() == files
+def side(path):
+    return side_of(Header.parse(path.open().stat().header))
 
 
-async def test_a_lease_that_a_killed_mount_has_left_does_not_undo_a_deletion(a, on_grid, monkeypatch):
-    a.write({"other": b""}), make(a, "DELETE")
-    with pytest.raises(OutcomeUnknownError):
-        async with leased(a):
-            raise OutcomeUnknownError("no answer")
-    monkeypatch.setattr(lease, "TERM_S", 0)
-    monkeypatch.setattr(lease.Lease, "seems_abandoned", True)
-    (a / "db").unlink()
-    await a.once_in_process()
-    assert a.files() == on_grid() == {"other": b""}
+def insert(path, row):
+    with closing(sqlite3.connect(path, isolation_level=None, timeout=30)) as database:
+        database.execute("INSERT INTO t VALUES (?)", [row])
 
 
-def test_a_member_whose_quota_was_lowered_far_only_deletes_them(live, tmp_path):
-    member, top = Member(live, "keeper of databases"), tmp_path / "folder"
+async def test_one_of_two_claims_wins_and_neither_is_an_edit(a, b, root, tmp_path):
+    async def claim_on(device, wanted):
+        async with tenfold.connect(device.home) as grid:
+            return await claim(grid.file((root / "db").cap()), wanted)
+
+    store(root, tmp_path, "WAL")
+    before = (root / "db").open().stat()
+    winners = await asyncio.gather(claim_on(a, Side.FOLDERS), claim_on(b, Side.MOUNTS))
+    after = (root / "db").open().stat()
+    assert winners == [side(root / "db")] * 2
+    assert (after.last_change, after.modified_ns) == (before.version, before.modified_ns)
+
+
+@pytest.mark.parametrize("change", ["fetched", "saved", "renamed", "copied"])
+def test_a_folder_claims_an_unmarked_one_only_by_changing_it(a, root, tmp_path, change):
+    store(root, tmp_path, "WAL"), a.once()
+    if change == "saved":
+        insert(a / "db", "ann")
+    a.shell({"renamed": "mv db new", "copied": "cp db new"}.get(change, "")), a.once()
+    found = {name: side(root / name) for name in a.files()}
+    assert {name for name in found if found[name]} == {"fetched": set(), "saved": {"db"}}.get(change, {"new"})
+    assert Side.MOUNTS not in found.values()
+
+
+@pytest.mark.parametrize("marked_by", ["a claim", "a mount of release 0.5.0"])
+@pytest.mark.parametrize("change", ["saved", "rm db", "mv db new", "echo text > db"])
+async def test_a_folder_only_fetches_one_that_belongs_to_mounts(a, root, on_grid, tmp_path, marked_by, change):
+    async def show_lease(draft):
+        draft.sections[Tag.LEASE] = lease_section(file.cap)
+
+    store(root, tmp_path, "WAL"), a.write({"other": b""})
+    async with tenfold.connect(a.home) as grid:
+        file = grid.file((root / "db").cap())
+        await (claim(file, Side.MOUNTS) if marked_by == "a claim" else file.commit(show_lease))
+    before = (root / "db").open().stat()
+    a.once()
+    insert(a / "db", "ann") if change == "saved" else a.shell(change)
+    mine = set(a.files().values())
+    assert "belongs to mounts" in a.once()
+    assert (root / "db").open().stat() == before and rows(a / "db") == ["first"]
+    assert a.files() == on_grid() and mine <= set(on_grid().values())
+
+
+@pytest.mark.parametrize("sent_by", ["sync", "cp"])
+def test_a_member_whose_quota_was_lowered_far_still_tidies_them(live, tmp_path, sent_by):
+    member, top = Member(live, who := f"keeper of databases from {sent_by}"), tmp_path / "folder"
     member("alias", "create", "work"), top.mkdir()
     for name, mode in {"deleted": "DELETE", "shrunk": "DELETE", "renamed": "DELETE", "logged": "WAL"}.items():
         with connect(top / name, mode) as database:
             database.execute("CREATE TABLE t AS SELECT randomblob(3000000) AS x")
+    if sent_by == "cp":
+        member("cp", "-r", f"{top}/.", "work:")
     member("sync", "work:", top, "--once")
-    coop(live, "quota", "keeper of databases", "1 MB"), publish(live)
+    coop(live, "quota", who, "1 MB"), publish(live)
     wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
-    before = (top / "shrunk").read_bytes()
     with connect(top / "shrunk", "DELETE") as database:
         database.executescript("DELETE FROM t; VACUUM")
     (top / "deleted").unlink(), (top / "logged").unlink(), (top / "renamed").rename(top / "new")
-    assert member("sync", "work:", top, "--once", code=4).stderr.decode().count("too far over quota") == 2
-    assert member("ls", "work:").text.split() == ["renamed", "shrunk"]
-    assert member("get", "work:shrunk").stdout == before
-    member("mv", "work:renamed", "work:new"), member("put", top / "shrunk", "work:shrunk")
     member("sync", "work:", top, "--once")
     assert member("ls", "work:").text.split() == ["new", "shrunk"]
     assert member("get", "work:shrunk").stdout == (top / "shrunk").read_bytes()
 
 
-def rename_many_at_a_full_quota(live, top, name):
-    """Most of the overdraft is gone already, so that a few dozen leases use it up."""
+@pytest.mark.parametrize("sent_by", ["sync", "cp"])
+def test_any_number_of_them_are_renamed_at_a_full_quota(live, tmp_path, sent_by):
+    """Most of the overdraft is gone already, so that a small file for each would use it up."""
+    top, name = tmp_path / "folder", f"renamer of many from {sent_by}"
     member = Member(live, name, "5 MB")
     member("alias", "create", "work"), top.mkdir(), (top / "film").write_bytes(os.urandom(3_000_000))
     for number in range(48):
         with connect(top / f"{number}", "DELETE") as database:
             database.execute(f"CREATE TABLE t{number}(x)")
+    if sent_by == "cp":
+        member("cp", "-r", f"{top}/.", "work:")
     member("sync", "work:", top, "--once")
     for size in 500_000, 50_000:
         while member("put", "-", stdin=os.urandom(size), code=None).returncode == 0:
@@ -187,20 +206,8 @@ def rename_many_at_a_full_quota(live, top, name):
     wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
     for number in range(48):
         (top / f"{number}").rename(top / f"{number}.db")
-    member("sync", "work:", top, "--once", code=None)
-    return member
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each lease stays, and they use the overdraft up")
-def test_any_number_of_them_are_renamed_at_a_full_quota(live, tmp_path):
-    member = rename_many_at_a_full_quota(live, top := tmp_path / "folder", "renamer of many")
+    member("sync", "work:", top, "--once")
     assert set(member("ls", "work:").text.split()) == set(os.listdir(top)) - {".tenfold-sync"}
-
-
-def test_the_rest_are_once_there_is_room(live, tmp_path):
-    member = rename_many_at_a_full_quota(live, top := tmp_path / "folder", "renamer who makes room")
-    member("rm", "--final", "work:film"), member("sync", "work:", top, "--once")
-    assert set(member("ls", "work:").text.split()) == {f"{number}.db" for number in range(48)}
 
 
 def test_a_directory_that_has_one_under_two_names_is_renamed(a, root, on_grid):
@@ -219,7 +226,6 @@ async def test_a_killed_rename_of_their_directory_undoes_no_deletion(a, b, on_gr
     with monkeypatch.context() as patch:
         patch.setattr(Directory, "rename", interrupted)
         await a.once_in_process()
-    monkeypatch.setattr(lease, "TERM_S", 0), monkeypatch.setattr(lease, "_TRUSTED_S", -1)
     await a.once_in_process()
     b.once()
     assert on_grid().keys() == b.files().keys() == {"other", "e/kept"}
@@ -231,271 +237,183 @@ class TestWithAMount:
     def mount(self, start_mount, live, root):  # noqa: F811
         return start_mount(live.home, root.cap())
 
+    @pytest.fixture(params=["a folder's", "unmarked", "a mount's"])
+    def whose(self, request):
+        return request.param
+
+    @pytest.fixture
+    def place(self, whose, a, root, live, tmp_path):
+        """`await place(path, mode)` puts a database on the grid and in the folder."""
+
+        async def place(path="db", mode="WAL"):
+            a.write({"other": b""}), store(root, tmp_path, mode, path)
+            if whose != "unmarked":
+                async with tenfold.connect(live.home) as grid:
+                    await claim(grid.file((root / path).cap()), Side.MOUNTS if whose == "a mount's" else Side.FOLDERS)
+            a.once()
+
+        return place
+
+    @pytest.fixture
+    def bob(self, mount):
+        """`bob.commit(path)` tries to add a row on the mount, and leaves the database open until `bob.close()`."""
+
+        def commit(path):
+            with suppress(sqlite3.OperationalError):
+                database = sqlite3.connect(f"file:{mount / path}?mode=rw", uri=True, isolation_level=None, timeout=0)
+                bob.enter_context(closing(database)).execute("INSERT INTO t VALUES ('bob')")
+                bob.rows.append("bob")
+
+        with ExitStack() as bob:
+            bob.commit, bob.rows = commit, ["first"]
+            yield bob
+
+    @pytest.mark.parametrize("mode", ["WAL", "DELETE"])
+    def test_a_folders_database_is_read_only_there(self, a, mount, mode):
+        make(a, mode)
+        with pytest.raises(sqlite3.OperationalError, match="readonly"):
+            insert(mount / "db", "bob")
+        assert rows(mount / "db") == ["first"]
+        insert(a / "db", "ann"), a.once()
+        wait_for(lambda: rows(mount / "db") == ["first", "ann"])
+        insert(shutil.copyfile(mount / "db", mount / "copy"), "bob")
+        mount.stop(), a.once()
+        assert rows(a / "copy") == ["first", "ann", "bob"]
+
     @pytest.mark.parametrize("bob_writes", [False, True])
-    def test_a_row_that_is_committed_here_while_it_is_open_there_is_kept(self, a, mount, bob_writes):
-        make(a, "WAL")
+    def test_a_row_that_is_committed_here_while_it_is_open_there_is_kept(self, a, root, mount, tmp_path, bob_writes):
+        store(root, tmp_path, "WAL"), a.once()
         with connect(mount / "db", "WAL") as bob:
             bob.execute("INSERT INTO t VALUES ('bob')" if bob_writes else "SELECT * FROM t").fetchall()
-            a.once()
+            assert ("wait in its -wal" in a.once(code=int(bob_writes))) == bob_writes
             assert a.files().keys() == {"db"}
-            with connect(a / "db", "WAL") as ann:
-                ann.execute("INSERT INTO t VALUES ('ann')")
+            insert(a / "db", "ann")
             assert "on another device" in a.once(code=1)
         mount.stop(), a.once()
         found = sorted(rows(a / name) for name in a.files())
-        assert found == [["first", "ann"], ["first", "bob"]][: 1 + bob_writes]
-
-    def test_a_commit_there_beats_a_deletion_here(self, a, mount):
-        a.write({"other": b""}), make(a, "WAL")
-        with connect(mount / "db", "WAL") as bob:
-            bob.execute("INSERT INTO t VALUES ('bob')")
-            (a / "db").unlink()
-            assert "on another device" in a.once(code=1)
-        mount.stop(), a.once()
-        assert rows(a / "db") == ["first", "bob"]
+        assert found == sorted([["first", "ann"], ["first", "bob"][: 1 + bob_writes]])
 
     @pytest.mark.parametrize(
         ("command", "do", "path"),
         [
             ("rm d/e/db", Do.REMOVE_REMOTE, "d/e/db"),
-            ("mv d/e/db new", Do.MOVE_REMOTE, "new"),
+            ("rm -r d", Do.REMOVE_REMOTE, "d/e/db"),
+            ("mv d/e/db new", Do.MOVE_REMOTE, "d/e/db"),
             ("mv d new", Do.MOVE_REMOTE, "new/e/db"),
         ],
     )
-    async def test_one_that_is_opened_there_after_the_plan_keeps_its_log(self, a, on_grid, mount, command, do, path):
-        a.write({"other": b""}), make(a, "WAL"), a.shell("mkdir -p d/e && mv db d/e"), a.once()
+    async def test_one_that_is_opened_there_after_the_plan_keeps_its_log(
+        self, a, root, on_grid, mount, bob, tmp_path, command, do, path
+    ):
+        a.write({"other": b""}), store(root, tmp_path, "WAL", "d/e/db"), a.once()
         a.shell(command)
-        with ExitStack() as stack:
-            async with planned(a, do):
-                bob = stack.enter_context(connect(mount / "d/e/db", "WAL"))
-                bob.execute("INSERT INTO t VALUES ('bob')")
-            assert "d/e/db" in on_grid()
-        mount.stop(), a.once()
+        async with planned(a, do):
+            bob.commit("d/e/db")
+        a.once(code=1)
+        assert "d/e/db" in on_grid()
+        bob.close(), mount.stop(), a.once()
         assert rows(a / path) == ["first", "bob"]
 
-    @pytest.mark.parametrize("to", ["new", "d/new"])
-    async def test_a_rename_is_undone_if_the_lease_was_lost_during_it(self, a, root, on_grid, mount, monkeypatch, to):
-        async def suspended(*arguments, **options):
-            if not opened:  # This blocks the folder until the mount has taken over.
-                opened.append(bob := stack.enter_context(connect(mount / "db", "WAL")))
-                bob.execute("INSERT INTO t VALUES ('bob')")
-            return await rename(*arguments, **options)
-
-        a.write({"d/other": b""}), make(a, "WAL"), a.shell(f"mv db {to}")
-        opened, rename = [], Directory.rename
-        monkeypatch.setattr(Directory, "rename", suspended)
-        with ExitStack() as stack:
-            await a.once_in_process()
-            assert {"db", "db-wal"} <= on_grid().keys()
-        mount.stop(), a.once()
-        assert rows(a / to) == ["first", "bob"]
-
-    async def test_also_if_an_empty_log_lies_at_the_new_name(self, a, on_grid, mount, monkeypatch):
-        async def suspended(*arguments, **options):
-            if not opened:
-                (mount / "new-wal").touch()
-                opened.append(bob := stack.enter_context(connect(mount / "db", "WAL")))
-                bob.execute("INSERT INTO t VALUES ('bob')")
-            await rename(*arguments, **options)
-
-        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
-        opened, rename = [], Directory.rename
-        monkeypatch.setattr(Directory, "rename", suspended)
-        with ExitStack() as stack:
-            await a.once_in_process()
-            assert {"db", "db-wal"} <= on_grid().keys()
-        mount.stop(), a.once()
-        assert rows(a / "new") == ["first", "bob"]
-
-    async def test_but_not_if_the_new_name_was_opened(self, a, on_grid, mount, monkeypatch):
-        async def suspended(*arguments, **options):
-            await rename(*arguments, **options)
-            if not opened:
-                wait_for((mount / "new").exists)
-                opened.append(bob := stack.enter_context(connect(mount / "new", "WAL")))
-                bob.execute("INSERT INTO t VALUES ('bob')")
-
-        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
-        opened, rename = [], Directory.rename
-        monkeypatch.setattr(Directory, "rename", suspended)
-        with ExitStack() as stack:
-            await a.once_in_process()
-            assert {"new", "new-wal"} <= on_grid().keys()
-        mount.stop(), a.once()
-        assert rows(a / "new") == ["first", "bob"]
-
-    @pytest.mark.parametrize("end", [Killed, OutcomeUnknownError], ids=["killed", "cut off"])
-    async def test_a_commit_is_kept_if_the_folder_that_lost_the_lease_stops_as_it_wakes(
-        self, a, mount, monkeypatch, end
-    ):
-        async def suspended(*arguments, **options):
-            stack.enter_context(connect(mount / "db", "WAL")).execute("INSERT INTO t VALUES ('bob')")
-            await rename(*arguments, **options)
-            raise end("no answer")
-
-        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
-        rename = Directory.rename
-        monkeypatch.setattr(Directory, "rename", suspended)
-        with ExitStack() as stack:
-            with suppress(OutcomeUnknownError):
-                async with planned(a, Do.MOVE_REMOTE):
-                    pass
-            a.once(code=None)
-        mount.stop(), a.once(code=None)
-        assert rows(a / "new") == ["first", "bob"]
-
-    async def test_but_a_database_that_has_changed_since_is_not_put_back_beside_that_log(
-        self, a, root, on_grid, tmp_path, monkeypatch
-    ):
-        async def suspended(*arguments, **options):
-            await rename(*arguments, **options)
-            raise Killed
-
-        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
-        rename = Directory.rename
-        with monkeypatch.context() as patch:
-            patch.setattr(Directory, "rename", suspended)
-            async with planned(a, Do.MOVE_REMOTE):
-                pass
-        with connect(shutil.copy(a / "new", tmp_path / "db"), "WAL") as database:
-            database.execute("INSERT INTO t VALUES ('bob')")
-            (root / "db-wal").put((tmp_path / "db-wal").read_bytes())
-            database.execute("UPDATE t SET x = 'later'")
-        (root / "new").put((tmp_path / "db").read_bytes())
-        a.once()
-        assert "db" not in on_grid() and rows(a / "new") == ["later", "later"]
-
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a program takes the lease before it begins its log")
-    async def test_a_commit_is_kept_if_its_log_is_begun_just_after_such_a_rename(self, a, mount, monkeypatch):
-        async def suspended(*arguments, **options):
-            opened.append(stack.enter_context(closing(sqlite3.connect(mount / "db", isolation_level=None))))
-            fcntl.lockf(stack.enter_context((mount / "db").open("rb")), fcntl.LOCK_SH, 1)  # It takes the lease over.
-            await rename(*arguments, **options)
-
-        a.write({"other": b""}), make(a, "WAL"), a.shell("mv db new")
-        opened, rename = [], Directory.rename
-        monkeypatch.setattr(Directory, "rename", suspended)
-        with ExitStack() as stack:
-            await a.once_in_process()
-            opened[0].execute("INSERT INTO t VALUES ('bob')")
-        mount.stop(), a.once(code=None)
-        assert rows(a / "new") == ["first", "bob"]
-
-    @pytest.mark.parametrize("quota", ["15 GB", "1 MB"])
-    async def test_a_commit_during_a_rename_is_kept_whatever_the_members_quota(
-        self, a, b, live, mount, monkeypatch, quota
-    ):
-        async def open_and_rename(*arguments, **options):
-            bob = stack.enter_context(closing(sqlite3.connect(mount / "db", isolation_level=None, timeout=0)))
-            with suppress(sqlite3.OperationalError):  # The lease keeps it out.
-                bob.execute("INSERT INTO t VALUES ('bob')")
-                committed.append("bob")
-            return await rename(*arguments, **options)
-
-        member = Member(live, name := f"renamer with {quota}")
-        member("put", "-", stdin=os.urandom(3_000_000))
-        b.home = member.home
-        a.write({"other": b""}), make(a, "WAL"), b.once(), b.shell("mv db new")
-        coop(live, "quota", name, quota), publish(live)
-        wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == (4 if quota == "1 MB" else 0))
-        committed, rename = ["first"], Directory.rename
-        monkeypatch.setattr(Directory, "rename", open_and_rename)
-        with ExitStack() as stack:
-            await b.once_in_process()
-        mount.stop(), a.once(code=None)
-        assert rows(a / ("db" if quota == "1 MB" else "new")) == committed
-
-    async def test_one_with_a_journal_is_not_renamed_without_its_lease_either(self, a, b, live, mount, monkeypatch):
-        """A program that begins then, and is killed, would leave its journal under the old name."""
-
-        async def begin_and_rename(*arguments, **options):
-            script = "PRAGMA cache_size = 1; BEGIN; UPDATE t SET x = randomblob(3000)"
-            program = f"import os, sqlite3; db = sqlite3.connect('db'); db.executescript({script!r}); os._exit(0)"
-            subprocess.run([sys.executable, "-c", program], cwd=mount / "", check=True)
-            return await rename(*arguments, **options)
-
-        member = Member(live, name := "renamer of a journalled one")
-        member("put", "-", stdin=os.urandom(3_000_000))
-        b.home = member.home
-        with connect(a / "db", "DELETE") as database:
-            database.execute("CREATE TABLE t(x)"), database.executemany("INSERT INTO t VALUES (?)", ROWS)
-        a.write({"other": b""}), a.once(), b.once(), b.shell("mv db new")
-        coop(live, "quota", name, "1 MB"), publish(live)
-        wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
-        rename = Directory.rename
-        monkeypatch.setattr(Directory, "rename", begin_and_rename)
-        await b.once_in_process()
-        mount.stop(), a.once(code=None)
-        assert rows(a / ("new" if (a / "new").exists() else "db")) == [row for (row,) in ROWS]
-
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="far over quota, no lease can be held")
-    async def test_so_is_one_during_a_deletion_far_over_quota(self, a, b, on_grid, live, mount, monkeypatch):
-        async def open_and_remove(*arguments, **options):
-            bob = stack.enter_context(closing(sqlite3.connect(mount / "db", isolation_level=None, timeout=0)))
-            with suppress(sqlite3.OperationalError):
-                bob.execute("INSERT INTO t VALUES ('bob')")
-                committed.append("bob")
-            return await remove(*arguments, **options)
-
-        member = Member(live, name := "deleter far over quota")
-        member("put", "-", stdin=os.urandom(3_000_000))
-        b.home = member.home
-        a.write({"other": b""}), make(a, "WAL"), b.once(), b.shell("rm db")
-        coop(live, "quota", name, "1 MB"), publish(live)
-        wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
-        committed, remove = [], steps.remove_unless_changed
-        monkeypatch.setattr(steps, "remove_unless_changed", open_and_remove)
-        with ExitStack() as stack:
-            await b.once_in_process()
-        assert not committed or "db" in on_grid()
-
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="renaming a directory holds no database's lease")
-    async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(self, a, on_grid, mount, monkeypatch):
-        async def open_and_rename(*arguments, **options):
-            bob = stack.enter_context(closing(sqlite3.connect(mount / "d/deep/db", isolation_level=None, timeout=0)))
-            with suppress(sqlite3.OperationalError):  # The lease keeps it out.
-                bob.execute("INSERT INTO t VALUES ('bob')")
-            return await rename(*arguments, **options)
-
-        make(a, "WAL"), a.shell("mkdir -p d/deep && mv db d/deep"), a.once(), a.shell("mv d e")
-        rename = Directory.rename
-        monkeypatch.setattr(Directory, "rename", open_and_rename)
-        with ExitStack() as stack:
-            await a.once_in_process()
-            assert on_grid().keys() == {"e/deep/db"}
-
+    @pytest.mark.parametrize("end", [None, Killed], ids=["goes on", "is killed"])
     @pytest.mark.parametrize(
         ("command", "owner", "method"),
         [("mv db new", Directory, "rename"), ("rm db", steps, "remove_unless_changed"), ("", File, "replace")],
         ids=["renamed", "deleted", "saved"],
     )
+    @pytest.mark.parametrize("whose", ["a folder's", "unmarked"])
     async def test_nobody_there_can_begin_a_log_while_it_is(
-        self, a, on_grid, mount, monkeypatch, command, owner, method
+        self, a, on_grid, place, bob, monkeypatch, command, owner, method, end
     ):
         async def open_and_change(*arguments, **options):
-            with (
-                closing(sqlite3.connect(mount / "db", timeout=0)) as bob,
-                pytest.raises(sqlite3.OperationalError, match="locked"),
-            ):
-                bob.execute("INSERT INTO t VALUES ('bob')")
-            return await change(*arguments, **options)
+            bob.commit("db"), reached.append(True)
+            result = await change(*arguments, **options)
+            if end:
+                raise end
+            return result
 
-        a.write({"other": b""}), make(a, "WAL")
-        with connect(a / "db", "WAL") as ann:
-            ann.execute("SELECT * FROM t" if command else "INSERT INTO t VALUES ('ann')").fetchall()
-        a.shell(command)
-        change = getattr(owner, method)
+        await place()
+        a.shell(command) if command else insert(a / "db", "ann")
+        change, files, reached = getattr(owner, method), a.files(), []
         monkeypatch.setattr(owner, method, open_and_change)
+        with suppress(Killed):
+            await a.once_in_process()
+        a.once()
+        assert reached and bob.rows == ["first"]
+        assert a.files() == files == {path: data for path, data in on_grid().items() if not databases.database_of(path)}
+
+    async def test_a_commit_is_kept_if_its_log_is_begun_just_after_such_a_rename(self, a, mount, place, whose):
+        """The program has opened it before the folder begins."""
+        await place()
+        committed = ["first"]
+        with closing(sqlite3.connect(mount / "db", isolation_level=None)) as bob:
+            a.shell("mv db new"), a.once()
+            with suppress(sqlite3.OperationalError):
+                bob.execute("INSERT INTO t VALUES ('bob')")
+                committed.append("bob")
+        mount.stop(), a.once()
+        assert ("bob" in committed) == (whose == "a mount's")
+        assert rows(a / ("db" if whose == "a mount's" else "new")) == committed
+
+    @pytest.mark.parametrize("whose", ["a folder's", "unmarked"])
+    async def test_nor_is_a_journal_left_under_the_old_name(self, a, mount, place, monkeypatch):
+        async def begin_and_rename(*arguments, **options):
+            script = "PRAGMA cache_size = 1; BEGIN; UPDATE t SET x = randomblob(300000)"
+            program = f"import os, sqlite3; db = sqlite3.connect('db'); db.executescript({script!r}); os._exit(0)"
+            ended = subprocess.run([sys.executable, "-c", program], cwd=mount / "", capture_output=True, check=False)
+            assert b"readonly" in ended.stderr
+            return await rename(*arguments, **options)
+
+        await place(mode="DELETE")
+        a.shell("mv db new")
+        rename = Directory.rename
+        monkeypatch.setattr(Directory, "rename", begin_and_rename)
         await a.once_in_process()
-        assert on_grid() == a.files()
-        for name in on_grid().keys() - {"other"}:
-            with closing(sqlite3.connect(mount / name, timeout=0)) as bob:
-                assert len(bob.execute("SELECT x FROM t").fetchall()) == (1 if command else 2)
+        mount.stop(), a.once()
+        assert rows(a / "new") == ["first"]
+
+    async def test_so_is_one_during_a_deletion_far_over_quota(self, b, on_grid, live, place, bob, monkeypatch, whose):
+        async def open_and_remove(*arguments, **options):
+            bob.commit("db")
+            return await remove(*arguments, **options)
+
+        member = Member(live, name := f"deleter far over quota {len(whose)}")
+        member("put", "-", stdin=os.urandom(3_000_000))
+        b.home = member.home
+        await place()
+        b.once(), b.shell("rm db")
+        coop(live, "quota", name, "1 MB"), publish(live)
+        wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
+        remove = steps.remove_unless_changed
+        monkeypatch.setattr(steps, "remove_unless_changed", open_and_remove)
+        await b.once_in_process()
+        assert bob.rows == ["first"] and ("db" in on_grid()) == (whose == "a mount's")
+
+    async def test_nobody_there_can_begin_a_log_while_its_directory_is_renamed(
+        self, a, mount, place, bob, monkeypatch, whose
+    ):
+        """Unless it is theirs. Its log then moves with it, and the folder says that it lacks those commits."""
+
+        async def open_and_rename(*arguments, **options):
+            bob.commit("d/deep/db")
+            return await rename(*arguments, **options)
+
+        await place("d/deep/db")
+        a.shell("mv d e")
+        rename = Directory.rename
+        monkeypatch.setattr(Directory, "rename", open_and_rename)
+        await a.once_in_process()
+        assert ("bob" in bob.rows) == (is_theirs := whose != "a folder's")
+        assert ("wait in its -wal" in a.once(code=int(is_theirs))) == is_theirs
+        bob.close()
+        wait_for((mount / "e/deep/db").exists)
+        assert rows(mount / "e/deep/db") == bob.rows
+        mount.stop(), a.once()
+        assert rows(a / "e/deep/db") == bob.rows
 
     @pytest.mark.parametrize("mode", ["DELETE", "MEMORY"])
     @pytest.mark.parametrize("only_reads", [False, True])
-    def test_a_transaction_there_is_not_fetched_before_its_commit(self, a, root, mount, mode, only_reads):
-        make(a, mode)
+    def test_a_transaction_there_is_not_fetched_before_its_commit(self, a, root, mount, tmp_path, mode, only_reads):
+        store(root, tmp_path, mode), a.once()
         a.cap = str(root.cap().read_cap()) if only_reads else a.cap
         with connect(mount / "db", mode) as bob:
             bob.execute("BEGIN")

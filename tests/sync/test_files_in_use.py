@@ -9,12 +9,13 @@ import subprocess
 import sys
 from contextlib import closing, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from tenfold import Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.frontends.sync import folder, replaced
+from tenfold.frontends.sync import folder, replaced, system
 from tenfold.frontends.sync.content import ChangedError, digest_of, stamp_of
 from tenfold.frontends.sync.trees import Local
 from tests.live_grid import wait_for
@@ -138,10 +139,27 @@ def is_awaited(place):
     return any("BREAKING" in line and f":{os.stat(place).st_ino} " in line for line in leases)
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only Linux can hold up a file's opening")
+@pytest.mark.parametrize("change", ["edit", "removal"])
+@pytest.mark.parametrize("where", ["on macOS", "on a network disk"])
+async def test_what_is_written_to_a_replaced_file_comes_back_where_nothing_tells_that_it_is_open(
+    a, root, on_grid, monkeypatch, change, where
+):
+    def as_on_macos(path):
+        with monkeypatch.context() as patch:
+            patch.setattr(system, "sys", SimpleNamespace(platform="darwin"))
+            return system.is_open_for_writing(path)
+
+    a.write({"f": b"old", "other": b"other"}), a.once()
+    monkeypatch.setattr(folder, "is_open_for_writing", as_on_macos if where == "on macOS" else lambda path: True)
+    with (a / "f").open("ab") as held:
+        (root / "f").put(b"theirs") if change == "edit" else (root / "f").remove()
+        await a.once_in_process()
+        held.write(b" and more")
+    await a.once_in_process()
+    assert [path for path, content in on_grid().items() if content == b"old and more" and "conflict" in path]
 
 
-@pytest.mark.parametrize("where", ["as another user's", pytest.param("on macOS", marks=UNSEEN)])
+@pytest.mark.parametrize("where", ["as another user's", "on macOS"])
 def test_a_database_that_is_opened_just_as_it_is_renamed_keeps_its_commit(a, monkeypatch, where):
     def late(source, target):
         if not programs:

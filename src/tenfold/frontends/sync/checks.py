@@ -2,27 +2,27 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
-
-from msgspec.structs import replace
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.client.read.snapshot import Stat
-from tenfold.errors import RefusedError
-from tenfold.frontends.lease import Lease
+from tenfold.format.statements import Header
+from tenfold.frontends import sides
+from tenfold.frontends.sides import Side
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.ignoring import read_lists
 from tenfold.frontends.sync.planner import Do, Step
-from tenfold.frontends.sync.remote import OutdatedError, RemoteTree, identity_of
+from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.trees import MOUNTED, Synced, above, parent_of
+from tenfold.frontends.sync.trees import MOUNTED, above, parent_of
 from tenfold.frontends.sync.workers import paths_of
 
 _HOLDS_DATABASE = "it holds an SQLite database in use, and waits until the program has finished with it"
+
+
+class MountsDatabaseError(Exception):
+    """The step would change a database that belongs to mounts."""
 
 
 class Checks:
@@ -85,36 +85,24 @@ class Checks:
         if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry):
             raise ChangedError(databases.IN_USE_ELSEWHERE)
 
-    @asynccontextmanager
-    async def kept_idle(self, step: Step, entry: Entry) -> AsyncIterator[Lease | None]:
-        """Around a change to a database on the grid. Gives the lease that keeps programs on mounts from it.
+    async def own_database(self, step: Step, entry: Entry) -> None:
+        """Before a file on the grid is saved, renamed or removed. If it is or becomes a database, this claims it.
 
-        A member who is far over quota cannot hold the lease. They can only delete it, since they must be able to make
-        room, and the leases of deleted databases use the overdraft up.
+        Raises `MountsDatabaseError` if mounts have it. One that is in use has no mark only if release 0.5.0 opened it.
         """
-        await self._remote.check_shared(step.path, entry)
-        async with databases.leased(self._grid, self._grid.file(entry.write_cap)) as lease:
-            if lease.fenced:
-                self._note_fence(step.path, identity_of(entry.write_cap), *lease.fenced)
-                raise OutdatedError
-            if not lease.held:
+        assert step.synced
+        start = databases.start_of(self._local.on_disk(step.path)) if step.do is Do.SEND else None
+        if start == sides.MAGIC or await databases.is_writable_database(self._grid, entry, step.synced.local.size):
+            await self._remote.check_shared(step.path, entry)
+            file = self._grid.file(entry.write_cap)
+            if sides.side_of(Header.parse((await file.stat()).header)) is not Side.MOUNTS:
                 await self.idle_on_grid(step.path, entry)
-                if step.do is not Do.REMOVE_REMOTE:
-                    raise RefusedError(databases.NO_LEASE)
-            elif await databases.live_log_on_grid(self._grid, self._remote.holder(step.path), entry.name):
-                raise ChangedError(databases.IN_USE_ELSEWHERE)
-            yield lease if lease.held else None
-
-    def _note_fence(self, path: str, identity: str, before: Stat, after: Stat) -> None:
-        """Taking over a lease saves the file as it is, which must not pass for a colleague's edit."""
-        record = self._folder.record
-        self._remote.suspect(identity)
-        self._remote.announce(identity)
-        was, attempts = record.synced.get(path), record.attempts.get(path, [])
-        if was and (was.remote.identity, was.remote.content) == (identity, before.last_change.encode()):
-            record.put({path: Synced(was.local, replace(was.remote, content=after.last_change.encode()))})
-            for attempt in attempts:
-                record.begin(path, attempt)
+            if await sides.claim(file, Side.FOLDERS) is Side.MOUNTS:
+                raise MountsDatabaseError
+        elif databases.may_be_database(start) or (
+            step.do is not Do.SEND and await self._remote.has_any(step.path, databases.side_files_of(entry.name))
+        ):
+            await self.idle_on_grid(step.path, entry)  # It may be in its first transaction.
 
     async def left_out(self, path: str, entry: Entry) -> bool:
         """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
@@ -128,20 +116,12 @@ class Checks:
             self._remote.leave_out(path, entry)
         return found
 
-    @asynccontextmanager
-    async def no_log_on_grid(self, step: Step, entry: Entry) -> AsyncIterator[Lease | None]:
-        """Around a removal or a rename, which would part a database from the commits in its log."""
-        lease = None
-        async with AsyncExitStack() as stack:
-            if entry.kind is Kind.FILE:
-                if await self._remote.has_any(step.path, databases.side_files_of(entry.name)):
-                    await self.idle_on_grid(step.path, entry)
-                size = step.synced.local.size if step.synced else 0
-                if await databases.is_leasable(self._grid, entry, size):
-                    lease = await stack.enter_async_context(self.kept_idle(step, entry))
-            elif entry.kind is Kind.DIRECTORY and step.to and await databases.is_any_leased(self._grid, entry):
-                raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
-            yield lease
+    async def movable_on_grid(self, step: Step, entry: Entry) -> None:
+        """No program on a mount depends on the name that it has there."""
+        if entry.kind is Kind.FILE:
+            await self.own_database(step, entry)
+        elif entry.kind is Kind.DIRECTORY and step.to and await databases.is_any_leased(self._grid, entry):
+            raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
 
     async def no_log_to_meet(self, path: str) -> None:
         """Before the folder's file at this path is put there on the grid, where a log may be left under its name."""

@@ -2,14 +2,13 @@
 
 SQLite says that by its locks, and after a crash by what its side files hold. Those belong to the programs of one
 device: beside another device's copy, they would be played into it. See https://sqlite.org/fileformat.html.
+
+On the grid a folder changes only the databases that belong to folders. See `frontends/sides.py`.
 """
 
-import asyncio
 import os
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import suppress
 
-from tenfold.base import system
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
@@ -17,31 +16,26 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.removing import lease_cap
-from tenfold.errors import NotFoundError, OutcomeUnknownError, TenfoldError
+from tenfold.errors import NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.frontends.lease import TERM_S, Lease, is_over_quota
 from tenfold.frontends.masked_caps import LEASE, revealed
-from tenfold.frontends.sync.content import ChangedError, open_file
+from tenfold.frontends.sides import MAGIC, START_BYTES, is_wal_database
+from tenfold.frontends.sync.content import open_file
 from tenfold.frontends.sync.system import is_locked
 
 IN_USE = "it is an SQLite database in use, and waits until the program has finished with it"
 IN_USE_ELSEWHERE = f"{IN_USE}, on another device"
 IN_LOG = "it is an SQLite database in use, or left open: its last commits wait in its -wal until a program closes it"
-NO_LEASE = (
-    "it is an SQLite database, and you are too far over quota to keep programs on mounts from it meanwhile. "
-    "Make room, or close those programs and use 'tenfold mv' or 'put'"
-)
+IN_LOG_ELSEWHERE = f"{IN_LOG} on a mount"
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
 
-_MAGIC = b"SQLite format 3\0"
 _LOGS = {"-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"), "-journal": (bytes.fromhex("d9d505f920a163d7"),)}
 """How each starts while the database needs it. SQLite empties or zeroes a finished one."""
 _SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
 _SMALLEST_PAGE_BYTES = 512
-_MODE_AT, _WAL_MODE = 18, b"\2"
 _LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
 _SHM_LOCK_BYTES = range(120, 129)
 
@@ -58,15 +52,15 @@ def side_files_of(name: str) -> list[str]:
 
 def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -> bool:
     """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
-    if database_start == _MAGIC or (start or b"").startswith(_SIDE_FILES[name[name.rindex("-") :]]):
+    if database_start == MAGIC or (start or b"").startswith(_SIDE_FILES[name[name.rindex("-") :]]):
         return True
-    if name.endswith("-journal") and start == bytes(len(_MAGIC)):
+    if name.endswith("-journal") and start == bytes(len(MAGIC)):
         return True  # In the mode PERSIST, SQLite zeroes the header, and leaves the pages.
     return _is_blank(database_start) and _is_blank(start)
 
 
 def may_be_database(start: bytes | None) -> bool:
-    return start == _MAGIC or _is_blank(start)
+    return start == MAGIC or _is_blank(start)
 
 
 def _is_blank(start: bytes | None) -> bool:
@@ -80,12 +74,12 @@ def _is_blank(start: bytes | None) -> bool:
 def start_of(place: str) -> bytes | None:
     if os.path.isfile(place):
         with suppress(OSError), open_file(place) as file:
-            return file.read(len(_MAGIC))
+            return file.read(len(MAGIC))
     return None
 
 
 def is_database(place: str) -> bool:
-    return start_of(place) == _MAGIC
+    return start_of(place) == MAGIC
 
 
 def is_in_wal_mode(place: str) -> bool:
@@ -93,7 +87,7 @@ def is_in_wal_mode(place: str) -> bool:
     with suppress(OSError):
         if is_database(place):
             with open_file(place) as file:
-                return file.read(_MODE_AT + 1)[_MODE_AT:] == _WAL_MODE
+                return is_wal_database(file.read(START_BYTES))
     return False
 
 
@@ -138,15 +132,15 @@ def is_any_locked(directory: str) -> bool:
 async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
     if entry and entry.cap and entry.kind is Kind.FILE:
         with suppress(NotFoundError):
-            return await grid.file(entry.cap).read(0, len(_MAGIC))
+            return await grid.file(entry.cap).read(0, len(MAGIC))
     return None
 
 
-async def is_leasable(grid: Grid, entry: Entry, size: int) -> bool:
-    """Whether it is a database that this device can write. The `size` that was synced spares most files a read."""
+async def is_writable_database(grid: Grid, entry: Entry, size: int) -> bool:
+    """The `size` that was synced spares most files a read."""
     if not (size and size % _SMALLEST_PAGE_BYTES == 0 and isinstance(entry.cap, WriteCap)):
         return False
-    return await start_on_grid(grid, entry) == _MAGIC
+    return await start_on_grid(grid, entry) == MAGIC
 
 
 async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry) -> bool:
@@ -159,16 +153,6 @@ async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
         if (await start_on_grid(grid, log) or b"").startswith(starts):
             return name + ending
     return ""
-
-
-async def is_log_left_behind(grid: Grid, source: Directory, old: str, target: Directory, new: str) -> bool:
-    """Whether a database that was renamed has a better log under its old name."""
-    return await _log_rank(grid, source, old) > await _log_rank(grid, target, new)
-
-
-async def _log_rank(grid: Grid, holder: Directory, name: str) -> tuple[bool, bool]:
-    """A log with commits ranks above an empty -wal, whose program may yet commit, and that above none."""
-    return bool(await live_log_on_grid(grid, holder, name)), bool(await holder.get(f"{name}-wal"))
 
 
 async def is_any_leased(grid: Grid, top: Entry) -> bool:
@@ -189,28 +173,6 @@ async def is_any_leased(grid: Grid, top: Entry) -> bool:
         below = (entry for listing in listings for entry in listing if entry.kind is Kind.DIRECTORY and entry.counted)
         level = {entry.cap for entry in below if entry.cap} - entered
     return False
-
-
-@asynccontextmanager
-async def leased(grid: Grid, file: File) -> AsyncIterator[Lease]:
-    """Raises `ChangedError` if another device has the lease. It is not held if the quota has no room even for that."""
-    await file.stat()  # A link may lead through a pointer.
-    lease, deadline = Lease(grid, file, list, system.now), system.now() + 2 * TERM_S
-    try:
-        while not await lease.take():
-            if not lease.seems_abandoned or system.now() > deadline:
-                raise ChangedError(IN_USE_ELSEWHERE)
-            await asyncio.sleep(1)
-    except TenfoldError as error:
-        if not is_over_quota(error):
-            raise
-    try:
-        yield lease
-    except (OutcomeUnknownError, asyncio.CancelledError):
-        lease.abandon()
-        raise
-    finally:
-        await lease.give_back()
 
 
 async def _is_leased(grid: Grid, entry: Entry) -> bool:

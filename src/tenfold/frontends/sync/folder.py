@@ -70,21 +70,21 @@ class Folder:
         raise MissingError(self.top)
 
     def is_being_written(self, place: str) -> bool | None:
-        """None if the system tells that of other files here, but not of this one."""
-        return self._tells_writers and is_open_for_writing(place)
+        """None if the system does not tell, as on macOS, on a network disk, or of another user's file."""
+        return is_open_for_writing(place) if self._tells_writers else None
 
     def check_no_database_in_use(self, place: str) -> None:
         if databases.is_in_use(place):
             raise ChangedError(databases.IN_USE)
-        # Only a file's owner is told whether a program has opened it, and that would begin its log under the old name.
+        # A program that has opened it, and not yet locked it, would begin its log under the old name.
         if (
             databases.is_in_wal_mode(place)
             and self.is_being_written(place) is None
             and self.own not in Path(place).parents
         ):
             raise PathError(
-                "it is an SQLite database of another user, whose programs may have it open;"
-                " close them, and make the file your own"
+                "it is an SQLite database in WAL mode, and the system does not tell whether it is open (as on macOS, on"
+                " network disks, and of another user's file); close its programs, and rename or delete it yourself"
             )
 
     def check_free(self, place: str, seen: Local) -> None:

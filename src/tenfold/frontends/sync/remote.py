@@ -76,6 +76,8 @@ class RemoteTree:
         self._share, self._way_in = Share(grid), names_on(place, trail) if place else []
         self._above = {identity_of(name.holder): name.holder for name in self._way_in}
         self._side_files: set[tuple[str, Cap | None]] = set()
+        self._wals: dict[str, str] = {}
+        """By identity, the paths of those that may hold commits. They are watched, though they are never fetched."""
         self.logs = ChangeLogs(grid, self.top)
         self._trail = [grid.file(cap) for cap in trail]
         self._paths: dict[str, str] = {}
@@ -187,6 +189,12 @@ class RemoteTree:
         """It has turned out to be an SQLite side file."""
         self._side_files.add((path, entry.cap))
         self._outdated = True
+
+    @property
+    def lacking_commits(self) -> list[str]:
+        """The databases whose last commits are still in their logs on the grid."""
+        filled = (path for one, path in self._wals.items() if one in self.stats and self.stats[one].size)
+        return [database for path in filled if (database := path.removesuffix("-wal")) in self.entries]
 
     def holder(self, path: str) -> Directory:
         """The directory that has, or is to have, this path's name."""
@@ -343,6 +351,7 @@ class RemoteTree:
         nodes: dict[str, Remote] = {}
         entries, caps, unlisted = {}, dict(self._above), []
         entered: Counter[str] = Counter()
+        logs: dict[str, str] = {}
         known = {was.remote.identity: was.remote for was in self._synced.values()}
         attempted = {self._synced[path].remote.identity for path in self._attempted if path in self._synced}
         waiting = [(TOP, Entry.for_cap("", self.top, owned=True))]
@@ -352,6 +361,9 @@ class RemoteTree:
                 self._stale.add(nodes[parent_of(path)].identity)  # Only the directory can say what has become of it.
             if skip := LEFT_OUT if (path, entry.cap) in self._side_files else _reason_to_skip(path, entry, rules):
                 nodes[path] = Remote(entry.kind, identity=identity if skip == LEFT_OUT else "", skip=skip)
+                if entry.cap and path.endswith("-wal") and (path, entry.cap) in self._side_files:
+                    caps[identity], logs[identity] = entry.cap, path
+                    unlisted += [entry.cap] * (identity not in self.stats and identity not in self.failures)
                 continue
             entries[path] = entry
             if identity in self.failures:
@@ -372,7 +384,8 @@ class RemoteTree:
                 caps[identity] = entry.cap
         if not unlisted:
             self.nodes, self.entries, self.caps, self._outdated = nodes, entries, caps, False
-            self._paths = {node.identity: path for path, node in nodes.items() if node.skip != LEFT_OUT}
+            self._paths = {node.identity: path for path, node in nodes.items() if node.skip != LEFT_OUT} | logs
+            self._wals = logs
             self._deleted.clear()
             for table in self._listings, self.stats, self.failures, self._revivals:
                 for identity in table.keys() - caps.keys():

@@ -12,7 +12,7 @@ import os
 import stat
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import AsyncExitStack, ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
+from contextlib import ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import IO, cast
 
@@ -31,13 +31,12 @@ from tenfold.client.directory.trash import remove_unless_changed
 from tenfold.client.local.source import Data
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
-from tenfold.client.read.snapshot import Snapshot, Stat
-from tenfold.errors import ConflictError, RefusedError, UnavailableError
+from tenfold.client.read.snapshot import Snapshot
+from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.sections import Tag
-from tenfold.format.statements import Header
-from tenfold.frontends.lease import Lease
+from tenfold.frontends.sides import Side, claim
 from tenfold.frontends.sync import databases, undoing
-from tenfold.frontends.sync.checks import Checks
+from tenfold.frontends.sync.checks import Checks, MountsDatabaseError
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.ignoring import BY_RSYNC, is_list
@@ -49,7 +48,6 @@ from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.time_steps import TimeSteps
 from tenfold.frontends.sync.trees import (
-    DELETED,
     TOP,
     UNKNOWN,
     Attempt,
@@ -58,7 +56,6 @@ from tenfold.frontends.sync.trees import (
     Synced,
     Times,
     above,
-    name_of,
     parent_of,
 )
 from tenfold.frontends.sync.undoing import Suspicion, Suspicions
@@ -87,9 +84,9 @@ class Steps:
             Do.FETCH: self._fetch,
             Do.ADD_REMOTE: self._add_remote,
             Do.ADD_LOCAL: self._add_local,
-            Do.REMOVE_REMOTE: partial(self._with_its_log, self._remove_remote),
+            Do.REMOVE_REMOTE: self._remove_remote,
             Do.REMOVE_LOCAL: self._remove_local,
-            Do.MOVE_REMOTE: partial(self._with_its_log, self._move_remote),
+            Do.MOVE_REMOTE: self._move_remote,
             Do.MOVE_LOCAL: self._move_local,
             Do.MOVE_RECORD: self._move_record,
             Do.MOVE_ASIDE: self._move_aside,
@@ -107,8 +104,23 @@ class Steps:
             await _make_durable(*map(self._local.on_disk, paths_of(step)))
         for path in paths_of(step) if step.do in _IN_FOLDER else ():
             self._check.unmounted(path)
-        with suppress(OutdatedError):
-            await self._methods[step.do](step)
+        try:
+            with suppress(OutdatedError):
+                await self._methods[step.do](step)
+        except MountsDatabaseError:
+            await self._leave_to_mounts(step)
+
+    async def _leave_to_mounts(self, step: Step) -> None:
+        """The path is forgotten, so the grid's database is fetched again, and the folder's is sent as a new file."""
+        if step.do is Do.SEND:
+            await self._set_aside(step)
+        else:
+            self._record.put({step.path: None})
+        log.warning(
+            "%r is an SQLite database that belongs to mounts, so it is fetched again."
+            " Change, rename or delete it on a mount, or work on a copy",
+            step.path,
+        )
 
     # ---- Changing the grid ----
 
@@ -123,13 +135,10 @@ class Steps:
         assert step.local and step.remote and step.synced
         entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
         unfinished, was = self._folder.origin.unfinished, step.synced.local
-        async with AsyncExitStack() as stack:
+        with ExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
-            if databases.may_be_database(databases.start_of(place)):
-                await self._check.idle_on_grid(step.path, entry)
-            if databases.is_database(place):
-                await stack.enter_async_context(self._check.kept_idle(step, entry))
+            await self._check.own_database(step, entry)
             if self._remote.is_hard_linked(entry):
                 return await self._send_apart(step, entry, data, mtime_ns)
             if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):
@@ -178,6 +187,12 @@ class Steps:
         await check_holder()
         self._agree(step, step.local, node_of(new, saved.last_change))
         self._record.put_times({step.path: Times(mtime_ns, mtime_ns)})
+        await self._claim_if_database(step.path, new)
+
+    async def _claim_if_database(self, path: str, new: Entry) -> None:
+        """So that a program which only reads it on a mount does not take it from the folder that has made it."""
+        if new.kind is Kind.FILE and databases.is_database(self._local.on_disk(path)):
+            await claim(self._grid.file(new.write_cap), Side.FOLDERS)
 
     async def _keep_replaced(self, step: Step, entry: Entry, suspicion: Suspicion) -> None:
         """If there is no room for the copy, on the grid or here, the save waits."""
@@ -246,16 +261,12 @@ class Steps:
         await check_holder()
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
         self._record.put_times({step.path: Times(mtime_ns if step.local.kind is Kind.FILE else None, mtime_ns)})
+        await self._claim_if_database(step.path, entry)
 
-    async def _with_its_log(self, change: Callable[[Step, Entry, Lease | None], Awaitable[None]], step: Step) -> None:
+    async def _remove_remote(self, step: Step) -> None:
         assert step.remote
-        async with self._check.no_log_on_grid(step, entry := self._remote.entry(step.path, step.remote)) as lease:
-            await change(step, entry, lease)
-
-    async def _remove_remote(self, step: Step, entry: Entry, _: Lease | None) -> None:
-        """Whoever takes the lease over saves the file, which calls this off."""
-        assert step.remote
-        holder = self._remote.holder(step.path)
+        entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        await self._check.movable_on_grid(step, entry)
         await self._check.only_name(parent_of(step.path))
         await self._remote.check_shared(step.path, entry)
         with self._remote.changing(holder), self._remote.doubting(step.remote.identity):
@@ -272,8 +283,9 @@ class Steps:
                     await holder.remove(entry.name, seen=entry)
         self._record.put({step.path: None})
 
-    async def _move_remote(self, step: Step, entry: Entry, lease: Lease | None) -> None:
+    async def _move_remote(self, step: Step) -> None:
         assert step.remote
+        await self._check.movable_on_grid(step, entry := self._remote.entry(step.path, step.remote))
         to = (left := self._name_left_by_move(step, entry)) or step.to
         name = self._remote.spelling(to) if left else os.path.basename(self._local.on_disk(to))
         source, target = self._remote.holder(step.path), self._remote.holder(to)
@@ -288,21 +300,12 @@ class Steps:
                 raise ChangedError
             self._record.begin(step.path, Attempt(to=step.to))
             await self._flush()
-            if lease:
-                await lease.confirm()
             if has_both and source.cap == target.cap:
                 await source.remove(entry.name, seen=old, recursive=True)
             else:
                 if new and has_both:
                     await mark_unfinished(target, new)
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
-                try:
-                    if lease:
-                        await lease.confirm()
-                except ConflictError:  # This device was suspended, and a program may have opened either name.
-                    if await databases.is_log_left_behind(self._grid, source, entry.name, target, name):
-                        await target.rename(name, source, entry.name, replace=False)
-                    raise
         if left:
             return  # The next plan finds that both sides have moved it.
         self._note_work(step)
@@ -351,7 +354,7 @@ class Steps:
                 self._record.forget_attempts(path)
             raise
 
-    async def _open(self, step: Step, stack: ExitStack | AsyncExitStack) -> tuple[IO[bytes], int]:
+    async def _open(self, step: Step, stack: ExitStack) -> tuple[IO[bytes], int]:
         """The content that the plan saw, or else `ChangedError`, now or while it is read. And its time.
 
         A database that is unlocked now, and has not changed since it was scanned, was scanned between transactions.
@@ -588,19 +591,13 @@ class Steps:
             return await self._compare_with_removed(step, entry)
         sent = {one.sent.content: one.sent for one in attempts if one.sent and one.sent.kind is Kind.FILE}
         was = step.synced
-        is_next = bool(was and known and _follows(known, was.remote))
-        if is_next or not (known and known.version) or any(local.size == known.size for local in sent.values()):
+        if not (known and known.version) or any(local.size == known.size for local in sent.values()):
             like = self._local.on_disk(step.path) if step.local and step.local.kind is Kind.FILE else None
             async with self._fetched(step.path, entry, like) as (_, theirs, remote):
                 if step.synced and is_revived(remote, step.synced.remote):
                     raise ChangedError
             if theirs.content in sent:
                 return await self._agree_on_save(step, entry, sent[theirs.content], remote)
-            is_next = is_next and bool(known and remote.content == known.last_change.encode())
-            if was and is_next and theirs.content == was.local.content.removeprefix(DELETED):
-                # The only save since has changed nothing, as when a lease is taken over. So this one never arrived.
-                self._record.put({step.path: Synced(was.local, replace(was.remote, content=remote.content))})
-                return self._record.forget_attempts(step.path)
         if was and step.local and has_changed(step.local, was.local):
             # The save may have arrived, and been undone. So even the last agreed content is now a colleague's edit.
             self._record.put({step.path: Synced(replace(was.local, content=UNKNOWN, settled=False), was.remote)})
@@ -614,35 +611,7 @@ class Steps:
         self._record.put({step.path: after_comparing(step.synced, theirs.content, remote)})
 
     async def _move_record(self, step: Step) -> None:
-        if not await self._return_to_log(step):
-            self._record.move(step.path, step.to)
-
-    async def _return_to_log(self, step: Step) -> bool:
-        """Undoes a database's rename that was cut off, if a program had taken the lease over and begun a log meanwhile.
-
-        Taking it over has saved the file unchanged. The log would damage any other content.
-        """
-        was, entry = step.synced, self._remote.entries.get(step.to)
-        is_own = any(attempt.to == step.to for attempt in self._record.attempts.get(step.path, ()))
-        above_it = self._remote.entries.get(parent := parent_of(step.path))
-        if not (is_own and was and entry and above_it and above_it.kind is Kind.DIRECTORY) or step.remote:
-            return False
-        if not await databases.is_leasable(self._grid, entry, was.local.size):
-            return False
-        source, target, name = self._remote.holder(step.path), self._remote.holder(step.to), name_of(step.path)
-        is_left_behind = partial(databases.is_log_left_behind, self._grid, source, name, target, entry.name)
-        await self._remote.check_shared(parent, above_it)
-        if not await is_left_behind():
-            return False
-        async with self._fetched(step.to, entry, None) as (_, theirs, remote):
-            if theirs.content != was.local.content or remote.content == was.remote.content:
-                return False
-        is_due, now = await asyncio.gather(is_left_behind(), self._grid.file(entry.write_cap).stat())
-        if not is_due or now.last_change != remote.content.decode():
-            raise ChangedError
-        with self._remote.changing(source), self._remote.changing(target):
-            await target.rename(entry.name, source, name, replace=False)
-        return True
+        self._record.move(step.path, step.to)
 
     async def _merge(self, step: Step) -> None:
         self._record.move(step.path, None)
@@ -675,11 +644,6 @@ def _agreement(step: Step, local: Local, remote: Remote) -> Synced:
         local = replace(local, executable=was.local.executable, settled=settled)
         remote = replace(remote, executable=was.remote.executable)
     return Synced(local, remote)
-
-
-def _follows(now: Stat, was: Remote) -> bool:
-    """Whether no other version came between them."""
-    return bool(now.header) and Header.parse(now.header).parent.hex().encode() == was.content
 
 
 def _taken(kind: Kind | None) -> OSError:

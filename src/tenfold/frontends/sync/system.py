@@ -115,10 +115,12 @@ def is_locked(path: str, within: range, *, by_readers: bool) -> bool:
 
 
 def is_open_for_writing(path: str) -> bool | None:
-    """By any program. None if Linux does not say, as of another user's file.
+    """By any program. None if the system does not say, as of another user's file.
 
     Windows itself refuses to rename such a file, and macOS never says.
     """
+    if sys.platform not in ("linux", "win32"):
+        return None
     try:
         with holding_off_writers(path):
             return False
@@ -145,6 +147,9 @@ def holding_off_writers(path: str) -> Iterator[Callable[[], bool]]:
 
 
 def uptime_s() -> float:
+    """Including the time spent asleep."""
+    if sys.platform == "darwin":
+        return time.clock_gettime(time.CLOCK_MONOTONIC)
     return time.clock_gettime(time.CLOCK_BOOTTIME) if sys.platform == "linux" else math.inf
 
 
