@@ -16,6 +16,9 @@ A side has *changed* a path if its node differs from the one that it had when th
 The rules for removing and moving also hold with the sides swapped. A directory is removed only once it is empty, and
 it counts as changed if anything under it is.
 
+A file whose old name is in use again has been saved, as editors do it. A directory has been moved all the same, and
+*vacates* that name first. Otherwise the new directory would take over its cap, and be shown to all who hold that.
+
 A change to the grid is noted as an *attempt* before it begins. If the grid shows an attempt's effect, the agreement
 that it would have recorded is recorded first. Otherwise it would pass for a colleague's change, and undo what the
 member has done since. A fetch notes both files that the folder may be left with, so that neither passes for the
@@ -27,6 +30,8 @@ checks that what it destroys is what the plan saw.
 """
 
 import enum
+import itertools
+import zlib
 from collections.abc import Container, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple
@@ -45,6 +50,7 @@ from tenfold.frontends.sync.trees import (
     Remote,
     Synced,
     above,
+    child_of,
     is_unknown,
     is_within,
     parent_of,
@@ -218,6 +224,32 @@ class _Side:
             if new and (source := sources.pop((node.kind, node.identity), None)):
                 yield source, path
 
+    def vacated(self) -> dict[str, str]:
+        """Where the directories are whose old names something else has taken."""
+        changed = ((path, self.was.get(path)) for path in self.unlike)
+        sources = {
+            was.identity: path
+            for path, was in changed
+            if was and was.kind is Kind.DIRECTORY and self.tree[path].identity != was.identity != ""
+        }
+        found = ((path, self.tree[path]) for path in self.unlike if sources)
+        moved = {
+            sources[node.identity]: path
+            for path, node in found
+            if node.identity in sources and node.kind is Kind.DIRECTORY and node.skip != LEFT_OUT
+        }
+        return {source: to for source, to in moved.items() if not self._is_renumbered(source, to)}
+
+    def _is_renumbered(self, source: str, to: str) -> bool:
+        """Whether the files have stayed, with new identities. After a mount of FAT, two directories may swap theirs."""
+        stayed = went = 0
+        for path, was in self.was.items():
+            if isinstance(was, Local) and was.kind is Kind.FILE and path.startswith(f"{source}/"):
+                old, new = self.tree.get(path), self.tree.get(to + path[len(source) :])
+                stayed += bool(old and old.content == was.content and old.identity != was.identity)
+                went += bool(new and (new.content == was.content or new.identity == was.identity))
+        return stayed > went
+
 
 class _Planning:
     def __init__(
@@ -350,10 +382,42 @@ class _Planning:
                 if to not in self._synced and _is_same(self._remote.get(to), self._synced[source].remote):
                     yield source, to
 
+    def _vacating(self, moving: set[str]) -> list[Step]:
+        """Adds to `moving` all that must wait for these steps.
+
+        A directory that cannot go straight to its new name, as in a swap, gets a spare one. From there it is moved by
+        the ordinary rules. If the other side has moved or removed it too, only the record needs that name.
+        """
+        steps, own = [], dict(self._own_moves())
+        for side, other in self._sides:
+            vacated = side.vacated()
+            for source, to in sorted(vacated.items()):
+                ends = {source, to}
+                if not any(is_within(at, self._skipped) or is_within(at, moving) for at in ends):
+                    spare = self._spare_name(source, moving)
+                    is_free = to not in other.tree and to not in self._synced and not is_within(to, vacated)
+                    if source in own or not other.still_has(source):
+                        step = self._step(Do.MOVE_RECORD, source, own.get(source, spare))
+                    else:
+                        is_ready = is_free and other.is_directory(parent_of(to))
+                        step = self._step(side.move_there, source, to if is_ready else spare)
+                    steps.append(step)
+                    ends.add(step.to)
+                arrived = {side.tree[at].identity for at in side.unlike if is_within(at, [source])} - {""}
+                moving |= ends | {at for at in side.gone if side.was[at].identity in arrived}
+        return steps
+
+    def _spare_name(self, beside: str, taken: Container[str]) -> str:
+        first = zlib.crc32(self._synced[beside].local.identity.encode())  # Another device picks another.
+        names = (child_of(parent_of(beside), f"being renamed {number:08x}") for number in itertools.count(first))
+        return next(
+            at for at in names if not any(at in used for used in (self._local, self._remote, self._synced, taken))
+        )
+
     def _moves(self, held: set[str], hopeless: Container[str]) -> list[Step]:
         """Adds both ends of each move to `held`, whether it starts now or has to wait."""
-        steps: list[Step] = []
         moving: set[str] = set()
+        steps = self._vacating(moving)
         unmatched = []
         found = [(source, to, side, other) for side, other in self._sides for source, to in side.moves()]
         own = [(source, to, self._here, self._there) for source, to in self._own_moves()]
