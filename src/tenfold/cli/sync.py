@@ -109,7 +109,7 @@ def _releasable(given: Path) -> tuple[Path, str, bool]:
     place = place.parent.resolve() / place.name
     if not (top := next((at for at in place.parents if (at / OWN_FOLDER).is_dir()), None)):
         raise BadInputError(f"{given} is not inside a synced folder")
-    path, rules = fold(place.relative_to(top).as_posix()), Rules(read_lists(top))
+    path, rules = fold(place.relative_to(top).as_posix()), _rules_above(top, place)
     status, is_directory = read_status(top), place.is_dir() and not place.is_symlink()
     if path in (kept := status.kept_out):
         is_directory = path in (status.kept_directories or ())
@@ -121,6 +121,14 @@ def _releasable(given: Path) -> tuple[Path, str, bool]:
         if at != path and at in kept:
             raise BadInputError(f"{given} is inside {shown(at)}, which is kept out; release that")
     return top, path, is_directory
+
+
+def _rules_above(top: Path, place: Path) -> Rules:
+    lists: dict[str, bytes | str] = {}
+    for at in place.relative_to(top).parents:
+        if (top / at).is_dir():
+            lists |= read_lists(fold("/".join(at.parts)), str(top / at), os.listdir(top / at))
+    return Rules(lists)
 
 
 def _show(status: Status, arguments: argparse.Namespace) -> None:

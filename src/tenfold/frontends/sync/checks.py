@@ -11,7 +11,6 @@ from tenfold.frontends.sides import Side
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.ignoring import read_lists
 from tenfold.frontends.sync.planner import Do, Step
 from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.scanning import LocalTree
@@ -50,9 +49,9 @@ class Checks:
             raise ChangedError
 
     def still_allowed(self, path: str) -> None:
-        """At the end of a long upload. A change to a list may not have been scanned yet."""
+        """Before something new is sent, and after a long upload. The last scan may be old."""
         self.wanted(path)
-        if read_lists(self._folder.top) != self._local.rules.lists:
+        if self._local.has_new_list_above(path) or any(map(self._local.is_synced_folder, filter(None, above(path)))):
             raise ChangedError
 
     async def movable(self, path: str) -> None:

@@ -30,7 +30,7 @@ from tenfold.base import system
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.displaced import Hideout
-from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
+from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Lists, Rules, is_list, read_lists
 from tenfold.frontends.sync.likeness import Likeness, marks_of
 from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.system import keeps_births, mount_of, mounted_since
@@ -53,6 +53,7 @@ MOST_GONE = 10_000
 So are as many identities whose paths have been taken by others.
 """
 PRIVATE = "it is the folder of a device, which has its keys"
+INNER = "it is a synced folder of its own"
 _FILE, _RELEASES = "left-out", "release-*"
 _ENDINGS = {"directory": True, "file": False}
 """Of a request's name, with whether it is for a directory."""
@@ -126,6 +127,7 @@ def _write(file: Path, data: bytes) -> None:
 class Exclusions:
     """A scan calls `begin`, then `judge` for each thing, directories before what they hold, and then `end`.
 
+    It calls `read_lists` for each directory before it judges anything there, and starts again if `begin` says so.
     `has_unseen` tells whether the scans have failed to judge something.
     """
 
@@ -163,6 +165,7 @@ class Exclusions:
         self._places |= {one.parent: parent_of(path) for path, one in self._noted.items() if "/" in path}
         self._former: Rules | None = None
         self._has_former, self._changed_ns = bool(stored), 0
+        self._has_new_lists = False
         self._moved: dict[str, str] = {}
         """Where the directories were that this scan has found in a new place."""
         self._elsewhere: set[str] = set()
@@ -200,12 +203,12 @@ class Exclusions:
     def begin(self) -> bool:
         """Returns whether the lists have changed, or something was released, so that all must be looked at again."""
         self._likeness = self._likeness or self._likeness_if_needed()
-        has_changed = self._read_lists()
+        has_changed, self._has_new_lists = self._has_new_lists, False
         asked = [one for one in _read_requests(self._top) if one.file not in self._requests]
         self._requests += [one.file for one in asked if one not in self._begun and self._is_listed_again(one)]
         asked = [one for one in asked if one.file not in self._requests]
         ending = {one.file for one in asked if self._ends_line(one)}
-        self.put_off = ending if ending and (self.rules.fault or self._has_unseen()) else set()
+        self.put_off = ending if ending and (self.rules.faults or self._has_unseen()) else set()
         due = [one for one in self._begun if one.file not in self.put_off]
         for one in due:
             self._requests.append(one.file)
@@ -222,7 +225,7 @@ class Exclusions:
 
     def _is_listed_again(self, request: _Request) -> bool:
         """A listed thing cannot be released, so its member has thought better of a request that was waiting."""
-        if self.rules.fault or request.is_directory is None:
+        if self.rules.faults or request.is_directory is None:
             return False
         directories = (self.rules.rule_for(at, True) for at in filter(None, above(request.path)))
         return bool(self.rules.rule_for(request.path, request.is_directory)) or any(directories)
@@ -230,16 +233,25 @@ class Exclusions:
     def _ends_line(self, request: _Request) -> bool:
         return request.is_directory is not None and bool(self._withdrawn.rule_for(request.path, request.is_directory))
 
-    def _read_lists(self) -> bool:
-        if (lists := read_lists(self._top)) == self.rules.lists:
-            return False
-        self._withdrawn.note_change(self.rules.lists, lists, self._synced)
-        self._former = self._former or (self.rules if self._has_former else None)
-        self.rules, self._changed_ns = Rules(lists), time.time_ns()
-        with suppress(OSError):
-            self._changed_ns = os.lstat(self._top / IGNORE_FILE).st_ctime_ns
-        self._unsaved = self._outdated = True
-        return True
+    def read_lists(self, directory: str, place: str, names: Iterable[str]) -> None:
+        old, new = self.rules.by_directory.get(directory, {}), read_lists(directory, place, names)
+        if new != old:
+            self._withdrawn.note_change(old, new, self._synced)
+            changed_ns = time.time_ns()
+            with suppress(OSError):
+                changed_ns = os.lstat(os.path.join(place, IGNORE_FILE)).st_ctime_ns
+            self._changed_ns = max(changed_ns, self._changed_ns if self._former else 0)
+            self._set_lists({at: data for at, data in self.rules.lists.items() if at not in old} | dict(new))
+            self._has_new_lists = True
+
+    def forget_lists(self, directories: Container[str]) -> None:
+        """They are gone with their directories, which withdraws no line."""
+        self._set_lists({at: data for at, data in self.rules.lists.items() if parent_of(at) not in directories})
+
+    def _set_lists(self, lists: Lists) -> None:
+        if lists != self.rules.lists:
+            self._former = self._former or (self.rules if self._has_former else None)
+            self.rules, self._unsaved, self._outdated = Rules(lists), True, True
 
     def _likeness_if_needed(self) -> Likeness | None:
         inode, old = str(self._file.parent.stat().st_ino), self._inode
@@ -265,10 +277,10 @@ class Exclusions:
     def keep_hideouts(self, hideouts: dict[str, Hideout]) -> None:
         self.hideouts, self._unsaved = hideouts, self._unsaved or hideouts != self.hideouts
 
-    def keep_private(self, path: str, identity: str, nodes: Mapping[str, Local]) -> None:
-        """In place of `judge`. It then stays out even when the device has another folder."""
+    def keep_out(self, path: str, identity: str, nodes: Mapping[str, Local], rule: str) -> None:
+        """For a directory that no list names. It stays out even when the `rule` has ceased to be true of it."""
         self._elsewhere.update({self._by_identity.get(identity, path)} - {path})
-        self._note(path, Exclusion(identity, nodes[parent_of(path)].identity, True, PRIVATE))
+        self._note(path, Exclusion(identity, nodes[parent_of(path)].identity, True, rule))
 
     def judge(
         self,
@@ -310,6 +322,7 @@ class Exclusions:
         elif is_directory:
             if (before := self._places.get(identity, before)) != path:
                 self._moved[path] = before
+                self._withdrawn.follow(before, path)
             self._places[identity] = path
         return bool(rule)
 

@@ -20,18 +20,20 @@ def of_scan(nodes: Mapping[str, Local]) -> int:
 
 def of_disk(top: Path, left_out: Container[str]) -> int:
     """It reads no file but lists and side files. `left_out` has paths as the status shows them."""
-    return _of(TOP) + sum(_parts(str(top), Rules(read_lists(top)), left_out))
+    return _of(TOP) + sum(_parts(str(top), left_out))
 
 
-def _parts(top: str, rules: Rules, left_out: Container[str]) -> Iterator[int]:
-    waiting = [(TOP, top)]
-    for directory, at in waiting:
-        for name in os.listdir(at):
+def _parts(top: str, left_out: Container[str]) -> Iterator[int]:
+    waiting = [(TOP, top, Rules())]
+    for directory, at, outer in waiting:
+        lists = read_lists(directory, at, names := os.listdir(at))
+        rules = Rules({**outer.lists, **lists}) if lists else outer
+        for name in names:
             path, found = child_of(directory, fold(name)), os.lstat(place := os.path.join(at, name))
             if printable(path) in left_out or rules.rule_for(path, stat.S_ISDIR(found.st_mode)):
                 continue
             if stat.S_ISDIR(found.st_mode):
-                waiting.append((path, place))
+                waiting.append((path, place, rules))
                 yield _of(path)
             elif stat.S_ISLNK(found.st_mode):
                 yield _of(path, content=os.fsencode(os.readlink(place)))

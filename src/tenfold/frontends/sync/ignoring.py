@@ -1,6 +1,10 @@
-"""Which paths the lists leave out, on both sides: the member's `.tenfoldignore`, and the default patterns.
+"""Which paths the lists leave out, on both sides: each `.tenfoldignore`, and the default patterns.
 
-The list is synced like any file, so two members can change it at once. Its conflict copies then count too, until
+A list applies to the directory that holds it, so it means the same to a member who syncs that directory and to one who
+syncs a directory above. A path is left out if any list leaves it out. Unlike in git, a deeper list cannot take it in
+again, since a colleague may write that one.
+
+A list is synced like any file, so two members can change it at once. Its conflict copies then count too, until
 someone has merged them. No list is ever left out, or one that was wrong could not be mended from elsewhere.
 """
 
@@ -9,13 +13,12 @@ import functools
 import os
 import re
 import stat
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
-from pathlib import Path
 
 from tenfold.frontends.sync.content import open_file
-from tenfold.frontends.sync.patterns import SHOWN, Patterns
-from tenfold.frontends.sync.trees import child_of, name_of, parent_of
+from tenfold.frontends.sync.patterns import SHOWN, Patterns, Rule
+from tenfold.frontends.sync.trees import above, child_of, name_of, parent_of
 
 OWN_FOLDER = ".tenfold-sync"
 IGNORE_FILE = ".tenfoldignore"
@@ -61,11 +64,11 @@ desktop.ini
 _DEFAULT_PATTERNS = Patterns(_DEFAULTS)
 
 Lists = Mapping[str, bytes | str]
-"""By name, each list's content, or else a text that says why it cannot be used."""
+"""By path, each list's content, or else a text that says why it cannot be used."""
 
 
 def is_list(path: str) -> bool:
-    return path == IGNORE_FILE or (path.startswith(f"{IGNORE_FILE} (conflict from ") and "/" not in path)
+    return (name := name_of(path)) == IGNORE_FILE or name.startswith(f"{IGNORE_FILE} (conflict from ")
 
 
 def is_for_deleted(path: str) -> bool:
@@ -73,38 +76,48 @@ def is_for_deleted(path: str) -> bool:
     return name_of(path).lower() == OWN_FOLDER or path == "$RECYCLE.BIN" or path.startswith(".Trash-")
 
 
-def read_lists(top: Path) -> Lists:
+def read_lists(directory: str, place: str, names: Iterable[str]) -> Lists:
+    """Those among these names in one directory, which is at `place` on the disk."""
     lists: dict[str, bytes | str] = {}
-    for name in sorted(filter(is_list, os.listdir(top))):
+    for name in sorted(filter(is_list, names)):
+        path, file = child_of(directory, name), os.path.join(place, name)
         try:
-            with suppress(FileNotFoundError):
-                if stat.S_ISLNK(mode := os.lstat(top / name).st_mode):
-                    lists[name] = "it is a symlink, which is never followed"
+            with suppress(FileNotFoundError, NotADirectoryError):
+                if stat.S_ISLNK(mode := os.lstat(file).st_mode):
+                    lists[path] = "it is a symlink, which is never followed"
                 elif stat.S_ISREG(mode):
-                    with open_file(str(top / name)) as file:
-                        data = file.read(MAX_LIST_BYTES + 1)
-                    lists[name] = data if len(data) <= MAX_LIST_BYTES else f"it is over {MAX_LIST_BYTES // 1000} kB"
+                    with open_file(file) as opened:
+                        data = opened.read(MAX_LIST_BYTES + 1)
+                    lists[path] = data if len(data) <= MAX_LIST_BYTES else f"it is over {MAX_LIST_BYTES // 1000} kB"
         except OSError as error:
-            lists[name] = f"it cannot be read: {error.strerror or error}"
+            lists[path] = f"it cannot be read: {error.strerror or error}"
     return lists
+
+
+@functools.lru_cache(1 << 12)
+def _patterns_of(data: bytes, ended: frozenset[str]) -> Patterns:
+    return Patterns(data, ended)
 
 
 class Rules:
     """It never changes, so whoever has the same object as before needs no new answers."""
 
-    def __init__(self, lists: Lists | None = None, ended: Container[str] = ()) -> None:
+    def __init__(self, lists: Lists | None = None, ended: frozenset[str] = frozenset()) -> None:
         self.lists = lists or {}
         self.kept: frozenset[str] = frozenset()
         """The paths that stay out though no list says so any more. See `exclusions.py`."""
         self.withdrawn: Callable[[str, bool], str] = lambda path, is_directory: ""
         """As `rule_for`, for the lines that others have taken out. See `withdrawn.py`."""
-        self._patterns = {name: Patterns(data, ended) for name, data in self.lists.items() if isinstance(data, bytes)}
-        self.warnings = [f"{name}: {fault}" for name, patterns in self._patterns.items() for fault in patterns.faults]
-        self.fault = (
-            f"{why}; until it is mended, nothing new is sent"
-            if isinstance(why := self.lists.get(IGNORE_FILE), str)
-            else ""
-        )
+        self._patterns = {at: _patterns_of(data, ended) for at, data in self.lists.items() if isinstance(data, bytes)}
+        self.by_directory: dict[str, dict[str, bytes | str]] = {}
+        for path, data in self.lists.items():
+            self.by_directory.setdefault(parent_of(path), {})[path] = data
+        self.warnings = [f"{path}: {fault}" for path, patterns in self._patterns.items() for fault in patterns.faults]
+        self.faults = {
+            path: f"{why}; until it is mended, nothing new is sent"
+            for path, why in self.lists.items()
+            if isinstance(why, str) and name_of(path) == IGNORE_FILE
+        }
         self.rule_for = functools.lru_cache(1 << 19)(self._rule_for)
 
     def keeping(self, kept: frozenset[str], withdrawn: Callable[[str, bool], str]) -> "Rules":
@@ -120,12 +133,23 @@ class Rules:
     def is_temporary(self, path: str, is_directory: bool) -> bool:
         """Whether it has a name that programs use on the way to another: a default's, or else rsync's."""
         if BY_RSYNC.fullmatch(name_of(path)) and not is_directory:
-            return not any(patterns.match(path, is_directory) for patterns in self._patterns.values())
+            return not any(self._matches(path, is_directory))
         return bool((rule := _DEFAULT_PATTERNS.match(path, is_directory)) and rule.leaves_out)
+
+    def faulty_list_above(self, path: str) -> str:
+        return next((at for at in self.faults if parent_of(at) in above(path)), "")
+
+    def _matches(self, path: str, is_directory: bool) -> Iterator[tuple[str, Rule]]:
+        """Each list above the path that has a line for it, with the last such line."""
+        for directory in above(path):
+            for at in self.by_directory.get(directory, ()):
+                inside = path[len(directory) :].removeprefix("/")
+                if at in self._patterns and (rule := self._patterns[at].match(inside, is_directory)):
+                    yield at, rule
 
     def _is_taken_in(self, path: str, is_directory: bool) -> bool:
         """By a line that starts with `!`."""
-        rules = [rule for patterns in self._patterns.values() if (rule := patterns.match(path, is_directory))]
+        rules = [rule for _, rule in self._matches(path, is_directory)]
         return bool(rules) and not any(rule.leaves_out for rule in rules)
 
     def _rule_for(self, path: str, is_directory: bool) -> str:
@@ -137,10 +161,10 @@ class Rules:
         if (original := CONFLICT.sub("", path)) != path and self._is_taken_in(original, is_directory):
             return ""  # Or one member's edit would never reach the other.
         taken_in = False
-        for name, patterns in self._patterns.items():
-            if (rule := patterns.match(path, is_directory)) and rule.leaves_out:
-                return f"{name}, line {rule.number}: {rule.line[:SHOWN]}"
-            taken_in |= bool(rule)
+        for at, line in self._matches(path, is_directory):
+            if line.leaves_out:
+                return f"{at}, line {line.number}: {line.line[:SHOWN]}"
+            taken_in = True
         if not (taken_in or is_directory) and (written := BY_RSYNC.fullmatch(name_of(path))):
             names = (child_of(parent_of(path), name) for name in (written[1], f".{written[1]}"))
             if reason := next(filter(None, (self._rule_for(name, False) for name in names)), ""):

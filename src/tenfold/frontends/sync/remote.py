@@ -266,21 +266,20 @@ class RemoteTree:
             while unlisted := self._build(rules):
                 await each(unlisted, self._look)
 
-    async def check_lists(self) -> None:
-        """Asks the grid about the lists of what to leave out, so that the next `refresh` shows them as they are."""
-        top = identity_of(self.top)
-        if top in self.failures:
-            return
-        known = next((entry for entry in self._listings[top] if entry.name == IGNORE_FILE), None)
+    async def check_lists(self, directories: set[str]) -> None:
+        """Asks the grid for their lists of what to leave out, so that the next `refresh` shows those as they are."""
 
-        async def check_name() -> None:
+        async def check_name(directory: str) -> None:
+            path = child_of(directory, IGNORE_FILE)
             with suppress(TenfoldError):
-                if await self.grid.directory(self.top).get(IGNORE_FILE) == known:
+                if await self.holder(path).get(IGNORE_FILE) == self.entries.get(path):
                     return
-            self.suspect(top)
+            self.suspect(self.nodes[directory].identity)
 
-        lists = {node.identity for path, node in self.nodes.items() if is_list(path) and not node.skip}
-        await asyncio.gather(check_name(), self._look_at(lists))
+        nodes = {at: self.nodes[at] for at in directories & self.nodes.keys()}
+        listed = [at for at, node in nodes.items() if node.kind is Kind.DIRECTORY and not node.skip]
+        lists = (node for at, node in self.nodes.items() if is_list(at) and parent_of(at) in directories)
+        await asyncio.gather(each(listed, check_name), self._look_at({one.identity for one in lists if not one.skip}))
 
     async def _look_at(self, identities: set[str]) -> None:
         await each([self._above[identity] for identity in identities & self._above.keys()], self._look_above)

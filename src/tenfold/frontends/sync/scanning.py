@@ -14,8 +14,8 @@ from tenfold.errors import BadInputError
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import digest_of, stamp_of
 from tenfold.frontends.sync.displaced import Displaced
-from tenfold.frontends.sync.exclusions import Exclusions, Spare
-from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
+from tenfold.frontends.sync.exclusions import INNER, PRIVATE, Exclusions, Spare
+from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
 from tenfold.frontends.sync.system import identity_of, is_open_for_writing
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
@@ -132,11 +132,12 @@ class LocalTree:
         began_s, wanted = time.time(), set(map(self._first_unknown, paths)) if self._names else {TOP}
         self.displaced.hide()
         try:
-            self._scan(wanted := {TOP} if self.exclusions.begin() else wanted)
-            while self.exclusions.begin():  # A line may have been added for something that the scan then came upon.
+            self._scan(wanted := {TOP} if self._begin(wanted) else wanted)
+            while self._begin(wanted):  # A line may have been added for something that the scan then came upon.
                 self._scan(wanted := {TOP})
         except OSError as error:
             self._skip(TOP, _unreadable(error))
+        self.exclusions.forget_lists(set(filter(self._is_gone, self.rules.by_directory.keys() - self._names.keys())))
         self.exclusions.end(self.nodes)
         for path in list(self._watcher.renames) if TOP in wanted else ():
             if not os.path.lexists(self.on_disk(path)):
@@ -146,6 +147,29 @@ class LocalTree:
             self.scanned_s = began_s
             self._watcher.scanned_all()
         self.exclusions.save()
+
+    def has_new_list_above(self, path: str) -> bool:
+        """Since the last scan."""
+        known = self.rules.by_directory
+        return any(read_lists(at, self.on_disk(at), self._list_names(at)) != known.get(at, {}) for at in above(path))
+
+    def is_synced_folder(self, path: str) -> bool:
+        return os.path.isdir(os.path.join(self.on_disk(path), OWN_FOLDER))
+
+    def _list_names(self, directory: str) -> set[str]:
+        return {IGNORE_FILE, *map(name_of, self.rules.by_directory.get(directory, ()))}
+
+    def _begin(self, wanted: set[str]) -> bool:
+        """Reads the lists above the paths that are to be scanned. The scan reads those at and under them."""
+        self.exclusions.read_lists(TOP, str(self.top), os.listdir(self.top))
+        for directory in {at for path in wanted for at in above(path) if at}:
+            self.exclusions.read_lists(directory, self.on_disk(directory), self._list_names(directory))
+        return self.exclusions.begin()
+
+    def _is_gone(self, directory: str) -> bool:
+        """Of one that was not entered: whether it is missing or left out, and not merely out of reach."""
+        nearest = next(filter(None, map(self.nodes.get, (directory, *above(directory)))))
+        return nearest.skip in ("", LEFT_OUT)
 
     def _has_unseen(self) -> bool:
         """A file that has a problem has still been judged, if it has an identity."""
@@ -181,6 +205,11 @@ class LocalTree:
             except OSError as error:
                 self._skip(directory, _unreadable(error))
                 continue
+            if directory and OWN_FOLDER in listed and self.is_synced_folder(directory):
+                self._skip(directory, LEFT_OUT)
+                self.exclusions.keep_out(directory, self.nodes[directory].identity, self.nodes, INNER)
+                continue
+            self.exclusions.read_lists(directory, place, listed)
             self.directory_times[directory] = found.st_mtime_ns, found.st_ctime_ns
             names, twins = {}, set()
             for spelling in listed:
@@ -214,7 +243,7 @@ class LocalTree:
             if kind is Kind.FILE and databases.is_companion(place):
                 return Local(kind, skip=LEFT_OUT)
             if kind is Kind.DIRECTORY and self._is_private(place, found):
-                self.exclusions.keep_private(path, identity := identity_of(place, found), self.nodes)
+                self.exclusions.keep_out(path, identity := identity_of(place, found), self.nodes, PRIVATE)
                 return Local(kind, identity=identity, skip=LEFT_OUT)
             known = self.nodes.get(path) or (
                 was.local if (was := self._synced.get(path)) and self._trusts_record else None
@@ -225,8 +254,8 @@ class LocalTree:
             former = self._watcher.renames.pop(path, ())
             if self.exclusions.judge(path, kind is Kind.DIRECTORY, identity, found.st_ctime_ns, self.nodes, former):
                 return Local(kind, identity=identity, skip=LEFT_OUT)
-            if self.rules.fault and path not in self._synced and not is_list(path):
-                raise BadInputError(f"it is new, and waits until {IGNORE_FILE} can be used")
+            if (faulty := self.rules.faulty_list_above(path)) and path not in self._synced and not is_list(path):
+                raise BadInputError(f"it is new, and waits until {faulty} can be used")
             if self._is_remounted(path, identity):
                 raise BadInputError(
                     "what is mounted here has changed, so nothing in it is synced or deleted until that is undone;"

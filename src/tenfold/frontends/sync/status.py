@@ -13,9 +13,10 @@ from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync import databases, fingerprint
 from tenfold.frontends.sync.displaced import moved_out
+from tenfold.frontends.sync.exclusions import INNER
 from tenfold.frontends.sync.folder import LOCK_FILE
 from tenfold.frontends.sync.health import LOOKING, Health, State, printable, read_health
-from tenfold.frontends.sync.ignoring import CONFLICT, IGNORE_FILE, OWN_FOLDER
+from tenfold.frontends.sync.ignoring import CONFLICT, OWN_FOLDER
 from tenfold.frontends.sync.planner import Do, has_changed
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_within
@@ -139,13 +140,15 @@ def describe(
     for path, to in moved_out(remote, {path: synced[path].remote for path in synced.keys() - remote.keys()}).items():
         waits[path] = f"it was moved on the grid to {to!r}, which is left out, so it stays here until either is deleted"
     problems = problems | {path: node.skip for path, node in local.items() if node.skip not in ("", LEFT_OUT)}
-    if rules.fault:
-        problems[IGNORE_FILE] = rules.fault
+    problems |= rules.faults
     out = {path: node.kind for side in (remote, local) for path, node in side.items() if node.skip == LEFT_OUT}
     out = {path: kind for path, kind in out.items() if path != OWN_FOLDER and path not in tree.displaced.found}
     keeps = tree.exclusions.rule_that_keeps
     kept = {at: rule for at, kind in out.items() if (rule := keeps(at, kind is Kind.DIRECTORY))}
     left_out = {path: rules.rule_for(path, kind is Kind.DIRECTORY) or _NO_RULE for path, kind in out.items()}
+    inner = sorted(path for path, rule in kept.items() if rule == INNER and tree.is_synced_folder(path))
+    left_out |= {path: kept.pop(path) for path in inner}
+    warnings = rules.warnings + [f"{path!r} is not synced with this folder, because {INNER}" for path in inner]
     return Status(
         files,
         _in_order({path: what for path, what in waits.items() if path not in problems}),
@@ -153,7 +156,7 @@ def describe(
         _in_order(problems),
         _in_order({path: rule for path, rule in left_out.items() if path not in kept}),
         _in_order(kept),
-        list(map(printable, rules.warnings)) + [PUT_OFF] * bool(tree.exclusions.put_off),
+        list(map(printable, warnings)) + [PUT_OFF] * bool(tree.exclusions.put_off),
         sorted(printable(path) for path in kept if out[path] is Kind.DIRECTORY),
         fingerprint=0 if waits or problems else fingerprint.of_scan(local),
     )

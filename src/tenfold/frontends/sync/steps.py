@@ -233,7 +233,7 @@ class Steps:
             await self._check.no_log_to_meet(step.path)
             await check_holder()
             self._check.place(step)
-            self._check.wanted(step.path)
+            self._check.still_allowed(step.path)
             if is_part := step.local.kind is Kind.FILE and self._is_unfinished(place, step.local):
                 unfinished.note(step.path, "", step.local.content)
             elif step.local.kind is Kind.FILE:

@@ -15,17 +15,22 @@ from msgspec.structs import replace
 from tenfold.frontends.sync.content import digest_of_bytes
 from tenfold.frontends.sync.ignoring import CONFLICT, DEFAULT, Lists, Rules
 from tenfold.frontends.sync.patterns import Patterns
-from tenfold.frontends.sync.trees import UNKNOWN, Synced
+from tenfold.frontends.sync.trees import UNKNOWN, Synced, child_of, name_of, parent_of
 
 MOST_LISTS = 32
-"""Of more than this, the first and the last half are kept."""
+"""Of more than this for one directory, the first and the last half are kept."""
 
 
 class EarlierList(msgspec.Struct, frozen=True, array_like=True):
     name: bytes
+    """Its path."""
     data: bytes
     released: frozenset[str] = frozenset()
     """Its lines that no longer hold, and the `!` lines that the member has added since."""
+
+    @property
+    def directory(self) -> str:
+        return parent_of(os.fsdecode(self.name))
 
 
 def merged(restored: list[EarlierList], latest: list[EarlierList]) -> list[EarlierList]:
@@ -52,6 +57,7 @@ class Withdrawn:
         return list(self._rules)
 
     def note_change(self, old: Lists, new: Lists, synced: Mapping[str, Synced]) -> None:
+        """To the lists of one directory."""
         texts = [data for data in new.values() if isinstance(data, bytes)]
         for name, data in old.items():
             if not isinstance(data, bytes) or data == new.get(name):
@@ -60,21 +66,32 @@ class Withdrawn:
             if _is_own(new.get(name), synced.get(name)):
                 before, after = set(Patterns(data).lines), {line for text in texts for line in Patterns(text).lines}
                 removed, added = before - after, after - before
-                self._end({line for line in removed | added if line.startswith("!") == (line in added)})
+                ended = {line for line in removed | added if line.startswith("!") == (line in added)}
+                self._end(parent_of(name), ended)
             elif not (is_back or any(_covers(text, data) for text in texts)):
                 self._add(EarlierList(os.fsencode(name), data))
 
     def release(self, path: str, is_directory: bool) -> None:
-        while lines := set(map(_line_of, _matches(self._rules, path, is_directory))):  # One may hide another.
-            self._end(lines)
+        while match := next(_matches(self._rules, path, is_directory), None):  # One may hide another.
+            self._end(match[0].directory, {_line_of(*match)})
 
-    def _end(self, lines: set[str]) -> None:
-        self._keep([replace(one, released=one.released | lines) for one in self._rules])
+    def follow(self, before: str, directory: str) -> None:
+        """The lines of a directory that was renamed hold under its new name too."""
+        if moved := [one for one in self._rules if one.directory == before]:
+            paths = (child_of(directory, name_of(os.fsdecode(one.name))) for one in moved)
+            copies = [replace(one, name=os.fsencode(path)) for one, path in zip(moved, paths, strict=True)]
+            self._keep(merged(copies, self.lists))
+
+    def _end(self, directory: str, lines: set[str]) -> None:
+        self._keep(
+            replace(one, released=one.released | lines) if one.directory == directory else one for one in self.lists
+        )
 
     def _add(self, new: EarlierList) -> None:
-        lists = [one for one in self._rules if not _covers(new.data, one.data)] + [new]
+        lists = [one for one in self._rules if one.directory == new.directory and not _covers(new.data, one.data)]
+        lists.append(new)
         del lists[MOST_LISTS // 2 : -MOST_LISTS // 2]
-        self._keep(lists)
+        self._keep([one for one in self._rules if one.directory != new.directory] + lists)
 
     def _keep(self, lists: Iterable[EarlierList]) -> None:
         self._rules = {one: self._rules.get(one) or _rules_of(one) for one in lists}
@@ -82,24 +99,25 @@ class Withdrawn:
 
 
 def _rule_for(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) -> str:
-    return next(_matches(lists, path, is_directory), "")
+    return next((rule for _, rule in _matches(lists, path, is_directory)), "")
 
 
-def _matches(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) -> Iterator[str]:
+def _matches(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) -> Iterator[tuple[EarlierList, str]]:
     for one, rules in lists.items():
         rule = rules.rule_for(path, is_directory)
-        if rule and not rule.startswith(DEFAULT) and _line_of(rule) not in one.released:
+        if rule and not rule.startswith(DEFAULT) and _line_of(one, rule) not in one.released:
             taken_in = Patterns("\n".join(line for line in one.released if line.startswith("!")).encode())
-            if not any(taken_in.match(at, is_directory) for at in (path, CONFLICT.sub("", path))):
-                yield rule
+            inside = path[len(one.directory) :].removeprefix("/")
+            if not any(taken_in.match(at, is_directory) for at in (inside, CONFLICT.sub("", inside))):
+                yield one, rule
 
 
 def _rules_of(one: EarlierList) -> Rules:
     return Rules({os.fsdecode(one.name): one.data}, one.released)
 
 
-def _line_of(rule: str) -> str:
-    return rule.partition(": ")[2]
+def _line_of(source: EarlierList, rule: str) -> str:
+    return rule.removeprefix(os.fsdecode(source.name)).partition(": ")[2]
 
 
 def _is_own(now: bytes | str | None, was: Synced | None) -> bool:
