@@ -1,14 +1,9 @@
 """What a synced folder still gets wrong. The README lists each of these."""
 
-import shutil
-import sqlite3
-from contextlib import closing
-
 import pytest
 
 from tenfold.client.api.file import File
 from tenfold.frontends.sync.planner import Do
-from tests.sync.test_copies import restore
 from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
 
@@ -50,19 +45,3 @@ def test_a_file_that_is_moved_to_a_left_out_directory_renamed_and_saved_at_once_
     a.shell("mkdir old.tmp && mv f old.tmp/g && sed -i s/f/F/ old.tmp/g")
     a.once(code=None)
     assert "f" in on_grid()
-
-
-@known("a new time and a content that the record has no hash of are an edit in every way")
-def test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade_loses_nothing(a, root, tmp_path):
-    a.write({"plan": b"Monday's"})
-    a.once()
-    shutil.copytree(a.top, tmp_path / "backup")
-    (root / "plan").put(b"newer")
-    a.once()
-    with closing(sqlite3.connect(a / ".tenfold-sync/synced.db")) as record:
-        record.execute("DROP TABLE past")  # As release 0.4.0 leaves it.
-    shutil.copy(tmp_path / "backup/plan", a / "plan")
-    a.once()
-    restore(tmp_path / "backup", a.top, "by renaming")
-    a.once()
-    assert b"newer" in a.files().values()

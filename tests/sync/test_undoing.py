@@ -4,18 +4,22 @@ import errno
 import os
 import shutil
 import signal
+import sqlite3
 from contextlib import closing
 
 import pytest
 
 import tenfold
+from tenfold.client.api.file import File
 from tenfold.frontends.sync import copies, recent, steps, undoing
 from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.planner import Do
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import Remote, Synced
 from tests.cluster.test_resuming import Uploader
 from tests.live_grid import wait_for
 from tests.sync.test_copies import NEW, OLD, backup, restore
+from tests.sync.test_races import Killed, planned
 
 __all__ = ["backup"]
 
@@ -495,15 +499,55 @@ def test_but_a_file_that_was_made_anew_since_the_backup_replaces_the_restored_on
     assert a.files() == {"other": b"other", "plan": b"Tue"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restore may bring an empty file, so a copy comes first"
+@pytest.mark.parametrize("is_killed", [False, True])
+async def test_a_log_that_was_once_empty_can_be_emptied_to_make_room(a, member_with_quota, monkeypatch, is_killed):
+    async def replace_and_die(*arguments, **options):
+        await replace(*arguments, **options)
+        raise Killed
+
+    a.home, a.cap, replace = member_with_quota.home, "work:", File.replace
+    for content in b"", os.urandom(6_000_000):
+        a.write({"log": content}), a.once()
+    a.write({"log": b""})
+    if is_killed:
+        async with planned(a, Do.SEND):
+            monkeypatch.setattr(File, "replace", replace_and_die)
+    a.once()
+    assert member_with_quota("get", "work:log").stdout == b""
+    if is_killed:
+        assert content in a.files().values()
+    else:
+        assert a.files() == {"log": b""} and "log (conflict" in member_with_quota("trash", "list", "work:").text
+        a.write({"film": os.urandom(6_000_000)}), a.once()
+
+
+@pytest.mark.parametrize(
+    "script", ["DROP TABLE past", "DELETE FROM past; PRAGMA user_version = 1"], ids=["0.4.0", "0.5.0"]
 )
-def test_a_log_that_was_once_empty_can_be_emptied_to_make_room(member_with_quota, tmp_path):
-    (top := tmp_path / "folder").mkdir()
-    for content in b"", os.urandom(6_000_000), b"":
-        (top / "log").write_bytes(content)
-        code = member_with_quota("sync", "work:", top, "--once", code=None).returncode
-    assert code == 0
+def test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade_loses_nothing(
+    a, root, tmp_path, script
+):
+    a.write({"plan": b"Monday's"})
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    (root / "plan").put(b"newer")
+    a.once()
+    with closing(sqlite3.connect(a / ".tenfold-sync/synced.db")) as record:
+        record.executescript(script)  # As that release leaves a record that 0.4.0 began.
+    shutil.copy(tmp_path / "backup/plan", a / "plan")
+    a.once()
+    restore(tmp_path / "backup", a.top, "by renaming")
+    a.once()
+    assert b"newer" in a.files().values()
+
+
+def test_only_the_first_rewrite_since_the_upgrade_keeps_a_copy(a, root):
+    a.write({"plan": b"one"}), a.once()
+    with closing(sqlite3.connect(a / ".tenfold-sync/synced.db")) as record:
+        record.executescript("DROP TABLE unknown_past; PRAGMA user_version = 1")
+    for content, kept in (b"one, appended to", 0), (b"two", 1), (b"three", 1):
+        a.write({"plan": content, "new": content}), a.once()
+        assert len(root.trash()) == kept
 
 
 def test_a_journal_that_went_to_the_trash_in_another_way_is_not_brought_back(a, root, on_grid):

@@ -18,9 +18,10 @@ from msgspec.structs import astuple
 
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError, TenfoldError
+from tenfold.frontends.sync import legacy
 from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, Times, is_unknown, is_within
 
-FORMAT = 1
+FORMAT = 2
 RECORD_FILE = "synced.db"
 MOST_PAST = 200_000
 """So many contents that paths have had are remembered at a start, each by a short hash."""
@@ -34,6 +35,7 @@ CREATE TABLE IF NOT EXISTS times (path TEXT PRIMARY KEY, times BLOB) WITHOUT ROW
 DELETE FROM times WHERE path NOT IN (SELECT path FROM synced);
 CREATE TABLE IF NOT EXISTS past (content BLOB UNIQUE);
 DELETE FROM past WHERE rowid <= (SELECT max(rowid) FROM past) - {MOST_PAST};
+CREATE TABLE IF NOT EXISTS unknown_past (path TEXT PRIMARY KEY) WITHOUT ROWID;
 PRAGMA user_version = {FORMAT};
 """
 _WITHIN = "path = ?1 OR (path >= ?1 || '/' AND path < ?1 || '0')"
@@ -121,6 +123,7 @@ class Record:
         with self._explaining():
             if self._run("PRAGMA integrity_check(1)").fetchone() != ("ok",):
                 raise sqlite3.DatabaseError
+            legacy.note_unknown_pasts(self._connection, written_in)
             self._connection.executescript(_TABLES)
             self.synced = {path: _decode(node) for path, node in self._run("SELECT * FROM synced")}
             self.times = {path: Times(*msgspec.json.decode(raw)) for path, raw in self._run("SELECT * FROM times")}
@@ -141,6 +144,15 @@ class Record:
         """Whether a file with that content was once synced at this path, where a restore would put it back."""
         with self._explaining():
             return bool(self._run("SELECT 1 FROM past WHERE content = ?", (_past(path, digest),)).fetchone())
+
+    def has_unknown_past(self, path: str) -> bool:
+        """Whether `has_had` may miss some of its contents. See `legacy.py`."""
+        with self._explaining():
+            return bool(self._run("SELECT 1 FROM unknown_past WHERE path = ?", (path,)).fetchone())
+
+    def note_saved(self, path: str) -> None:
+        with self._explaining():
+            self._run("DELETE FROM unknown_past WHERE path = ?", (path,))
 
     def put(self, nodes: Mapping[str, Synced | None]) -> None:
         """All of these or none. None forgets a path.

@@ -2,11 +2,12 @@
 
 import asyncio
 import hashlib
+import math
 import os
 import stat
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -56,6 +57,18 @@ class Replaced:
         self._record.note(name, msgspec.msgpack.encode(_Note(os.fsencode(os.path.relpath(place, self._top)), spare)))
         self._lingering[name] = system.now() + LINGER_S
         return self._directory / name
+
+    @contextmanager
+    def holding(self, file: str, place: str) -> Iterator[str]:
+        """Takes a file in, and gives its new place. Unless the block deletes it, it comes back as a conflict copy."""
+        os.rename(file, kept := self.place_for(place, []))
+        self._lingering[kept.name] = math.inf
+        try:
+            yield str(kept)
+        finally:
+            del self._lingering[kept.name]
+            if not kept.exists():
+                self._record.note(kept.name, None)
 
     async def clear(self) -> list[str]:
         """Returns the places of the files that came back. One that fails is tried again, and holds up no other."""

@@ -12,7 +12,7 @@ import os
 import stat
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import IO, cast
 
@@ -32,7 +32,7 @@ from tenfold.client.local.source import Data
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.errors import RefusedError, UnavailableError
+from tenfold.errors import ConflictError, RefusedError, UnavailableError
 from tenfold.format.sections import Tag
 from tenfold.frontends.sides import Side, claim
 from tenfold.frontends.sync import databases, undoing
@@ -66,6 +66,7 @@ log = logging.getLogger(__name__)
 
 WRITER_S = 2.0
 """How long a file that is open for writing is given to be closed. A log never is, and is then sent as it stands."""
+_NOT_SAVED = UnavailableError, RefusedError, ChangedError
 _FROM_FOLDER = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE, Do.MODE_REMOTE, Do.MOVE_RECORD
 _IN_FOLDER = Do.ADD_LOCAL, Do.REMOVE_LOCAL, Do.MOVE_LOCAL, Do.MODE_LOCAL, Do.SET_ASIDE, Do.MOVE_ASIDE
 """A fetch may turn out to change nothing, so it is checked later."""
@@ -135,14 +136,14 @@ class Steps:
         assert step.local and step.remote and step.synced
         entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
         unfinished, was = self._folder.origin.unfinished, step.synced.local
-        with ExitStack() as stack:
+        async with AsyncExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
             await self._check.own_database(step, entry)
             if self._remote.is_hard_linked(entry):
                 return await self._send_apart(step, entry, data, mtime_ns)
             if suspicion := self._suspicions.of(step, place, is_open=(is_open := self._may_be_open(place))):
-                await self._keep_replaced(step, entry, suspicion)
+                await stack.enter_async_context(self._keeping_replaced(step, entry, suspicion))
             elif not is_open:
                 self._note_work(step)
             is_part = unfinished.has(step.path, step.remote.identity, was.content)
@@ -194,16 +195,42 @@ class Steps:
         if new.kind is Kind.FILE and databases.is_database(self._local.on_disk(path)):
             await claim(self._grid.file(new.write_cap), Side.FOLDERS)
 
-    async def _keep_replaced(self, step: Step, entry: Entry, suspicion: Suspicion) -> None:
-        """If there is no room for the copy, on the grid or here, the save waits."""
-        async with self._fetched(step.path, entry, self._local.on_disk(step.path)) as (incoming, _, remote):
-            if not step.remote or remote.content != step.remote.content:
-                raise ChangedError
-            copy = await undoing.keep(self._grid, self._remote.holder(step.path), entry, incoming, suspicion)
-        kept = node_of(copy)
-        self._folder.origin.note_trashing(key_of(copy.name, kept), time.time(), remote.identity, kept.identity)
-        self._suspicions.note_kept(step)
-        self._check.place(step)
+    @asynccontextmanager
+    async def _keeping_replaced(self, step: Step, entry: Entry, suspicion: Suspicion) -> AsyncIterator[None]:
+        """Around a save, which waits if there is no room for the copy.
+
+        Emptying a file makes just that room. So its copy may follow the save, and is on this disk meanwhile.
+        """
+
+        async def keep(content: str) -> None:
+            copy = await undoing.keep(self._grid, self._remote.holder(step.path), entry, content, suspicion)
+            kept = node_of(copy)
+            self._folder.origin.note_trashing(key_of(copy.name, kept), time.time(), remote.identity, kept.identity)
+            self._suspicions.note_kept(step)
+
+        assert step.local and step.remote
+        place, held = self._local.on_disk(step.path), ""
+        with ExitStack() as stack:
+            async with self._fetched(step.path, entry, place) as (incoming, _, remote):
+                if remote.content != step.remote.content:
+                    raise ChangedError
+                try:
+                    await keep(incoming)
+                except undoing.NoRoomError:
+                    if step.local.size:
+                        raise
+                    await _make_durable(held := stack.enter_context(self._folder.replaced.holding(incoming, place)))
+            try:
+                self._check.place(step)
+                yield
+            except (*_NOT_SAVED, ConflictError):
+                if held:
+                    os.unlink(held)
+                raise
+            self._record.note_saved(step.path)
+            if held:
+                await keep(held)
+                os.unlink(held)
 
     def _note_work(self, step: Step) -> None:
         self._folder.origin.recent.note_work(undoing.worked_s(step, self._record))
@@ -349,12 +376,12 @@ class Steps:
         self._begin_sending(path, local)
         try:
             yield
-        except (UnavailableError, RefusedError, ChangedError):
+        except _NOT_SAVED:
             if is_first:
                 self._record.forget_attempts(path)
             raise
 
-    async def _open(self, step: Step, stack: ExitStack) -> tuple[IO[bytes], int]:
+    async def _open(self, step: Step, stack: ExitStack | AsyncExitStack) -> tuple[IO[bytes], int]:
         """The content that the plan saw, or else `ChangedError`, now or while it is read. And its time.
 
         A database that is unlocked now, and has not changed since it was scanned, was scanned between transactions.

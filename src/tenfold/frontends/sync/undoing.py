@@ -45,6 +45,10 @@ class Suspicion(enum.Enum):
     """Its copy counts as a removed file, for which older trash gives way."""
 
 
+class NoRoomError(RefusedError):
+    """The quota cannot hold the copy."""
+
+
 class Suspicions:
     """Which saves may be a restore's. Keeping a version costs an upload of all of it, so most are let through."""
 
@@ -66,7 +70,10 @@ class Suspicions:
         if goes_back(new, step.synced):
             return Suspicion.STRONG
         is_rewritten = is_open and _is_rewritten(place, new, old)
-        return Suspicion.WEAK if is_rewritten or self._record.has_had(step.path, new.content) else None
+        may_have_had = self._record.has_had(step.path, new.content) or (
+            self._record.has_unknown_past(step.path) and digest_of(place, old.size) != old.content
+        )
+        return Suspicion.WEAK if is_rewritten or may_have_had else None
 
     def note_kept(self, step: Step) -> None:
         assert step.remote and step.synced
@@ -111,7 +118,7 @@ async def keep(grid: Grid, holder: Directory, entry: Entry, place: str, suspicio
     except RefusedError as refusal:
         if not refusal.short_bytes:
             raise
-        raise RefusedError(
+        raise NoRoomError(
             "it may be a backup's, and your quota has no room to keep the version that it replaces. "
             "Make room, as with 'tenfold trash empty', or overwrite that version with 'tenfold put'"
         ) from refusal
