@@ -228,6 +228,8 @@ class Device(Disk):
         self.agree(step, step.local, remote_node(thing))
 
     def confirm(self, step):
+        if any(attempt.trashed for attempt in self.attempts.get(step.path, ())):
+            return self.attempts.pop(step.path)
         thing = self.theirs(step)
         if planner.is_recreated(step.local, step.remote, step.synced) and step.path not in self.attempts:
             return self.put({step.path: planner.after_comparing(step.synced, thing.content, remote_node(thing))})
@@ -269,10 +271,15 @@ class Device(Disk):
     def remove_remote(self, step):
         thing, now = self.theirs(step), self.all().get(step.path)
         need((now and now.kind) is (step.local and step.local.kind))
-        need(remote_node(thing).content == step.remote.content and not thing.names)
+        need(remote_node(thing).content == step.remote.content and (step.below or not thing.names))
+        if step.below:
+            self.begin(step, trashed=True)
+        for path, below in (tree := [(step.path, thing)]):
+            need(path in self.synced and not has_changed(remote_node(below), self.synced[path].remote))
+            tree += [(child_of(path, name), one) for name, one in below.names.items()]
         names, name = self.holder(step.path)
         del names[name]
-        self.forget(step)
+        self.put(dict.fromkeys((step.path, *step.below)))
 
     def remove_local(self, step):
         need(not self.mine(step).names)

@@ -23,6 +23,9 @@ _HOLDS_DATABASE = "it holds an SQLite database in use, and waits until the progr
 class MountsDatabaseError(Exception):
     """The step would change a database that belongs to mounts."""
 
+    def __init__(self, step: Step) -> None:
+        self.step = step
+
 
 class Checks:
     def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
@@ -97,7 +100,7 @@ class Checks:
             if sides.side_of(Header.parse((await file.stat()).header)) is not Side.MOUNTS:
                 await self.idle_on_grid(step.path, entry)
             if await sides.claim(file, Side.FOLDERS) is Side.MOUNTS:
-                raise MountsDatabaseError
+                raise MountsDatabaseError(step)
         elif databases.may_be_database(start) or (
             step.do is not Do.SEND and await self._remote.has_any(step.path, databases.side_files_of(entry.name))
         ):
@@ -119,6 +122,12 @@ class Checks:
         """No program on a mount depends on the name that it has there."""
         if entry.kind is Kind.FILE:
             await self.own_database(step, entry)
+        elif step.below:
+            for path in step.below:
+                if (was := self._folder.record.synced.get(path)) and databases.has_whole_pages(was.local.size):
+                    await self.own_database(
+                        Step(step.do, path, None, was.remote, was), self._remote.entry(path, was.remote)
+                    )
         elif entry.kind is Kind.DIRECTORY and step.to and await databases.is_any_leased(self._grid, entry):
             raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
 

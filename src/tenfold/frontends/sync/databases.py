@@ -63,6 +63,10 @@ def may_be_database(start: bytes | None) -> bool:
     return start == MAGIC or _is_blank(start)
 
 
+def has_whole_pages(size: int) -> bool:
+    return size > 0 and size % _SMALLEST_PAGE_BYTES == 0
+
+
 def _is_blank(start: bytes | None) -> bool:
     """As both files are during a database's first transaction."""
     return start is not None and not any(start[:8])
@@ -138,7 +142,7 @@ async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
 
 async def is_writable_database(grid: Grid, entry: Entry, size: int) -> bool:
     """The `size` that was synced spares most files a read."""
-    if not (size and size % _SMALLEST_PAGE_BYTES == 0 and isinstance(entry.cap, WriteCap)):
+    if not (has_whole_pages(size) and isinstance(entry.cap, WriteCap)):
         return False
     return await start_on_grid(grid, entry) == MAGIC
 

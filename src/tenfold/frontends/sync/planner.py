@@ -13,8 +13,8 @@ A side has *changed* a path if its node differs from the one that it had when th
 | moved it | moved it elsewhere | The grid's name holds, and the folder's copy gets a conflict name |
 | has one kind of thing | has another | Remove the unchanged one, or else give the folder's a conflict name |
 
-The rules for removing and moving also hold with the sides swapped. A directory is removed only once it is empty, and
-it counts as changed if anything under it is.
+The rules for removing and moving also hold with the sides swapped. A directory counts as changed if anything under it
+is. It leaves the grid whole if all that it holds is to go, and otherwise, as in the folder, only once it is empty.
 
 A file whose old name is in use again has been saved, as editors do it. A directory has been moved all the same, and
 *vacates* that name first. Otherwise the new directory would take over its cap, and be shown to all who hold that.
@@ -92,6 +92,8 @@ class Step(NamedTuple):
     synced: Synced | None = None
     to: str = ""
     """Where a move leads."""
+    below: tuple[str, ...] = ()
+    """What goes with a directory that is removed whole."""
 
 
 def plan(
@@ -340,6 +342,24 @@ class _Planning:
                 steps.append(self._step(do, path))
             if do is Do.SET_ASIDE:
                 held.add(path)
+        return self._with_whole_trees(steps, held | waiting)
+
+    def _with_whole_trees(self, steps: list[Step], held: set[str]) -> list[Step]:
+        """Puts one step in the place of all the removals from under a directory that is to go too."""
+        there = self._there
+        holders = {at for step in steps if not step.local and step.remote for at in above(step.path)}
+        gone = {at for at in holders - there.kept if not self._here.is_directory(at) and not is_within(at, held)}
+        gone -= {directory for path in held for directory in above(path)} if gone else set()
+        trees: dict[str, list[str]] = {top: [] for top in sorted(gone) if not is_within(parent_of(top), gone)}
+        if not trees:
+            return steps
+        for path in sorted(self._here.gone & self._remote.keys()):
+            if top := next((at for at in above(path) if at in trees), None):
+                trees[top].append(path)
+        steps = [step for step in steps if not is_within(step.path, trees)]
+        for top, below in trees.items():
+            removals = [self._step(Do.REMOVE_REMOTE, path) for path in (top, *below)]
+            steps += [step for step in removals if step.do is Do.RECORD] or [removals[0]._replace(below=tuple(below))]
         return steps
 
     def _confirmations(self, held: set[str]) -> list[Step]:
@@ -358,6 +378,8 @@ class _Planning:
         for agreed in (attempt.agreed for attempt in self._attempts[path] if attempt.agreed):
             if here and _is_same(here, agreed.local) and not has_changed(here, agreed.local):
                 return Step(Do.RECORD, path, agreed.local, agreed.remote, was)
+        if was and not _is_same(remote, was.remote) and any(attempt.trashed for attempt in self._attempts[path]):
+            return self._step(Do.CONFIRM, path)
         if not remote:
             return None
         for attempt in self._attempts[path]:

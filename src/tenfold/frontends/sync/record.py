@@ -53,12 +53,13 @@ def _decode(raw: bytes) -> Synced:
 
 def _encode_attempt(attempt: Attempt) -> bytes:
     sent = attempt.sent and (attempt.sent.kind.value, *astuple(attempt.sent)[1:])
-    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable, attempt.agreed and _encode(attempt.agreed)])
+    agreed = attempt.agreed and _encode(attempt.agreed)
+    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable, agreed, attempt.trashed])
 
 
 def _decode_attempt(raw: bytes) -> Attempt:
-    sent, to, executable, agreed = msgspec.msgpack.decode(raw)
-    return Attempt(sent and Local(Kind(sent[0]), *sent[1:]), to, executable, agreed and _decode(agreed))
+    sent, to, executable, agreed, *rest = msgspec.msgpack.decode(raw)
+    return Attempt(sent and Local(Kind(sent[0]), *sent[1:]), to, executable, agreed and _decode(agreed), *rest)
 
 
 def _past(path: str, digest: bytes) -> bytes:

@@ -47,6 +47,7 @@ from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.time_steps import TimeSteps
+from tenfold.frontends.sync.trashing import Trashing
 from tenfold.frontends.sync.trees import (
     TOP,
     UNKNOWN,
@@ -77,7 +78,7 @@ class Steps:
         self._folder, self._local, self._remote = folder, local, remote
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
-        self._suspicions = Suspicions(self._record)
+        self._suspicions, self._trashing = Suspicions(self._record), Trashing(self._record, remote)
         times = TimeSteps(folder, local, remote)
         self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
             Do.SEND: self._send,
@@ -108,8 +109,8 @@ class Steps:
         try:
             with suppress(OutdatedError):
                 await self._methods[step.do](step)
-        except MountsDatabaseError:
-            await self._leave_to_mounts(step)
+        except MountsDatabaseError as error:
+            await self._leave_to_mounts(error.step)
 
     async def _leave_to_mounts(self, step: Step) -> None:
         """The path is forgotten, so the grid's database is fetched again, and the folder's is sent as a new file."""
@@ -304,11 +305,15 @@ class Steps:
             if not BY_RSYNC.fullmatch(entry.name):  # A restore's own scratch file is not to come back.
                 self._folder.origin.note_trashing(key_of(step.path, step.remote), self._local.gone_by_s(step.path))
             with suppress(FileNotFoundError):  # Another device has removed it too.
-                if entry.kind is Kind.FILE and entry.counted:  # A link's file lives on elsewhere, with any edit.
+                if step.below:
+                    self._record.begin(step.path, Attempt(trashed=True))
+                    await self._flush()
+                    await self._trashing.remove(step.path, entry)
+                elif entry.kind is Kind.FILE and entry.counted:  # A link's file lives on elsewhere, with any edit.
                     await remove_unless_changed(holder, entry, step.remote.content.decode())
                 else:
                     await holder.remove(entry.name, seen=entry)
-        self._record.put({step.path: None})
+        self._record.put(dict.fromkeys((step.path, *step.below)))
 
     async def _move_remote(self, step: Step) -> None:
         assert step.remote
@@ -611,6 +616,12 @@ class Steps:
 
     async def _confirm(self, step: Step) -> None:
         """The grid's file has changed. That is this device's doing only if it holds exactly what was sent."""
+        if any(attempt.trashed for attempt in self._record.attempts.get(step.path, ())):
+            if holder := self._remote.entries.get(parent := parent_of(step.path)):
+                await self._remote.check_shared(parent, holder)
+            if holder and holder.kind is Kind.DIRECTORY and step.synced:
+                await self._trashing.confirm(step.path)
+            return self._record.forget_attempts(step.path)
         assert step.remote
         entry, known = self._remote.entry(step.path, step.remote), self._remote.stats.get(step.remote.identity)
         attempts = self._record.attempts.get(step.path, ())

@@ -77,6 +77,8 @@ class Attempt(msgspec.Struct, frozen=True, gc=False):
     """What its mode was set to."""
     agreed: Synced | None = None
     """A fetch was putting a file in place. This holds if the folder has that very file, unchanged."""
+    trashed: bool = False
+    """A directory was sent to the trash with all that it holds."""
 
 
 def is_unknown(content: bytes) -> bool:
