@@ -24,3 +24,5 @@ of 512. For a database, two small saves of the lease. One read for each director
 
 **Test:** `tests/sync/test_databases.py`, `test_one_that_is_opened_there_after_the_plan_keeps_its_log` and the two on `nobody_there_can_begin_a_log`. That for a directory is expected to fail.
 `test_a_killed_rename_of_their_directory_undoes_no_deletion` shows what the failed attempt broke.
+
+**Since 0.6.0** a folder takes no lease, and what was open here is closed: see [databases-have-sides.md](databases-have-sides.md).

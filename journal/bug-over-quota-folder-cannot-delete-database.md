@@ -20,3 +20,5 @@ while they are in the trash, used the overdraft up, and the last 48 to 130 were 
 
 **Test:** `tests/sync/test_databases.py`, `test_a_member_whose_quota_was_lowered_far_only_deletes_them` and
 `test_a_commit_during_a_rename_is_kept_whatever_the_members_quota`. `test_so_is_one_during_a_deletion_far_over_quota` is expected to fail.
+
+**Since 0.6.0** a folder takes no lease, and what was open here is closed: see [databases-have-sides.md](databases-have-sides.md).

@@ -20,3 +20,5 @@ Renaming back whenever the lease was lost was tried, and failed as told above.
 
 **Test:** `tests/sync/test_databases.py`, `test_a_rename_is_undone_if_the_lease_was_lost_during_it` and the next four.
 `test_a_commit_is_kept_if_its_log_is_begun_just_after_such_a_rename` is expected to fail.
+
+**Since 0.6.0** a folder takes no lease, and what was open here is closed: see [databases-have-sides.md](databases-have-sides.md).

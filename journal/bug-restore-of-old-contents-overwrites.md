@@ -1,0 +1,19 @@
+# A restore of contents from before 0.5.0 overwrote newer work
+
+**How it showed:** An expected failure. A slow `cp -r` from a backup gives new times, so only the record's hashes of a path's earlier contents tell it from an edit. Release
+0.4.0 kept none.
+
+**Fix:** Each path of an older record is marked as having an unknown past, and its first save keeps the version that it replaces in the trash. A save that only appends loses nothing, and does not count.
+
+**Wrong guess:** That only records without the table of hashes need it. Release 0.5.0 added the table, empty, to every record of 0.4.0, and nothing says which began
+that way. So all records from before 0.6.0 are marked.
+
+**Cost:** One more upload of each file that is ever rewritten, once for each folder, and a refusal if the quota has no room for it. After that first save, a content that the folder does not
+remember is an edit, as it is in any folder. Only keeping every file's earlier versions would end that, and these copies with it.
+
+**Emptying a log.** An empty file is an earlier content of most logs, so emptying one at a full quota was refused for lack of room for its copy. Letting it through without a copy
+would let a restore empty a file for good. The save itself makes just the room that the copy needs, so the copy now follows it. Meanwhile it lies among the folder's
+replaced files, from where a kill or a failure brings it back as a conflict copy.
+
+**Test:** `tests/sync/test_undoing.py`: `test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade_loses_nothing` and
+`test_a_log_that_was_once_empty_can_be_emptied_to_make_room`.
