@@ -45,7 +45,7 @@ class Note(msgspec.Struct, array_like=True):
 
 def key_of(path: str, node: Remote) -> str:
     """By which it is known in the trash."""
-    if node.kind is Kind.DIRECTORY:  # It loses its identity there.
+    if node.kind is Kind.DIRECTORY:  # Release 0.5.0 gave it another identity there.
         return hashlib.sha256(fold(path).encode()).hexdigest()[:24]
     return hashlib.sha256(f"/{fold(name_of(path))}/{node.identity}".encode() + _target(node)).hexdigest()[:24]
 

@@ -140,7 +140,7 @@ async def bring_back(remote: RemoteTree, owed: Mapping[str, Note], folder: Folde
             return
         with suppress(*_OVERTAKEN), remote.changing(holder := await holder_of(item)):
             if item.inside:  # Restoring a directory would also bring back what others have removed from it.
-                await holder.add_empty(item.name, Kind.DIRECTORY, item.entry.mode)
+                await Restoring(grid, item).put_back(holder, item.name)
             else:
                 await Restoring(grid, item).run(partial(holder_of, item))
 
