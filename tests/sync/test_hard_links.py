@@ -18,7 +18,7 @@ def test_an_edit_leaves_the_other_name_alone(a, b, root, on_grid):
     a.write({"now": b"Tuesday's"})
     sync(a, a, b)
     assert a.files() == b.files() == on_grid() == {"now": b"Tuesday's", "snapshot/now": b"Monday's"}
-    assert not root.trash()
+    assert [one.path for one in root.trash()] == ["now"]
 
 
 def test_both_names_can_be_edited_at_once(a, b, on_grid):

@@ -346,9 +346,9 @@ class _Planning:
 
     def _with_whole_trees(self, steps: list[Step], held: set[str]) -> list[Step]:
         """Puts one step in the place of all the removals from under a directory that is to go too."""
-        there = self._there
-        holders = {at for step in steps if not step.local and step.remote for at in above(step.path)}
-        gone = {at for at in holders - there.kept if not self._here.is_directory(at) and not is_within(at, held)}
+        missing = (step.path for step in steps if step.remote and step.path in self._here.gone)
+        holders = {directory for path in missing for directory in above(path)} - self._there.kept
+        gone = {at for at in holders if not self._here.is_directory(at) and not is_within(at, held)}
         gone -= {directory for path in held for directory in above(path)} if gone else set()
         trees: dict[str, list[str]] = {top: [] for top in sorted(gone) if not is_within(parent_of(top), gone)}
         if not trees:
