@@ -1,4 +1,4 @@
-"""Which device may hold locks on a file: a mount, or a synced folder while it changes a database.
+"""Which device's mount may hold locks on a file.
 
 A small file beside it, whose key follows from the file's own, holds the token of that device. The holder saves it again
 every few seconds. Another takes over once it has itself watched one version for the whole term, so no two clocks are
@@ -42,7 +42,7 @@ async def _tokens(draft: Draft) -> list[bytes]:
     return [text[at : at + _TOKEN_BYTES] for at in range(0, len(text), _TOKEN_BYTES)]
 
 
-def is_over_quota(error: TenfoldError) -> bool:
+def _is_over_quota(error: TenfoldError) -> bool:
     refusal = error.__cause__ if isinstance(error, OutcomeUnknownError) else error
     return isinstance(refusal, RefusedError) and refusal.reason == Reason.OVER_QUOTA
 
@@ -55,8 +55,6 @@ class Lease:
         self.undisturbed = False
         """When it was last taken, nobody had had it since this device gave it back."""
         self.given_back: Stat | None = None
-        self.fenced: tuple[Stat, Stat] | None = None
-        """The guarded file's versions before and after the last taking over. They have the same content."""
         self._awaited, self._now = awaited, now
         self._host = grid.peers.host
         self.index = guarded.content_cap.index
@@ -103,7 +101,7 @@ class Lease:
                 await self._file.create(b"", None, new_key=False, sections=_OVERDRAFT)
                 took_over = await self._file.edit(take)
             except TenfoldError as error:
-                if not (pays := is_over_quota(error)):  # Its owner is past even the overdraft.
+                if not (pays := _is_over_quota(error)):  # Its owner is past even the overdraft.
                     raise
                 took_over = await self._file.edit(take)
         except _Taken as taken:
@@ -116,7 +114,7 @@ class Lease:
             await self._file.revive(self._new_token())
             return False
         if took_over:
-            self.fenced = await _fence(self._guarded)
+            await _fence(self._guarded)
         self.lost, self.rivals, self._rival, self._renewed_at = False, [], None, started_at
         self._renewing = asyncio.create_task(self._keep())
         return True
@@ -141,12 +139,6 @@ class Lease:
             with contextlib.suppress(TenfoldError):
                 self.given_back = await self._file.commit(give_back)
                 self.token = self._new_token()
-
-    def abandon(self) -> None:
-        """If a save may still be on its way. Whoever takes over after the term has that refused."""
-        if self._renewing:
-            self._renewing.cancel()
-            self._renewing = None
 
     async def delete(self) -> None:
         """For a lease whose file turns out to be deleted. Whoever did that may have found no lease to delete."""
@@ -182,13 +174,10 @@ class Lease:
             self.lost = True
 
 
-async def _fence(file: File) -> tuple[Stat, Stat]:
+async def _fence(file: File) -> None:
     """Seals the first chunk afresh, so that a save which the last holder still has on its way is refused."""
 
     async def seal(draft: Draft) -> None:
-        bases.append(draft.base)
         await draft.write(0, await draft.read(0, 1))
 
-    bases: list[Stat] = []
-    saved = await file.commit(seal, (0, 1))
-    return bases[-1], saved
+    await file.commit(seal, (0, 1))
