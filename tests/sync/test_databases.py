@@ -18,7 +18,7 @@ from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.frontends.masked_caps import lease_section
 from tenfold.frontends.sides import Side, claim, side_of
-from tenfold.frontends.sync import databases, steps
+from tenfold.frontends.sync import steps
 from tenfold.frontends.sync.planner import Do
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
@@ -339,7 +339,8 @@ class TestWithAMount:
             await a.once_in_process()
         a.once()
         assert reached and bob.rows == ["first"]
-        assert a.files() == files == {path: data for path, data in on_grid().items() if not databases.database_of(path)}
+        for found in a.files(), on_grid():  # SQLite makes side files even to read.
+            assert not found.get("db-wal") and {at: found[at] for at in found.keys() - {"db-wal", "db-shm"}} == files
 
     async def test_a_commit_is_kept_if_its_log_is_begun_just_after_such_a_rename(self, a, mount, place, whose):
         """The program has opened it before the folder begins."""

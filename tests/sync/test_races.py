@@ -1,5 +1,6 @@
 """What happens between a plan and its step, or in the middle of one."""
 
+import itertools
 import os
 import subprocess
 from contextlib import asynccontextmanager, closing, suppress
@@ -8,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 import tenfold
-from tenfold.client.directory.upkeep import Upkeep
+from tenfold.client.api.file import File
 from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, Checked, digest_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, plan
@@ -17,6 +18,7 @@ from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.steps import Steps
 from tenfold.frontends.sync.trees import TOP, Attempt, Synced
 from tests.live_grid import tenfold as run
+from tests.members.old_moves import add_second_name
 
 FILES = {"f": b"old", "other": b"other"}
 
@@ -50,17 +52,27 @@ class Killed(Exception):
     pass
 
 
-async def die_with_both_names(device, monkeypatch):
-    edit = Upkeep.edit
+async def die_in_move(device, monkeypatch, saves):
+    """After so many saves. Returns whether the move needed more."""
 
-    async def dying(self, function, **options):
-        if getattr(function, "__name__", "") == "leave":
+    async def dying(*arguments):
+        if next(count) >= saves:
             raise Killed
-        return await edit(self, function, **options)
+        return await save(*arguments)
 
-    async with planned(device, Do.MOVE_REMOTE):
-        monkeypatch.setattr(Upkeep, "edit", dying)
-    monkeypatch.undo()
+    save, count = File._apply_here, itertools.count()
+    with monkeypatch.context() as patch, suppress(Killed):
+        async with planned(device, Do.MOVE_REMOTE):
+            patch.setattr(File, "_apply_here", dying)
+    return next(count) > saves
+
+
+async def leave_both_names(device, old, new):
+    """As a killed move of release 0.5.0 did."""
+    async with tenfold.connect(device.home) as grid:
+        (source, name), (target, new_name) = map(os.path.split, (old, new))
+        top = grid.path(device.cap)
+        await add_second_name(grid, await (top / source).cap(), name, await (top / target).cap(), new_name)
 
 
 @pytest.fixture
@@ -296,15 +308,12 @@ def test_an_edit_that_keeps_the_size_and_the_time_is_seen(a, contents):
     assert contents() == [b"new"]
 
 
-@pytest.mark.parametrize("called_off", [False, True])
 @pytest.mark.parametrize("moved", ["d", "d/f", "d/s"])
-async def test_a_move_that_was_killed_with_both_names_is_finished(a, root, on_grid, monkeypatch, moved, called_off):
+async def test_a_move_that_0_5_0_left_with_both_names_is_finished(a, root, on_grid, moved):
     change(a, "mkdir d e && echo 1 > d/f && echo 2 > d/g && ln -s g d/s")
     a.once()
     change(a, f"mv {moved} e/new")
-    await die_with_both_names(a, monkeypatch)
-    if called_off:  # Any rename takes the stamp off.
-        (root / "e/new").rename(root / "e/other"), (root / "e/other").rename(root / "e/new")
+    (root / "e/new").symlink("g") if moved == "d/s" else await leave_both_names(a, moved, "e/new")
     assert (root / moved).entry().names_same((root / "e/new").entry())
     a.once()
     assert not (root / moved).find() and on_grid() == a.files() and not root.trash()
@@ -313,39 +322,45 @@ async def test_a_move_that_was_killed_with_both_names_is_finished(a, root, on_gr
     assert on_grid() == a.files()
 
 
-IN_TRASH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old name still counts in the trash")
-
-
-@pytest.mark.parametrize("theirs", ["e/renamed", "g/renamed", pytest.param("renamed", marks=IN_TRASH)])
+@pytest.mark.parametrize("theirs", ["e/new", "e/renamed", "g/renamed", "renamed"])
 async def test_a_killed_move_leaves_one_name_although_the_new_one_is_renamed(a, root, on_grid, monkeypatch, theirs):
-    change(a, "mkdir d e g && echo 1 > d/f && echo 2 > d/kept")
-    a.once()
-    change(a, "mv d e/new")
-    await die_with_both_names(a, monkeypatch)
-    (root / "e/new").rename(root / theirs), (root / theirs / "kept").put(b"theirs"), a.write({"e/new/mine": b"mine"})
-    a.once()
-    assert not (root / "d").find() and on_grid() == a.files() and b"mine" in on_grid().values()
-    change(a, f"rm {theirs}/f")
-    a.once()
-    assert on_grid() == a.files() and on_grid()[f"{theirs}/kept"] == b"theirs" and f"{theirs}/f" not in on_grid()
+    for saves in itertools.count():
+        top, inside = root / str(saves), f"cd {saves} &&"
+        change(a, f"mkdir {saves} && {inside} mkdir d e g && echo 1 > d/f && echo 2 > d/kept")
+        a.once()
+        change(a, f"{inside} mv d e/new")
+        has_died = await die_in_move(a, monkeypatch, saves)
+        (name,) = (name for name in ("d", "e/new") if (top / name).find())
+        (top / name / "kept").put(b"theirs"), a.write({f"{saves}/e/new/mine": b"mine %d" % saves})
+        if (final := theirs if name == "e/new" else "e/new") != "e/new":
+            (top / name).rename(top / final)
+        a.once()
+        assert not (top / "d").find() and on_grid() == a.files() and b"mine %d" % saves in on_grid().values()
+        change(a, f"{inside} rm {final}/f")
+        a.once()
+        assert on_grid() == a.files() and on_grid()[f"{saves}/{final}/kept"] == b"theirs"
+        assert not (top / final / "f").find()
+        if not has_died:
+            break
+    assert saves > 3
 
 
-async def test_a_deleted_directory_whose_old_name_is_in_the_trash_can_be_had_whole(a, b, on_grid, monkeypatch):
+async def test_a_deleted_directory_whose_old_name_is_in_the_trash_can_be_had_whole(a, b, on_grid):
     change(a, "mkdir d e && echo 1 > d/f && echo 2 > e/kept")
     a.once()
     change(a, "mv d e/new")
-    await die_with_both_names(a, monkeypatch)
+    await leave_both_names(a, "d", "e/new")
     run("rm", "-r", f"{b.cap}/d", "--home", b.home)
     b.once(), change(b, "rm -r e/new"), b.once(code=None)
     run("trash", "restore", f"{b.cap}/e/new", "--home", b.home, code=None)
     assert "e/new/f" in on_grid()
 
 
-async def test_emptying_the_trash_lets_deletions_in_such_a_directory_through(a, b, on_grid, monkeypatch):
+async def test_emptying_the_trash_lets_deletions_in_such_a_directory_through(a, b, on_grid):
     change(a, "mkdir -p x/d e && echo 1 > x/d/f && echo 2 > x/d/kept")
     a.once()
     change(a, "mv x/d e/new")
-    await die_with_both_names(a, monkeypatch)
+    await leave_both_names(a, "x/d", "e/new")
     run("rm", "-r", f"{b.cap}/x", "--home", b.home)
     b.once(), change(b, "rm e/new/f")
     assert "has another name" in b.once(code=1)

@@ -16,7 +16,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.removing import lease_cap
-from tenfold.errors import NotFoundError
+from tenfold.errors import NotFoundError, vouched
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
@@ -135,7 +135,7 @@ def is_any_locked(directory: str) -> bool:
 
 async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
     if entry and entry.cap and entry.kind is Kind.FILE:
-        with suppress(NotFoundError):
+        with suppress(NotFoundError), vouched():
             return await grid.file(entry.cap).read(0, len(MAGIC))
     return None
 

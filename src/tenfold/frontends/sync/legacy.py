@@ -1,4 +1,4 @@
-"""Opening the records of earlier releases.
+"""What earlier releases have left: their records, and the moves in which they were killed.
 
 A restore that gives its files new times is told from an edit only by the hashes of what each path has held before.
 Release 0.4.0 kept none, and a record of 0.5.0 does not say whether 0.4.0 began it. So the past of each path in such a
@@ -6,6 +6,10 @@ record is unknown, and its first save keeps the version that it replaces (`undoi
 """
 
 import sqlite3
+
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.legacy.moves import mark_unfinished
 
 _FIRST_WITH_KNOWN_PAST = 2
 
@@ -16,3 +20,12 @@ def note_unknown_pasts(record: sqlite3.Connection, written_in: int) -> None:
     if "synced" in tables and (written_in < _FIRST_WITH_KNOWN_PAST or "past" not in tables):
         record.execute("CREATE TABLE IF NOT EXISTS unknown_past (path TEXT PRIMARY KEY) WITHOUT ROWID")
         record.execute("REPLACE INTO unknown_past SELECT path FROM synced")
+
+
+async def resume_move(source: Directory, old: Entry, target: Directory, new: Entry) -> bool:
+    """For one that has left both names. Returns whether it is finished now. If not, repeating it does that."""
+    if source.cap == target.cap:
+        await source.remove(old.name, seen=old, recursive=True)
+        return True
+    await mark_unfinished(target, new)
+    return False

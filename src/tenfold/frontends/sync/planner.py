@@ -447,7 +447,7 @@ class _Planning:
             was, old, new = other.was[source], other.tree.get(source), other.tree.get(to)
             if to in self._left_out and not old:
                 continue  # Neither side has it any more. Until then it is held, since it has not been deleted.
-            # The grid has both names after a move that was cut off, and then the move is repeated.
+            # The grid has both names after a move that release 0.5.0 left unfinished, and then the move is repeated.
             to_do = not new and other.still_has(source)
             to_do = to_do or (other is self._there and _is_same(old, was) and _is_same(new, was))
             if any(is_within(path, self._skipped) or is_within(path, moving) for path in (source, to)):

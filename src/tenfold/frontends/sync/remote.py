@@ -224,11 +224,6 @@ class RemoteTree:
         """Whether the tree has this file under another name too. A mere link is meant to follow its edits."""
         return bool(entry.register) and len(self._names_of(entry)) > 1
 
-    def other_names(self, path: str) -> list[str]:
-        """The paths of its further names, if those can be changed."""
-        own = self.nodes[parent_of(path)].identity, name_of(path)
-        return [at for name, at in self._names_of(self.entries[path]).items() if name != own and at in self.entries]
-
     def _names_of(self, entry: Entry) -> dict[tuple[str, str], str]:
         """A path for each, by its directory's identity. A directory that has two names shows each of its own twice."""
         identity = identity_of(entry.cap) if entry.cap else None

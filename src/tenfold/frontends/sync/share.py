@@ -14,7 +14,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.path import GridPath
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.errors import NotFoundError, TenfoldError, vouched
 from tenfold.format.caps import Cap
 
 GATHER_S = 0.03
@@ -74,6 +74,7 @@ class Share:
         async with turn:
             names = list({*self._next.pop(holder)[0]})
             try:
-                return dict(zip(names, await self._grid.directory(holder).get_each(names), strict=True))
+                with vouched():
+                    return dict(zip(names, await self._grid.directory(holder).get_each(names), strict=True))
             except NotFoundError:
                 return {}

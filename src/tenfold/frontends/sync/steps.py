@@ -24,7 +24,6 @@ from tenfold.base.waiting import together
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.client.directory.legacy.moves import mark_unfinished
 from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.trash import remove_unless_changed
@@ -35,7 +34,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import ConflictError, RefusedError, UnavailableError
 from tenfold.format.sections import Tag
 from tenfold.frontends.sides import Side, claim
-from tenfold.frontends.sync import databases, undoing
+from tenfold.frontends.sync import databases, legacy, undoing
 from tenfold.frontends.sync.checks import Checks, MountsDatabaseError
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
@@ -56,7 +55,6 @@ from tenfold.frontends.sync.trees import (
     Remote,
     Synced,
     Times,
-    above,
     parent_of,
 )
 from tenfold.frontends.sync.undoing import Suspicion, Suspicions
@@ -318,8 +316,7 @@ class Steps:
     async def _move_remote(self, step: Step) -> None:
         assert step.remote
         await self._check.movable_on_grid(step, entry := self._remote.entry(step.path, step.remote))
-        to = (left := self._name_left_by_move(step, entry)) or step.to
-        name = self._remote.spelling(to) if left else os.path.basename(self._local.on_disk(to))
+        name = os.path.basename(self._local.on_disk(to := step.to))
         source, target = self._remote.holder(step.path), self._remote.holder(to)
         trail = (self._grid.path(self._remote.top) / parent_of(to)).trail
         ends = {step.path: entry, parent_of(to): self._remote.entries[parent_of(to)]}
@@ -327,32 +324,15 @@ class Steps:
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
             old, new = await asyncio.gather(source.get(entry.name), target.get(name))
-            has_both = new and new.names_same(entry)  # As after a move that was cut off before its last step.
-            if not (old and old.names_same(entry)) or (left and not (new and has_both and new.counted)):
+            if not (old and old.names_same(entry)):
                 raise ChangedError
             self._record.begin(step.path, Attempt(to=step.to))
             await self._flush()
-            if has_both and source.cap == target.cap:
-                await source.remove(entry.name, seen=old, recursive=True)
-            else:
-                if new and has_both:
-                    await mark_unfinished(target, new)
+            if not (new and new.names_same(entry) and await legacy.resume_move(source, old, target, new)):
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
-        if left:
-            return  # The next plan finds that both sides have moved it.
         self._note_work(step)
         self._remote.note_move(step.path, step.to, step.remote.identity)
         self._record.move(step.path, step.to)
-
-    def _name_left_by_move(self, step: Step, entry: Entry) -> str:
-        """A directory's second name, if this device's move was cut off and someone has since renamed the new one.
-
-        The move is finished to there. Repeating it would leave the directory with two names for good.
-        """
-        was_begun = any(attempt.to for attempt in self._record.attempts.get(step.path, ()))
-        if not (was_begun and entry.kind is Kind.DIRECTORY) or step.to in self._remote.entries:
-            return ""
-        return next((at for at in self._remote.other_names(step.path) if step.path not in above(at)), "")
 
     async def _mode_remote(self, step: Step) -> None:
         assert step.local and step.remote
