@@ -58,6 +58,7 @@ Operations on files in memory, with chores, before moves became atomic. The tree
 | Removing it name by name | 129, 159 | 148, 215 |
 | Restoring that | 498, 707 | 555, 726 |
 
-The reads of `rm -r` go 64 at a time. The trash's list is longer, and a tree that someone still writes to comes back.
+The reads of `rm -r` go 64 at a time. At first it walked the tree twice, once for its hard links: 9 round trips for a tree of depth two. One walk takes 7, where 0.5.0 took 6.
+The trash's list is longer, and a tree that someone still writes to comes back.
 
 **Tests.** `tests/members/test_keeping_every_name.py` and `tests/mount/test_trash.py`. The two tests that wanted a new name in a removed tree refused now want it to survive expiry.

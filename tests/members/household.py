@@ -53,6 +53,7 @@ class Household:
             "rm-r": lambda: path.remove(recursive=True),
             "final": lambda: path.remove(recursive=True, final=True),
             "restore": path.restore,
+            "list": path.trash,
             "empty": path.empty_trash,
             "unshare": path.unshare,
             "alias": alias,

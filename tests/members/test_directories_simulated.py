@@ -92,7 +92,7 @@ async def test_round_trips(world):
         "rename": 2,
         "remove for good": 4,
         "move": 14,
-        "remove": 6,
+        "remove": 7,
     }
 
 

@@ -1,6 +1,7 @@
 """The trash keeps every name, and decides only when it restores or expires it."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -53,6 +54,12 @@ class TestHardLinks:
     async def test_it_follows_its_file_to_a_fresh_key(self):
         home = await Household.make(*TREE, "ln d/f d/twin", "rm d/twin", "unshare d", "restore d/twin", "final d/f")
         assert (await home.files())["d/twin"] == "one"
+
+    async def test_one_that_led_out_of_an_unshared_tree_can_still_be_restored(self):
+        home = await Household.make(*TREE, "ln d/f twin", "rm d/f", "unshare d")
+        assert await home.trash() == ["d/f"]
+        await home.do("restore d/f")
+        assert (await home.files())["d/f"] == "one"
 
     async def test_it_comes_back_after_its_other_name_has_moved(self):
         home = await Household.make(*TREE, "ln d/f twin", "rm twin", "mv d/f f", "restore twin", "final f")
@@ -201,7 +208,7 @@ class TestLaterWork:
         assert "d" not in await home.entries() and await home.trash() == []
 
     async def test_nor_does_it_give_way(self):
-        home = await Household.make(*TREE, "rm-r d", "fill sub:new 300000")
+        home = await Household.make(*TREE, "rm-r d", "fill sub:new 300000", "unalias top", "unalias sub")
         home.world.quotas["ann"] = home.world.used_bytes("ann")
         assert isinstance(await home.run("fill other 100000"), RefusedError)
         assert await home.trash() == ["d"]
@@ -216,6 +223,17 @@ class TestLaterWork:
         home = await Household.make(*TREE, "alias g d/sub/g", *BOTTOM_UP, "put g: later")
         await a_month_later(home)
         assert (await home.files(), await home.trash()) == ({"d/sub/g": "later"}, [])
+
+    async def test_nor_is_it_lost_by_going_to_the_trees_own_trash_while_that_expires(self):
+        for steps in itertools.count():
+            home = await Household.make(*TREE, "rm-r d", "put sub:new work", seed=steps)
+            cap = await home.cap("sub:new")
+            home.world.now_s += KEPT_S + 60
+            async with home.asleep("list .", steps) as listing:
+                await home.do("rm sub:new")
+            assert await home.shown(cap) == "work"
+            if not listing.slept:
+                break
 
     async def test_a_spent_log_never_gets_its_own_name_back_unasked(self):
         home = await Household.make("put db-wal old", "alias log db-wal")

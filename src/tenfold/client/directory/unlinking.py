@@ -1,22 +1,25 @@
 """Removing a name: whether it goes to the trash, is held while it is in use, or is freed."""
 
 from collections.abc import Hashable
+from contextlib import suppress
 from functools import partial
 
 from tenfold.client.directory import pointing
 from tenfold.client.directory.births import young_row
 from tenfold.client.directory.chores import Chore, ended
 from tenfold.client.directory.closing import remove_directory, stop_closing
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import doubt_names_under
-from tenfold.client.directory.fingerprints import take_fingerprint
+from tenfold.client.directory.fingerprints import fingerprint_of, stamps_under, take_fingerprint
 from tenfold.client.directory.pointers import InUse, unused
 from tenfold.client.directory.register import doubt_name
 from tenfold.client.directory.rows import Rows, removal_time_us
+from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import How
 from tenfold.client.directory.upkeep import Upkeep
-from tenfold.errors import NotFoundError, RefusedError, UnavailableError
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 
 
@@ -75,9 +78,7 @@ async def remove(
         if seen and seen.kind is Kind.DIRECTORY and not whole:
             raise _FoundDirectory(seen)
         if recursive and (tree := seen or await holder.get(name)):
-            await doubt_names_under(holder.session, tree)
-            if whole:
-                await fingerprint(tree)  # This may take long, so it comes before the edit.
+            fingerprints[tree.cap] = await _read_tree(holder.session, tree, final=final)
         replaced = None if final else await pointing.end_save(holder, name, seen, program, in_use, freeing)
         removed = replaced or await holder.edit(partial(unlink, any_kind=whole), freeing=freeing)
     except _FoundDirectory as found:
@@ -96,6 +97,17 @@ def release(holder: Upkeep, entry: Entry | None, in_use: InUse) -> None:
     """The file may have been closed while its name was being removed."""
     if entry and entry.cap and in_use is not unused:
         holder.session.chores.release(entry.cap, in_use)
+
+
+async def _read_tree(session: Session, top: Entry, *, final: bool) -> int:
+    """Doubts its hard links and returns its fingerprint, by one walk if it can. That may be too long for an edit."""
+    with suppress(TenfoldError):
+        if top.counted and not final:
+            stamps = await stamps_under(session, top)
+            await each([entry for entry in stamps.values() if entry.register], partial(doubt_name, session))
+            return fingerprint_of(stamps)
+    await doubt_names_under(session, top)
+    return 0
 
 
 async def _version_not_worth_keeping(holder: Upkeep, entry: Entry) -> int | None:
