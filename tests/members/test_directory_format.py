@@ -1,11 +1,14 @@
 """The B+ tree and the entries in it."""
 
 import random
+import re
+from pathlib import Path
 from unittest import mock
 
 import msgspec
 import pytest
 
+import tenfold
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.entry import MAX_TARGET_BYTES, Entry, Kind
 from tenfold.client.directory.errors import MalformedDirectoryError
@@ -180,3 +183,9 @@ async def test_damaged_pages_give_a_typed_error_or_an_answer():
         except TenfoldError:
             refused += 1
     assert refused > 50
+
+
+def test_only_legacy_code_reads_what_only_earlier_releases_wrote():
+    reading = re.compile(r"\.(mover|turning|replaced_at|borrowed_key)\b")
+    readers = [path for path in Path(tenfold.__file__).parent.rglob("*.py") if reading.search(path.read_text())]
+    assert [path.name for path in readers if path.parent.name != "legacy"] == ["entry.py"]

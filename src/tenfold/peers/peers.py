@@ -36,7 +36,7 @@ class Peers:
         self.groups = Groups(host, self.links, roster, roster_raw)
         self.admission = Admission(lambda: host.uplink.pace.line_bytes_s)
         self.borrowed_keys: dict[bytes, bytes] = {}
-        """By index, a second key for files that 0.2.0 sealed partly under another's. See `directory/mending.py`."""
+        """By index, a second key for files that 0.2.0 sealed partly under another's. See `legacy/mending.py`."""
         self.watches = Counter[bytes]()
         """How many requests wait at each server for a file to change."""
         self._links: dict[bytes, Link] = {}

@@ -10,6 +10,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import HIDDEN, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import ROWS_AT_ONCE
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import Rows
@@ -56,7 +57,7 @@ def half_freed(walk: Walk) -> list[Edge]:
     return [
         edge
         for edge in walk.hidden
-        if edge.entry.state is State.DISCARDED and not (edge.entry.replaced_at or edge.entry.turning)
+        if edge.entry.state is State.DISCARDED and not legacy_marks.is_half_renamed(edge.entry)
     ]
 
 

@@ -16,6 +16,7 @@ from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.holder import Holder
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
@@ -90,7 +91,7 @@ def dropped(row: Entry | None) -> Entry | None:
 
 async def _uncount_if_spare(session: Session, row: Entry) -> bool:
     """Returns whether so. A name that has pointers is never spare, since their caps are to work until it expires."""
-    needed = row.mover or row.pointers or (row.kind is Kind.DIRECTORY and row.owned)
+    needed = legacy_marks.is_stamped(row) or row.pointers or (row.kind is Kind.DIRECTORY and row.owned)
     if row.register:
         if not needed and await Register(session, row).remove_if_spare():
             return True

@@ -19,6 +19,7 @@ import msgspec
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
@@ -83,7 +84,7 @@ async def has_new_work(session: Session, entry: Entry, since_us: int) -> bool:
     if not entry.counted or await _is_in_use_elsewhere(session, [entry]):
         return False
     stamps = await stamps_under(session, entry)
-    if entry.fingerprint and not entry.mover:
+    if entry.fingerprint and not legacy_marks.is_stamped(entry):
         own, linked = divmod(fingerprint_of(stamps) ^ entry.fingerprint, 1 << _HALF_BITS)
     else:
         later = {stamp.is_linked for stamp in stamps if stamp.saved_ns // 1000 > since_us + LATE_US}

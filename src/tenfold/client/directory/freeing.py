@@ -8,6 +8,7 @@ from tenfold.client.directory.chores import RETRY_S
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.fingerprints import take_fingerprint
 from tenfold.client.directory.holder import Holder
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.removing import Before, Removal
 from tenfold.client.directory.rows import Rows
@@ -17,13 +18,13 @@ from tenfold.errors import TenfoldError
 
 async def free(holder: Holder, row: Entry) -> None:
     try:
-        if row.turning:  # A replaced file stays until no pointer leads to it.
+        if legacy_marks.is_half_renamed(row):  # A replaced file stays until no pointer leads to it.
             await legacy_renames.turn(holder, row)
         await Removal(holder.session).free(row, frozenset([holder.cap]), partial(_before_deleting, holder))
     except SavedSince:
         return await holder.edit(partial(_trash_instead, row))
     except TenfoldError:
-        if row.replaced_at:
+        if legacy_marks.is_half_renamed(row):
             holder.session.chores.put_off[row.name] = asyncio.get_running_loop().time() + RETRY_S
         holder.session.chores.start(holder.cap, row.name, partial(_retry, holder, row))
         raise

@@ -16,6 +16,7 @@ from functools import partial
 from tenfold.client.directory import sealing, tickets
 from tenfold.client.directory.entry import Entry, Kind, Move, Role
 from tenfold.client.directory.errors import BeingUnsharedError, EntryExistsError, NoSuchEntryError, preparing
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.moving import Change, as_open, carry_out
 from tenfold.client.directory.names import clean_name
 from tenfold.client.directory.pointers import CalledOffError, lasting_cap
@@ -40,8 +41,10 @@ async def further_name(destination: Upkeep, name: str, source: Upkeep, source_na
             await source.mend(entry)
         return await _hard_link(source, source_name, destination, name)
     cap = await lasting_cap(session, entry) or entry.cap
-    entry = as_open(entry).without_caps().but(name=name, cap=cap, owned=False, mover=0, register=0, serial=0)
-    return entry.but(token=0 if cap else new_token(session), given=False, borrowed_key=b"", digest=b"")
+    entry = (
+        legacy_marks.unstamped(as_open(entry)).without_caps().but(name=name, cap=cap, owned=False, register=0, serial=0)
+    )
+    return entry.without_file_notes().but(token=0 if cap else new_token(session))
 
 
 async def _hard_link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
@@ -74,7 +77,7 @@ async def _hard_link(source: Upkeep, name: str, destination: Upkeep, new_name: s
     async def prepare(change: Change) -> None:
         nonlocal made
         entry, token = await source.edit(with_register), new_token(session)
-        made = entry.without_caps().but(name=new_name, owned=True, token=token, mover=0, serial=0)
+        made = legacy_marks.unstamped(entry).without_caps().but(name=new_name, owned=True, token=token, serial=0)
         register = Register(session, entry)
         await tickets.issue(session, ticket := register.ticket(token))
         await destination.edit(partial(arrive, change, made, Move(ticket, Role.ARRIVING)))

@@ -37,6 +37,7 @@ from tenfold.client.directory.errors import (
     finishing,
     preparing,
 )
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import moves as legacy_moves
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.names import fold
@@ -185,10 +186,10 @@ async def _move(
         entry = tickets.next_attempt(await rows.found(name))
         if entry.next_cap:
             raise BeingUnsharedError(name)
-        if entry.turning:
+        if legacy_marks.is_half_renamed(entry):
             raise legacy_renames.Unfinished(entry)
         await tickets.issue(session, ticket := tickets.for_move(session, source.cap.write_cap(), entry))
-        if not entry.borrowed_key:
+        if not legacy_marks.second_key(entry):
             await change.mark(source, rows, entry, Move(ticket, Role.LEAVING))
         return entry, ticket
 
@@ -210,7 +211,7 @@ async def _move(
 
     async def prepare(change: Change) -> None:
         entry, ticket = await source.edit(partial(leave, change))
-        if entry.borrowed_key:
+        if legacy_marks.second_key(entry):
             await source.mend(entry)
             raise CalledOffError(name)
         if entry.kind is Kind.DIRECTORY and trail:

@@ -31,6 +31,7 @@ from tenfold.client.directory import renaming
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.register import Register, doubt_name, has_other_names
 from tenfold.client.directory.renaming import Succession
@@ -141,7 +142,7 @@ async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | No
     session = rows.session
     if terms.in_use is not unused:
         session.chores.in_use = terms.in_use
-    if old.names_same(heir) and _is_file(old) and heir.counted and not old.mover:
+    if old.names_same(heir) and _is_file(old) and heir.counted and not legacy_marks.is_stamped(old):
         raise SameFile
     if old.names_same(heir) or heir.is_link_to(old):
         return None

@@ -15,6 +15,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.holder import Holder
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.names import conflict_name, fold
 from tenfold.client.directory.pointers import CalledOffError, InUse, Moved, Plan, Terms, lasting_cap
@@ -53,7 +54,7 @@ async def rename_within(
     """The chores that finish the rename, and free what it has replaced, are added to `freeing`."""
 
     async def begin(rows: Rows) -> _Begun:
-        entry = (await rows.found(name)).but(mover=0)
+        entry = legacy_marks.unstamped(await rows.found(name))
         await rows.set(name, None)
         heir = entry.but(name=new_name)
         if old := await rows.check(heir, replace=terms.replace):
@@ -241,7 +242,9 @@ def _watch(holder: Holder, row: Entry) -> None:
 async def give_cap(holder: Holder, entry: Entry) -> Cap:
     assert entry.cap
     holder.session.chores.asides.forget(entry.cap)
-    if isinstance(holder.cap, WriteCap) and (entry.turning or legacy_renames.may_have_strays(entry)):
+    if isinstance(holder.cap, WriteCap) and (
+        legacy_marks.is_half_renamed(entry) or legacy_renames.may_have_strays(entry)
+    ):
         with suppress(TenfoldError):  # The file's own cap works too.
             entry = await legacy_renames.finish(holder, entry)
     if cap := await lasting_cap(holder.session, entry):

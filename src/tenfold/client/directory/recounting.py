@@ -17,6 +17,7 @@ from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import DEFAULT_MODES, HIDDEN, Entry, State
 from tenfold.client.directory.errors import NoSuchEntryError
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.pointers import lasting_cap
@@ -47,7 +48,9 @@ async def name_arrivals(session: Session, directory: WriteCap) -> None:
             name = row.name.partition(HIDDEN)[0]
             name = conflict_name(name, row.write_cap.index) if await rows.get(name) else name
             mode = row.mode or DEFAULT_MODES[row.kind]
-            await rows.set(name, row.without_caps().but(name=name, state=State.NAMED, until_s=0, mover=0, mode=mode))
+            await rows.set(
+                name, legacy_marks.unstamped(row).without_caps().but(name=name, state=State.NAMED, until_s=0, mode=mode)
+            )
 
     table = Table(session, directory)
     session.chores.revived_us[directory] = (await table.file.own_header()).modified_us
@@ -133,7 +136,7 @@ async def _rewrite(session: Session, edge: Edge, **changes: object) -> Entry:
     def change(now: Entry | None) -> Entry:
         if not (now and now == edge.entry):
             raise NoSuchEntryError
-        return now.but(mover=0, **changes)
+        return legacy_marks.unstamped(now).but(**changes)
 
     row, _, _ = await Table(session, edge.holder).edit(lambda rows: rows.swap(edge.entry.name, change))
     assert row

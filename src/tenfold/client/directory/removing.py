@@ -16,6 +16,7 @@ from tenfold.client.directory.asking import Presence, is_closed, is_superseded, 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NotEmptyError
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy.finding_rings import leaves_a_ring
 from tenfold.client.directory.legacy.strays import keep_strays, strays_cap, strays_of
 from tenfold.client.directory.register import Register
@@ -163,8 +164,7 @@ class Removal:
         raise NotEmptyError(f"{name} is not empty")
 
     async def _free_copy(self, row: Entry, above: frozenset[Cap], rescuer: Rescuer) -> None:
-        """The copy's versions have numbers of their own, so all of them pass for later than a replaced file's."""
-        await self.free(row.superseded().but(replaced_at=(1,) if any(row.replaced_at[:1]) else ()), above, rescuer)
+        await self.free(legacy_marks.row_of_copy(row), above, rescuer)
 
     async def _delete_strays(self, cap: WriteCap) -> None:
         with suppress(NotFoundError):

@@ -17,6 +17,7 @@ the same answer, so the change takes effect at that one save. Anyone who may wri
 | `MAKING` | the state `NEW` | its file exists; it is off if that is deleted | an empty file | itself; nothing if off |
 
 A rename over a file marks two rows, which are read together and before any of these. Its rules are in `renaming.py`.
+The marks that only earlier releases set change nothing here: see `legacy/marks.py`.
 
 A hidden row counts as no name. It keeps the key of a file that has none, so that the file can always be freed.
 
@@ -68,6 +69,10 @@ def pending(row: Entry) -> list[Pending]:
         (Pending.MAKING, row.state is State.NEW),
     )
     return [change for change, mark in marks if mark]
+
+
+def is_in_doubt(row: Entry) -> bool:
+    return bool(row.renaming or pending(row))
 
 
 def counts_as(row: Entry, change: Pending, outcome: Outcome) -> Entry | None:

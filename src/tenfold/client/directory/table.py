@@ -9,6 +9,7 @@ from tenfold.client.directory.asking import verdict_on
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import Sections, making, overdrawing
@@ -163,8 +164,8 @@ class Table:
 
     def _entry(self, key: str, raw: bytes) -> Entry:
         entry = Entry.parse(key, raw, self.cap)
-        if entry.cap and entry.borrowed_key:
-            self.session.peers.borrowed_keys[entry.cap.index] = entry.borrowed_key
+        if entry.cap and (second_key := legacy_marks.second_key(entry)):
+            self.session.peers.borrowed_keys[entry.cap.index] = second_key
         return entry
 
     def _hidden(self, items: list[tuple[str, bytes]]) -> list[Entry]:

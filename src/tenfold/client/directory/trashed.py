@@ -10,6 +10,7 @@ import enum
 from typing import NamedTuple, Self
 
 from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.names import TRASH_LABEL, fold
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
@@ -108,7 +109,7 @@ def entry_for(row: Entry, directory: WriteCap, filed_us: int = 0) -> Entry:
     entry = row if row.counted else Entry.parse(fold(name), row.digest, directory)
     since_us = max(filed_us, _since_us(row))
     ctime_ns = min(since_us * 1000, 2**63 - 1) if since_us > int(label[:14], 16) + LATE_US else 0
-    return entry.but(name=label + name, state=State.NAMED, until_s=0, mover=0, ctime_ns=ctime_ns)
+    return legacy_marks.unstamped(entry).but(name=label + name, state=State.NAMED, until_s=0, ctime_ns=ctime_ns)
 
 
 def without_trash_notes(entry: Entry) -> Entry:

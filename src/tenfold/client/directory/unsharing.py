@@ -34,6 +34,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
+from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
@@ -245,7 +246,7 @@ class Unsharing:
         try:
             names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
             for holder, old in names:  # A replaced file may have edits that are kept only as it becomes a pointer.
-                if old.turning:
+                if legacy_marks.is_half_renamed(old):
                     await legacy_renames.turn(holder, old)
             former = [*former, *names[0].entry.caps]
             await self._links.expect(former, new)
@@ -293,7 +294,11 @@ class Unsharing:
     async def _give_up_replaced(self, name: Name) -> None:
         """The earlier files of this name, to which its pointers have led."""
         hidden = (await Table(self._session, name.holder.cap).listing()).hidden
-        rows = [row for row in hidden if row.replaced_at and row.name.startswith(fold(name.entry.name) + HIDDEN)]
+        rows = [
+            row
+            for row in hidden
+            if legacy_marks.is_half_renamed(row) and row.name.startswith(fold(name.entry.name) + HIDDEN)
+        ]
         await self._give_up(name.holder, [row for row in rows if not is_bound_for_trash(row)])
 
     async def _names_in(self, cap: WriteCap) -> list[Name]:
@@ -303,7 +308,7 @@ class Unsharing:
         names = [Name(below, child) for child in await below.entries()]
         hidden = (await Table(self._session, cap).listing()).hidden
         await file_and_drop(self._session, cap, list(filter(is_bound_for_trash, hidden)))
-        replaced = [row for row in hidden if row.replaced_at or row.state is State.DISCARDED]
+        replaced = [row for row in hidden if legacy_marks.is_half_renamed(row) or row.state is State.DISCARDED]
         await self._give_up(below, [row for row in replaced if not is_bound_for_trash(row)])
         with suppress(NotFoundError):
             names += [Name(trash, child) for child in await trash.entries()]
@@ -441,7 +446,7 @@ async def _record(old: Entry, new: WriteCap, rows: Rows) -> Entry:
     if entry.next_cap not in (None, new) or entry.register != old.register:
         raise NoSuchEntryError
     entry = await legacy_renames.with_strays(rows.session, entry)
-    await rows.set(entry.name, entry := entry.but(next_cap=new, mover=0, state=State.NAMED))
+    await rows.set(entry.name, entry := legacy_marks.unstamped(entry).but(next_cap=new, state=State.NAMED))
     return entry
 
 

@@ -18,8 +18,9 @@ from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.filing import file_after, file_and_drop
 from tenfold.client.directory.freeing import free
+from tenfold.client.directory.legacy import finishing as legacy
 from tenfold.client.directory.legacy import renames as legacy_renames
-from tenfold.client.directory.mending import mended, needs_mending
+from tenfold.client.directory.legacy.mending import mended, needs_mending
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import Sections
 from tenfold.client.directory.removing import given_up
@@ -99,7 +100,7 @@ class Upkeep:
         for row in written:
             if row.move:
                 continue
-            if row.turning and not (row.hidden or row.mover):
+            if legacy.is_due(row):
                 self._start(row, partial(legacy_renames.turn, self, row))
             if row.state is State.NEW:
                 self._chores.start(self.cap, row.name, partial(self._fill_soon, row))
@@ -212,10 +213,9 @@ class Upkeep:
             await each([row for row in hidden if not is_bound_for_trash(row)], tidy, FREEING_AT_ONCE)
             _, entries, _ = await self.table.listing()  # An expected file may have got its name meanwhile.
         if writable and any(map(_is_unfinished, entries)):
-            await each([entry for entry in entries if entry.turning], partial(legacy_renames.turn, self))
+            await legacy.finish_each(self, entries)
             for entry in [entry for entry in entries if entry.renaming and entry.renaming.is_heir]:
                 await self.edit(partial(Rows.get, name=entry.name))
-            await each([entry for entry in entries if entry.counted and needs_mending(entry)], self.mend)
             _, entries, _ = await self.table.listing()
         return await self._settled_each(entries)
 
@@ -233,8 +233,8 @@ class Upkeep:
         for change in rules.pending(row):
             if (entry := await self._counted(row, change)) != row:
                 return entry and await self._settled(entry)
-        if row.state is State.NAMED and (row.turning or needs_mending(row)):
-            self._start(row, partial(self._finish, row))
+        if row.state is State.NAMED and legacy.is_left(row):
+            self._start(row, partial(legacy.finish_soon, self, row))
         return row
 
     async def _counted(self, row: Entry, change: Pending) -> Entry | None:
@@ -282,15 +282,6 @@ class Upkeep:
 
     def _is_unattended(self, row: Entry) -> bool:
         return isinstance(self.cap, WriteCap) and not self._chores.has(self.cap, row.name)
-
-    async def _finish(self, entry: Entry) -> None:
-        """A command that only looks is not kept waiting for a whole file to be sent."""
-        if entry.turning:
-            # Its own session is most likely at it. A move must not be cut short by a session that cannot wait.
-            if await self._chores.pause(self.cap, HOLD_S[State.DISCARDED]) or not entry.mover:
-                await legacy_renames.turn(self, entry)
-        elif not entry.borrowed_key or await self._chores.pause(self.cap, RIDE_S):
-            await self.mend(entry)
 
     async def _fill_soon(self, entry: Entry) -> None:
         """Whoever named the file has a moment to give it content, which saves an empty version."""
@@ -390,7 +381,7 @@ async def drop_unmade(seen: Entry, rows: Rows) -> None:
 
 
 def _is_unfinished(entry: Entry) -> bool:
-    return bool(rules.pending(entry)) or bool(entry.renaming) or entry.turning or needs_mending(entry)
+    return rules.is_in_doubt(entry) or legacy.is_left(entry)
 
 
 def _given_up_if(seen: Entry, row: Entry | None) -> Entry | None:
