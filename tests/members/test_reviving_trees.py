@@ -167,8 +167,12 @@ async def test_a_refused_move_leaves_nothing_that_could_pass_for_a_lost_name(ref
     assert (await home.entries())["f"].token == before["f"].token
 
 
-async def test_nor_does_one_that_died():
-    async for home in cut_off(["mkdir d", "put f text"], "mv f d/f"):
+UNMADE = pytest.mark.xfail(strict=True, reason="a register that was never made looks like one on the lost disks")
+
+
+@pytest.mark.parametrize("command", ["mv f d/f", pytest.param("ln f d/f", marks=UNMADE)])
+async def test_nor_does_one_that_died(command):
+    async for home in cut_off(["mkdir d", "put f text"], command):
         if "d/f" not in await home.entries():
             assert await unshare_after_lost_disks(home) is None
 

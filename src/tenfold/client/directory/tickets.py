@@ -25,7 +25,7 @@ def for_move(session: Session, source: WriteCap, entry: Entry) -> Ticket:
 
 def move_cap(source: WriteCap, entry: Entry) -> WriteCap:
     name = entry.write_cap.index + entry.token.to_bytes(8) + entry.serial.to_bytes(8)
-    return WriteCap(tagged_hash("move", source.body + name))
+    return WriteCap(tagged_hash("move-verdict", source.body + name))
 
 
 def next_attempt(entry: Entry) -> Entry:
@@ -34,7 +34,7 @@ def next_attempt(entry: Entry) -> Entry:
 
 def for_link(register: WriteCap, token: int) -> Ticket:
     number = token.to_bytes(NUMBER_BYTES)
-    return Ticket(WriteCap(tagged_hash("link", register.body + number)), number)
+    return Ticket(WriteCap(tagged_hash("link-verdict", register.body + number)), number)
 
 
 async def issue(session: Session, ticket: Ticket) -> None:
