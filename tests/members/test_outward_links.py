@@ -74,6 +74,15 @@ async def test_nor_can_the_writer_do_that_unnoticed_while_it_runs():
     assert steps > 10
 
 
+@pytest.mark.parametrize(
+    "planted", [["ln f: d/sub/f", "rm d/sub/f"], ["ln f d/sub/f", "rm d/sub/f"], ["ln f: d/sub/f", "rm-r d/sub"]]
+)
+async def test_such_a_link_that_lay_in_the_trash_only_reads_afterwards(planted, caplog):
+    home = await Household.make("mkdir d/sub", "put f text", "alias f f", *planted, "unshare d", "restore d/sub/f")
+    assert "now only read: 'sub/f'" in caplog.text and await home.shown(await home.cap("d/sub/f")) == "text"
+    assert await home.cap("d/sub/f") == (await home.cap("f")).read_cap()
+
+
 TREE = "mkdir d", "put d/own mine", "mkdir other/sub", "put other/sub/f text", "put far more", "alias other other"
 TREE += "alias far far", "alias d d", "ln other: d/other", "ln far: other/far", "ln other: other/sub/up"
 

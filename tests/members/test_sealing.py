@@ -117,6 +117,18 @@ async def test_a_move_that_began_before_the_seal_does_not_slip_through(move):
         assert unsharing.error or await home.shown(cap) is None
 
 
+@pytest.mark.parametrize("command", ["mv d/f", "ln d/f", "mv d/e", "ln d/e", "ln f:"])
+async def test_a_fresh_key_is_not_shown_in_a_directory_that_old_caps_still_read(command):
+    home = await Household.make("mkdir d/a/b/c", "mkdir d/e", "put d/f text", "alias f d/f")
+    former = home.session().directory((await home.cap("d/a/b/c")).read_cap())
+    async with home.asleep("unshare d", 0) as unsharing:
+        await until_fresh(home, unsharing, "d/a/b")
+        before = await former.file.stat()
+        is_shown = await moved(home, f"{command} d/a/b/c/x")
+        assert is_shown == (command == "ln f:") == (await former.file.stat() != before)
+    assert bool(unsharing.error) == is_shown
+
+
 @pytest.mark.parametrize("arrival", [["put m{} mail"], ["mkdir m{}", "put m{}/f mail"]])
 @pytest.mark.parametrize("every", [16, 20])
 async def test_it_ends_though_mail_or_whole_folders_go_on_arriving(arrival, every):
@@ -129,15 +141,15 @@ async def test_it_ends_though_mail_or_whole_folders_go_on_arriving(arrival, ever
     assert not unsharing.error and count < 199 and len(await home.files()) == count + 1
 
 
-async def test_every_directory_is_open_afterwards_even_one_that_was_made_or_moved_out_meanwhile():
+async def test_every_directory_is_open_afterwards_even_one_that_was_made_meanwhile():
     home = await Household.make("mkdir d/a", "put f text")
     async with home.asleep("unshare d", 0) as unsharing:
         await until_fresh(home, unsharing, "d/a")
-        await home.do("mkdir d/new", "mkdir d/out", "mv d/out out")
+        await home.do("mkdir d/new")
         assert (await home.run("mv f d/new/f")).errno == errno.EBUSY
-    await home.do("mv f out/f", "mv out/f d/new/f", "mv d/new/f d/a/f", "ln d/a/f d/f")
+    await home.do("mv f d/new/f", "mv d/new/f d/a/f", "ln d/a/f d/f")
     assert not unsharing.error
-    assert not any([await sealing.seal_of(home.session(), await home.cap(name)) for name in ("out", "d/new", "d")])
+    assert not any([await sealing.seal_of(home.session(), await home.cap(name)) for name in ("d/a", "d/new", "d")])
 
 
 async def test_after_a_kill_the_tree_is_opened_by_a_repeat():

@@ -148,6 +148,18 @@ def test_unsharing_a_tree_ends_every_cap_and_keeps_every_name(grid, root, cli):
     assert is_gone(grid, twin.cap)
 
 
+def test_nothing_is_saved_through_a_link_that_a_former_writer_left_in_the_trash(grid, root, cli):
+    tree, theirs = root / "tree", grid.create(b"theirs")
+    tree.mkdir()
+    cli("ln", str(theirs.cap), f"{root.cap()}/tree/note")
+    (tree / "note").remove()
+    tree.unshare()
+    (tree / "note").restore()
+    with pytest.raises(tenfold.RefusedError):
+        (tree / "note").put(b"secret")
+    assert theirs.read() == b"theirs"
+
+
 def test_a_file_that_was_deleted_by_its_cap_does_not_stop_the_rest_from_being_unshared(grid, root):
     (root / "tree").mkdir()
     (root / "tree/a").create(b"a").delete()

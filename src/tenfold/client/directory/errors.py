@@ -60,8 +60,8 @@ class SealedError(ConflictError, OSError):
 
     def __init__(self, name: str) -> None:
         super().__init__(
-            f"{name!r} cannot be moved or linked into a tree that is being unshared; if that was interrupted, run"
-            " 'tenfold unshare' again"
+            f"{name!r} cannot change directories in a tree that is being unshared, nor enter or leave it; if that was"
+            " interrupted, run 'tenfold unshare' again"
         )
 
 

@@ -34,6 +34,7 @@ async def further_name(destination: Upkeep, name: str, source: Upkeep, source_na
     session, entry = destination.session, await source.get(source_name)
     if entry is None:
         raise NoSuchEntryError(f"{source_name!r} does not exist")
+    await sealing.check_open(session, source_name, source.cap, destination.cap)
     if entry.kind is Kind.FILE and entry.counted and isinstance(entry.cap, WriteCap):
         if await destination.get(clean_name(name)):  # The source then gets no needless register.
             raise EntryExistsError(f"{name!r} already exists")
@@ -84,8 +85,6 @@ async def _hard_link(source: Upkeep, name: str, destination: Upkeep, new_name: s
         await register.expect(token)
         await source.edit(partial(confirm, entry))
 
-    if destination.cap != source.cap:
-        await sealing.check_open(session, destination.cap, new_name)
     await carry_out(session, name, prepare, [])
     assert made
     with suppress(TenfoldError):  # This only spares the register's readers the verdict.

@@ -228,7 +228,7 @@ async def _move(
         if plan:
             await pointers.announce(session, plan, ticket)
 
-    await sealing.check_open(session, target.cap, new_name)
+    await sealing.check_open(session, name, source.cap, target.cap)
     await carry_out(session, name, prepare, freeing)
     assert moved
     return moved

@@ -3,9 +3,12 @@
 Any writer of the tree can move a file out and put such a link in its place, and would then go on reading what is saved
 under that name. Nothing tells this from a link that the member made. So the member chooses: keep the links, or have
 each replaced by a copy of what it leads to. A link with a read cap needs no choice, since nothing is saved through it.
+A link in the trash is given such a cap, so that it neither holds the unsharing up nor does harm once restored.
 """
 
+import logging
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import compress
 from typing import Literal
 
@@ -15,29 +18,62 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.walking import Item, Walk
+from tenfold.client.directory.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.copying import copy_content
 from tenfold.errors import DeletedError, UnavailableError
 from tenfold.format.caps import WriteCap
+
+log = logging.getLogger(__name__)
 
 Choice = Literal["keep", "copy"]
 
 
 class OutwardLinksError(PathError):
     def __init__(self, links: Sequence[Item]) -> None:
-        super().__init__(f"{describe(links)}; remove them, or add '--links copy' for private copies, or '--links keep'")
+        super().__init__(f"{_describe(links)}; remove them, or add '--links copy' to copy them, or '--links keep'")
 
 
-def describe(links: Sequence[Item]) -> str:
-    paths = ", ".join(repr("/".join([*link.place.names, link.name])) for link in links)
-    return f"these links lead out of the tree, and their caps still work: {paths}"
+def _describe(links: Sequence[Item]) -> str:
+    return f"these links lead out of the tree, and their caps still work: {_listed(links)}"
 
 
-async def outward_links(session: Session, top: WriteCap, walk: Walk) -> list[Item]:
-    """`walk` has been through the tree. Links in its trash are left out."""
+def _listed(links: Sequence[Item]) -> str:
+    return ", ".join(repr(link.path) for link in links)
+
+
+async def refuse_any(session: Session, top: WriteCap, walk: Walk) -> None:
+    """Before anything is changed. `walk` has been through the tree."""
+    if links := [link for link in await _find(session, top, walk) if not link.removed_us]:
+        raise OutwardLinksError(links)
+
+
+async def see_to(session: Session, top: WriteCap, fresh: Iterable[WriteCap], choice: Choice | None) -> None:
+    """Once the tree has its `fresh` keys, so that no old cap can add another link, or see the key of a copy."""
+    found = await _find(session, top, await Walk(session).through([Place.of(top)]))
+    if found and choice == "keep":
+        return log.warning("%s", _describe(found))
+    if removed := [link for link in found if link.removed_us]:
+        await each(removed, partial(_make_read_only, session))
+        log.warning("these links in the trash lead out of the tree, and now only read: %s", _listed(removed))
+    links, copying = [link for link in found if not link.removed_us], _Copying(session, fresh)
+    if links and not choice:
+        raise OutwardLinksError(links)
+    for link in links:
+        await copying.copy(link.entry, Directory(session, link.holder), replacing=True)
+
+
+async def _make_read_only(session: Session, link: Item) -> None:
+    async def weaken(rows: Rows) -> None:
+        now = await rows.found(link.entry.name, link.entry)
+        await rows.set(now.name, now.without_caps().but(cap=now.write_cap.read_cap(), given=False, former_register=0))
+
+    await Directory(session, link.holder).edit(weaken)
+
+
+async def _find(session: Session, top: WriteCap, walk: Walk) -> list[Item]:
     inside = {top.index, *(cap.index for item in walk.items if item.entry.counted for cap in item.entry.caps)}
-    writable = [item for item in walk.items if isinstance(item.entry.cap, WriteCap) and not item.removed_us]
+    writable = [item for item in walk.items if isinstance(item.entry.cap, WriteCap)]
     links = [item for item in writable if item.entry.write_cap.index not in inside]
     return list(compress(links, await each(links, lambda link: _is_alive(session, link.entry))))
 
@@ -51,7 +87,7 @@ async def _is_alive(session: Session, link: Entry) -> bool:
     return True
 
 
-class Copying:
+class _Copying:
     """Replaces links by copies. What they lead to stays as it is."""
 
     def __init__(self, session: Session, private: Iterable[WriteCap]) -> None:
@@ -60,10 +96,7 @@ class Copying:
         self._copies = {cap.index: cap for cap in private}
         """By the originals' indexes. What is met again gets a link, which also ends a cycle."""
 
-    async def replace(self, holder: Directory, link: Entry) -> None:
-        await self._copy(link, holder, replacing=True)
-
-    async def _copy(self, source: Entry, holder: Directory, *, replacing: bool = False) -> None:
+    async def copy(self, source: Entry, holder: Directory, *, replacing: bool = False) -> None:
         """The copy gets the source's name in `holder` once it is whole, and is freed if this is cut off."""
 
         async def name_it(rows: Rows, entry: Entry) -> None:
@@ -102,4 +135,4 @@ class Copying:
             if not isinstance(entry.cap, WriteCap):
                 await copy.add(entry)
             elif await _is_alive(self._session, entry):
-                await self._copy(entry, copy)
+                await self.copy(entry, copy)

@@ -233,7 +233,8 @@ class Restoring:
             await call_off(Name(holder, item.entry))
         if item.how is How.EMPTIED:
             await reopen(self._session, item.entry.write_cap)
-        await sealing.lift(self._session, target.cap)
+        for cap in dict.fromkeys(filter(None, (item.place.directory, item.holder, target.cap))):
+            await sealing.lift(self._session, cap)
         await holder.rename(item.entry.name, target, name, replace=False)
         self.begun = True
 

@@ -1,11 +1,12 @@
-"""The seal that keeps files with old caps out of the directories that an unsharing has already been through.
+"""The seal that keeps the part of a tree that an unsharing has been through apart from the rest.
 
 An unsharing visits each directory once, from the top down. A file that moved from a directory still to come into one
-that is done would keep its caps. So every fresh directory is born sealed, as is any that is made in a sealed one, and
-a sealed directory refuses moves and links from other directories.
+that is done would keep its caps. A move the other way shows a fresh key to the old caps, even if it then fails. So
+every fresh directory is born sealed, as is any that is made in a sealed one, and no name is moved or linked between a
+sealed directory and any other.
 
 A directory's header only names its seal. The seal itself is an empty file, and holds while that file exists. So one
-deletion opens the whole tree, wherever its directories have been moved to.
+deletion opens the whole tree, with the directories that were made in it meanwhile.
 
 Whoever may write a sealed directory may lift the seal, and a restore and another unsharing do. The file belongs to a
 held row beside the tree's name, so it is also freed some time after its session has died. Neither can cause a leak:
@@ -51,25 +52,28 @@ class Seal(NamedTuple):
 
 async def seal_of(session: Session, directory: Cap) -> Seal | None:
     """The seal that a directory names, which may have been lifted. One that was seen without gains none later."""
+    if not isinstance(directory, WriteCap):
+        return None
     file, section = session.file(directory), b""
     seen = file.last_seen.header if file.last_seen else b""
     with suppress(NotFoundError):
         if not seen or Header.parse(seen).section(Tag.SEAL):
             section = (await file.own_header()).section(Tag.SEAL)
-    return Seal(_masked(section, directory.write_cap())) if len(section) == KEY_BYTES else None
+    return Seal(_masked(section, directory)) if len(section) == KEY_BYTES else None
 
 
-async def check_open(session: Session, directory: Cap, name: str) -> None:
-    """Raises if `name` may not be moved or linked into the directory from another. Not for use inside an edit."""
+async def check_open(session: Session, name: str, source: Cap, target: Cap) -> None:
+    """Raises if the name may not be moved or linked between two directories. Not for use inside an edit."""
 
     async def forget(draft: Draft) -> None:
         draft.sections[Tag.SEAL] = b""
 
-    if seal := await seal_of(session, directory):
-        if await seal.holds(session):
-            raise SealedError(name)
-        with suppress(TenfoldError):  # This only spares later moves the question.
-            await Table(session, directory).edit(lambda rows: rows.row(name), check=forget)
+    for directory in (source, target) if source != target else ():
+        if seal := await seal_of(session, directory):
+            if await seal.holds(session):
+                raise SealedError(name)
+            with suppress(TenfoldError):  # This only spares later moves the question.
+                await Table(session, directory).edit(lambda rows: rows.row(name), check=forget)
 
 
 async def inherited(session: Session, parent: Cap, child: WriteCap) -> Sections:

@@ -25,7 +25,7 @@ from functools import partial
 from typing import NamedTuple, get_args
 
 from tenfold.client.api.conflicts import Conflicts
-from tenfold.client.directory import ancestry, sealing
+from tenfold.client.directory import ancestry, outward_links, sealing
 from tenfold.client.directory.asking import Presence, is_superseded, presence
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
@@ -39,7 +39,7 @@ from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
-from tenfold.client.directory.outward_links import Choice, Copying, OutwardLinksError, describe, outward_links
+from tenfold.client.directory.outward_links import Choice
 from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import Relinking
@@ -47,7 +47,7 @@ from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.sealing import Seal
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import earlier_row, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import Label, earlier_row, is_bound_for_trash, trash_cap
 from tenfold.client.directory.walking import Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
@@ -140,6 +140,8 @@ class Unsharing:
         self._seal = Seal(session.peers.host.random.randbytes(KEY_BYTES))
         self._met: dict[WriteCap, list[Name]] = {}
         """The links in each directory that has its fresh key, and in its trash."""
+        self._fresh: set[bytes] = set()
+        """The indexes of the fresh keys. No seal stops a link that is made from an alias or a bare cap."""
         self._refusal: TenfoldError | None = None
         """Why a file keeps its caps, though the others need not."""
 
@@ -149,8 +151,8 @@ class Unsharing:
         with preparing():
             walk = await Walk(self._session).through([Place.of(cap)] * cap.directory)
             await self._links.prepare(walk)
-            if not self._choice and (links := await outward_links(self._session, cap, walk)):
-                raise OutwardLinksError(links)
+            if not self._choice:
+                await outward_links.refuse_any(self._session, cap, walk)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
                 async with self._sealed(top[0]) if cap.directory else nullcontext():
@@ -171,7 +173,8 @@ class Unsharing:
                     " them all"
                 )
             if self._met:
-                await self._see_to_outward_links(self._links.moved[cap.index])
+                moved = self._links.moved
+                await outward_links.see_to(self._session, moved[cap.index], moved.values(), self._choice)
 
     @asynccontextmanager
     async def _sealed(self, top: Name) -> AsyncIterator[None]:
@@ -192,18 +195,6 @@ class Unsharing:
     @property
     def _met_links(self) -> list[Name]:
         return [link for links in self._met.values() for link in links]
-
-    async def _see_to_outward_links(self, top: WriteCap) -> None:
-        """Only now can no old cap add another, or see the key of a copy."""
-        links = await outward_links(self._session, top, await Walk(self._session).through([Place.of(top)]))
-        if self._choice == "copy":
-            copying = Copying(self._session, self._links.moved.values())
-            for link in links:
-                await copying.replace(Directory(self._session, link.holder), link.entry)
-        elif links and self._choice == "keep":
-            log.warning("%s", describe(links))
-        elif links:
-            raise OutwardLinksError(links)
 
     async def _move_tree(self, top: list[Name]) -> list[Entry]:
         """Returns a name of each of the files that also have one outside."""
@@ -253,6 +244,8 @@ class Unsharing:
             with self._session.trash.sparing(entry.write_cap):
                 times = await (copy := _Copy(self._session, names, new, seal)).take_over()
             hidden = [row for row in copy.rows if row.hidden]
+            if shown := [row for row in copy.rows if row.cap and row.cap.index in self._fresh]:
+                self._refusal = ConflictError(f"the link {shown[0].name!r} has shown a new cap to the old ones")
         except (NoSuchEntryError, DeletedError):
             if not await is_superseded(self._session, entry.but(next_cap=new)):
                 if await presence(self._session.file(new)) is Presence.DELETED:
@@ -267,6 +260,7 @@ class Unsharing:
             self._refusal = refusal  # Smaller files may fit.
             return []
         self._links.note_moved(former, new)
+        self._fresh.add(new.index)
         freeing: list[Chore] = []
         for holder, old in names:
             await holder.edit(partial(_rewrite, old, times), freeing=freeing)
@@ -426,6 +420,8 @@ class _Copy:
         await tree.flush(draft)
         draft.sections[Tag.ANCESTORS] = ancestry.for_copy(version.header.section(Tag.ANCESTORS), old, self._cap)
         draft.sections[Tag.SEAL] = self._seal.section_for(self._cap) if self._seal else b""
+        if Label.split(self._entry.name):  # A directory that `rmdir` put in the trash goes on refusing names.
+            draft.sections[Tag.EMPTIED] = version.header.section(Tag.EMPTIED)
         draft.modified_us = version.header.modified_us
 
 
