@@ -63,6 +63,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk today. If that goes on, replace the disk."
+      - alert: DiskFailing
+        expr: tenfold_failing_disk == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing shares that it has fetched again. Replace its disk."
+      - alert: PortClosed
+        expr: tenfold_unreachable == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Other servers cannot connect to {{ $labels.instance }}. Forward its port for UDP and TCP."
       - alert: RepairStuck
         expr: tenfold_repairs_waiting > 0 and increase(tenfold_repair_bytes_total[1h]) == 0
         for: 1h

@@ -35,9 +35,9 @@ class _Contents:
         return self._known[version_id]
 
     def held(self, holding, copy):
-        spans = holding.missing.get(copy)
+        missing = chunks_in(holding.missing.get(copy, ()))
         content = self.of(copy[0][1])
-        return {pair for pair in content if not any(a <= pair[0] < a + n for a, n in spans)} if spans else content
+        return {pair for pair in content if pair[0] not in missing} if missing else content
 
 
 def check_chunks(holdings, changes, needed):

@@ -8,6 +8,7 @@ import msgspec
 
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.file import accept
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.view import Standing
 from tests.protocol.versions import claim, notice, version
@@ -163,15 +164,15 @@ def test_a_grant_leaves_a_receipt_only_for_what_a_witness_would_have_acknowledge
 
 
 def test_missing_chunks_are_stored_and_a_state_of_format_1_has_none():
-    state = FileState((Copy(version(5), SHARE, 0), Copy(version(6), SHARE, 1, ((0, 3), (7, 1)))))
+    state = FileState((Copy(version(5), SHARE, 0), Copy(version(6), SHARE, 1, ChunkSet.of([(0, 3), (7, 1)]))))
     assert FileState.decode(state.encode()) == state
     format_1 = msgspec.msgpack.encode(msgspec.msgpack.decode(state.encode())[:6])
-    assert [copy.missing for copy in FileState.decode(format_1).copies] == [(), ()]
+    assert [copy.missing for copy in FileState.decode(format_1).copies] == [NO_CHUNKS] * 2
 
 
 def test_finding_rot_frees_no_older_copy():
     old, saved = version(1, size=4096), version(2, size=4096)
-    state = accept.with_copy(holding(old), Copy(saved, SHARE, 0, ((0, 1),)))
+    state = accept.with_copy(holding(old), Copy(saved, SHARE, 0, ChunkSet.of([(0, 1)])))
     state = accept.with_rot(accept.with_notice(state, notice(saved)), old.id, SHARE, [(0, 1)])
     assert [copy.header for copy in state.copies] == [old, saved]
     assert [copy.header for copy in accept.with_records(state, saved.id, SHARE, [(0, 1)]).copies] == [saved]

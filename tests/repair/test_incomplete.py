@@ -85,7 +85,7 @@ async def test_a_holder_that_missed_an_edit_acknowledges_the_next_without_asking
     assert world.clock() - began_s < 0.5
     for server in laggards:
         older, *_, newest = await edited.copies(server)
-        assert (older.missing, newest.present()) == ((), [(150, 1)])
+        assert (list(older.missing), list(newest.present())) == ([], [(150, 1)])
     await edited.assert_reads()
     traffic = Traffic(world)
     no_repair.release()
@@ -119,7 +119,7 @@ async def test_on_a_busy_file_a_holder_waits_for_a_base_that_is_only_late(world)
     await asyncio.sleep(0.3)
     delayed.release()
     await asyncio.sleep(0.3)
-    assert [copy.missing for copy in await edited.copies(late)] == [()]
+    assert [list(copy.missing) for copy in await edited.copies(late)] == [[]]
     await restored(world, edited.file, limit_s=0.1)
 
 
@@ -162,7 +162,7 @@ async def test_a_stand_in_fetches_what_an_unsaved_version_changed_before_it_list
     world.hold(Supply, where=lambda request: request.first != 5000)
     emptied.start()
     await asyncio.sleep(10)
-    assert (await edited.copies(emptied))[-1].present() == [(5000, 1)]
+    assert list((await edited.copies(emptied))[-1].present()) == [(5000, 1)]
 
 
 @simulated()

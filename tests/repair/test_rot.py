@@ -165,7 +165,7 @@ async def test_a_chunk_that_is_lost_costs_a_rebuild_only_that_chunk(world):
     emptied.start()
     no_repair.release()
     await asyncio.sleep(40)
-    assert [copy.missing for copy in (await emptied.state(file.cap.index)).copies] == [((77, 1),)]
+    assert [tuple(copy.missing) for copy in (await emptied.state(file.cap.index)).copies] == [((77, 1),)]
     assert (await check(world, file)).shares == 2
     await file.write(77 * CHUNK_BYTES, bytes(CHUNK_BYTES))
     await restored(world, file)
@@ -187,8 +187,7 @@ async def test_records_that_the_disks_only_failed_to_read_for_a_while_come_back(
 
 
 @simulated(converges=False)
-async def test_repair_mends_more_rot_than_a_copy_can_list(world, monkeypatch):
-    monkeypatch.setattr(accept, "MAX_GAPS", 8)
+async def test_repair_mends_rot_in_many_places(world):
     file = await world.device().create(world.random.randbytes(4 * MIB))
     await restored(world, file)
     server = world.holders(file)[0]

@@ -2,9 +2,12 @@
 
 import asyncio
 
+import pytest
+
 from tenfold.errors import UnavailableError
 from tenfold.protocol.membership.view import Tenure, Term
 from tenfold.protocol.wire.group_messages import Endorse
+from tests.repair.scripts import offers, restored
 from tests.simulation.test_eras import empty, lose_a_save, new_file, unrecorded
 from tests.simulation.test_false_eras import GROUP, endorsed
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
@@ -138,16 +141,21 @@ async def test_disks_that_replaced_dead_ones_long_ago_may_go_missing_and_return(
     assert [await read_from(world, one, world.servers) for one in (file, newer)] == [b"old", b"newer"]
 
 
+@pytest.mark.parametrize("settled", [False, True])
 @simulated(servers=14, seeds=range(3), group_bits=0, converges=False)
-async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(world):
+async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(world, settled):
+    """A save that has only just returned may be on the six and a single stand-in, and is then beyond recovery."""
     file, holders = await stored_everywhere(world, b"v1")
     for server in holders[:4]:
         server.kill()
     await replaced(world, file, holders[:4])
     await file.replace(b"v2")
+    if settled:
+        await restored(world, file)
+    stand_ins = [server for server in world.servers if server not in holders]
+    shares_left = sum(server in stand_ins for server, _ in await offers(world, file))
     for server in holders[4:]:
         server.wipe()
-    stand_ins = [server for server in world.servers if server not in holders]
     for server in stand_ins:
         server.kill()
     world.calm(dead=stand_ins)
@@ -155,4 +163,4 @@ async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(wo
     assert await read_from(world, file, holders) is None
     world.calm()
     await asyncio.sleep(60)
-    assert await read_from(world, file, world.servers) == b"v2"
+    assert await read_from(world, file, world.servers) == (b"v2" if settled or shares_left >= 3 else None)

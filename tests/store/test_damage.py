@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.tree import around, cover
+from tenfold.protocol.file.chunk_set import NO_CHUNKS
 from tenfold.store import cells, manifest
 from tenfold.store.errors import DamagedError, StoreError
 from tenfold.store.log import LOG_NAMES
@@ -117,7 +118,7 @@ def is_as(found, before):
     """The same, except that after a lost change its copies lack chunks, and some from below the floor have stayed."""
     held = [copy.header for copy in before.copies]
     copies = [copy for copy in found.copies if copy.header in held or copy.header.version >= before.floor()]
-    return replace(found, copies=tuple(replace(copy, missing=()) for copy in copies)) == before
+    return replace(found, copies=tuple(replace(copy, missing=NO_CHUNKS) for copy in copies)) == before
 
 
 @pytest.mark.usefixtures("small_limits")

@@ -152,7 +152,7 @@ def test_a_pack_with_a_damaged_inode_costs_only_its_chunks(code, monkeypatch):
         monkeypatch.setattr(SimDisk, "_file", find)
         machine.drive.cached = 0
         store = await machine.start()
-        assert not store.fresh and store.head(file.index).copies[-1].missing == ((0, 96),)
+        assert not store.fresh and list(store.head(file.index).copies[-1].missing) == [(0, 96)]
         await machine.run(file.fill(store, [(0, 96)]))
         await asyncio.sleep(60)
         assert not await machine.run(unsound_chunks(store, file))
@@ -228,7 +228,7 @@ def test_a_missing_pack_that_only_the_log_points_to_is_noticed_too(harm):
         if harm == "removed":
             del machine.drive.files["pack-000000001"]
         store = await machine.start()
-        assert store.head(uploaded.index).copies[-1].missing == ((0, 8),)
+        assert list(store.head(uploaded.index).copies[-1].missing) == [(0, 8)]
         await machine.run(small.check(store, small.head.header.id))
 
     small, uploaded = ModelFile("small"), ModelFile("uploaded")

@@ -72,7 +72,13 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
             statuses = [answers[server] for server in servers]
             blockage = await census.blockage(book.roster, answers)
             witnesses = _witnesses(statuses, blockage)
-            for finding in _grid(servers, statuses), *witnesses, *_hung(answers), *_room(answers, blockage):
+            for finding in (
+                _grid(servers, statuses),
+                *witnesses,
+                *_hung(answers),
+                *_unfit(answers),
+                *_room(answers, blockage),
+            ):
                 yield finding
             async for finding in _ports(census, [server for server in servers if answers[server]]):
                 yield finding
@@ -121,7 +127,7 @@ async def _roster(census: Census, book: AddressBook, folder: Device | ServerFold
     except UnavailableError as error:
         return _problem(
             f"{error}; check this machine's network, whether roster {book.roster.serial} is too old,"
-            " and that the servers run release 0.3.0 or later"
+            " and that the servers run release 0.5.0 or later"
         )
     if await census.find_rival(book.roster, await census.all_statuses(book)):
         return _problem(
@@ -186,6 +192,16 @@ def _hung(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
             f"{_names(waiting, NAMED_SERVERS)} count as down: no room is left beside their keys, or their disks have"
             " hung. Their volunteers' 'tenfold doctor' says which"
         )
+
+
+def _unfit(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
+    up = {server: status for server, status in statuses.items() if status}
+    if failing := [server for server, status in up.items() if status.failing_disk]:
+        yield _problem(f"damage keeps coming back on the disks of {_names(failing, NAMED_SERVERS)}; have them replaced")
+    if damaged := [server for server, status in up.items() if status.damage_found and not status.failing_disk]:
+        yield _note(f"some damage was found on the disks of {_names(damaged, NAMED_SERVERS)}")
+    if closed := [server for server, status in up.items() if status.unreachable]:
+        yield _problem(f"other servers cannot connect to {_names(closed, NAMED_SERVERS)}; have their ports forwarded")
 
 
 def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Iterator[Finding]:
@@ -300,7 +316,9 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
             yield _problem(f"the disk has not finished a write for {stalled_s} s")
     if status.twin_address:
         yield _problem(f"another machine runs with this server's key, at {status.twin_address}; stop one of the two")
-    if status.damage_found:
+    if status.failing_disk:
+        yield _problem("damage keeps coming back in shares that were fetched again; replace the disk")
+    elif status.damage_found:
         yield _note(f"the disk was found damaged in {status.damage_found} places; if that grows, replace it")
     use = f"{show_size(status.used_bytes)} of {show_size(status.disk_bytes)} are in use"
     if what_is_full(status) == "memory":

@@ -25,7 +25,7 @@ class ServerLine(msgspec.Struct):
     address: str
     zone: str
     state: str
-    """One of: up, catching up, disk stalled, leaving, left, down."""
+    """One of: up, catching up, disk stalled, disk failing, unreachable, leaving, left, down."""
     used_bytes: int
     disk_bytes: int
     repairs_waiting: int
@@ -34,6 +34,8 @@ class ServerLine(msgspec.Struct):
     features: tuple[str, ...] = ()
     down_since: datetime | None = None
     """None if it answers, or if no other server saw it go."""
+    damage_found: int = 0
+    """Chunks that it has found rotten since it started."""
     clock_ahead_s: int = 0
     """By how much its date is wrong, or 0 if it is about right."""
 
@@ -44,7 +46,7 @@ class ServerLine(msgspec.Struct):
         state = state_of(status, server.retired)
         line = cls(name, server.key.hex(), server.address, server.zone, state, *figures, contact=server.contact)
         if status:
-            line.release, line.features = status.release, status.features
+            line.release, line.features, line.damage_found = status.release, status.features, status.damage_found
         elif silent_s is not None:
             line.down_since = datetime.now(UTC).replace(microsecond=0) - timedelta(seconds=silent_s)
         return line
@@ -143,6 +145,8 @@ def state_of(status: Status | None, retired: bool = False) -> str:
         return "disk stalled"
     if status.leaving or retired:
         return "left" if status.departing and not status.groups else "leaving"
+    if status.failing_disk or status.unreachable:
+        return "disk failing" if status.failing_disk else "unreachable"
     return "up" if status.ready else "catching up"
 
 
@@ -150,7 +154,7 @@ async def take_overview(census: Census, book: AddressBook) -> Overview:
     with contextlib.suppress(UnavailableError):
         await census.exchange_news(book)
     statuses = await census.all_statuses(book)
-    if silent := [server.key for server, status in statuses.items() if not status or is_hung(status)]:
+    if silent := [server.key for server, one in statuses.items() if not one or is_hung(one) or one.failing_disk]:
         answering = [server for server, status in statuses.items() if status]
         statuses.update(zip(answering, await census.statuses(answering, silent), strict=True))
     overview = Overview.of(book.roster.serial, list(statuses.items()), await census.blockage(book.roster, statuses))

@@ -108,12 +108,13 @@ async def _status(arguments: argparse.Namespace) -> None:
     rate = server.settings.bandwidth_bytes_s
     limit = f"at most {show_size(rate)}/s each way, for repair and large transfers" if rate else "no limit"
     repaired = f"{status.repairs_done:,} done, {show_size(status.repair_bytes)} fetched"
+    closed = "closed to other servers. It " if status.unreachable else ""
     allowed = show_size(min(status.disk_bytes, server.disk_bytes))
     print_table(
         [
             ("Server", f"{server.entry.name} at {status.address}"),
             ("Release", status.release),
-            ("Port", "must be open for both UDP and TCP; 'tenfold doctor' has other servers try it"),
+            ("Port", f"{closed}must be open for both UDP and TCP; 'tenfold doctor' has other servers try it"),
             ("State", f"{state}, running for {timedelta(seconds=status.uptime_s)}, with roster {status.roster}"),
             ("Disk", f"{show_size(status.used_bytes)} of {allowed} in {server.settings.data}"),
             ("Groups", status.groups),

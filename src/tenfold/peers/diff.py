@@ -1,7 +1,7 @@
 """Where two versions differ, found by walking down both trees for as long as their hashes do."""
 
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple, Self
 
@@ -10,6 +10,7 @@ from tenfold.format.chunks import SEGMENT_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.gathering import FetchError, RottenError
+from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 
 if TYPE_CHECKING:
     from tenfold.peers.fetch import Fetcher
@@ -31,12 +32,12 @@ class Side(NamedTuple):
         return cls(fetcher.header, fetcher.hashes)
 
 
-async def difference(new: Side, old: Side | None, within: Sequence[Span]) -> list[Span]:
+async def difference(new: Side, old: Side | None, within: Iterable[Span]) -> list[Span]:
     """The chunks `within` that are not holes in `new`, and are not shown to be the same in `old`.
 
     A segment that `old` has nothing of is given whole, holes and all, which spares fetching its leaves.
     """
-    chunks = new.header.chunks
+    chunks, wanted = new.header.chunks, ChunkSet.of(within)
     differing: list[Span] = []
     unopened: deque[Node] = deque()
 
@@ -44,7 +45,7 @@ async def difference(new: Side, old: Side | None, within: Sequence[Span]) -> lis
         hashes = await any_hashes(new, nodes)
         before = await any_hashes(old, nodes)
         for node in nodes:
-            if hashes[node] in (before[node], EMPTY) or not tree.clip(within, *tree.span_of(node)):
+            if hashes[node] in (before[node], EMPTY) or not wanted.touches(*tree.span_of(node)):
                 continue
             if not node[0] or (node[0] <= _STEP and before[node] == EMPTY):
                 differing.append(tree.span_of(node))
@@ -68,7 +69,7 @@ async def difference(new: Side, old: Side | None, within: Sequence[Span]) -> lis
         parents = [unopened.popleft() for _ in range(min(len(unopened), _PARENTS_AT_ONCE))]
         opened += len(parents)
         await open_up(parents)
-    return tree.intersect(tree.clip(tree.merge([*differing, *map(tree.span_of, unopened)]), 0, chunks), within)
+    return list(ChunkSet.of([*differing, *map(tree.span_of, unopened)]) & first_chunks(chunks) & wanted)
 
 
 async def common(versions: Sequence[Side], within: Sequence[Span]) -> list[list[Span]]:

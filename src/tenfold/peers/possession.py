@@ -18,6 +18,7 @@ from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.timing import PIN_EVERY_S
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Message, Pin, Pinned, Refused
 
 WHOLE_CHUNKS = 2048
@@ -55,11 +56,11 @@ async def proves(
     share: int,
     samples: int = SAMPLES,
     whole_chunks: int = WHOLE_CHUNKS,
-    excused: Sequence[Span] = (),
+    excused: ChunkSet = NO_CHUNKS,
 ) -> bool:
     """Whether a server has all of a share but for the `excused` chunks."""
     missing = await gaps(peers, key, header, share, samples, whole_chunks)
-    return missing is not None and not tree.subtract(missing, excused)
+    return missing is not None and not ChunkSet.of(missing) - excused
 
 
 async def gaps(
@@ -78,6 +79,8 @@ async def gaps(
     if not (isinstance(pinned, Pinned) and share in pinned.shares):
         return None
     missing = tree.merge(dict(zip(pinned.shares, pinned.missing, strict=False)).get(share, ()))
+    if bitmap := dict(zip(pinned.shares, pinned.bitmaps, strict=False)).get(share):
+        missing = list(ChunkSet.unpack(bitmap).spans(0, header.chunks))
 
     async def challenge(span: Span) -> None:
         nonlocal pinned_at, missing

@@ -23,6 +23,8 @@ def families(status: Status) -> Iterator[Metric]:
     for name, meaning, value in (
         ("ready", "1 once the server has caught up in every group that has its disks.", status.ready),
         ("leaving", "1 while the server hands its shares over.", status.leaving),
+        ("unreachable", "1 while other servers cannot connect to its port.", status.unreachable),
+        ("failing_disk", "1 once its disk has lost several shares that it had fetched again.", status.failing_disk),
         ("roster_serial", "The number of the newest roster that it has.", status.roster),
         ("used_bytes", "Disk in use.", status.used_bytes),
         ("disk_bytes", "Disk that it may use in all.", status.disk_bytes),

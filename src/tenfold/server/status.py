@@ -101,6 +101,8 @@ class Reporter:
             ),
             unrecoverable=tuple(self._repair.unrecoverable().items()),
             twin_address=membership.twin_address,
+            unreachable=membership.unreachable,
+            failing_disk=membership.has_failing_disk,
             councils=len(councils),
             owed_files=len(owed_files),
             owed_examples=tuple(owed_files[:MAX_EXAMPLES]),

@@ -7,7 +7,7 @@ from functools import partial
 from tenfold.store.errors import StoreError
 from tenfold.store.volume import Volume, unreadable
 
-FORMAT = 4
+FORMAT = 5
 MANIFEST_NAMES = ("manifest-0", "manifest-1")
 
 _MAGIC = b"tenfold store\n"

@@ -13,9 +13,9 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from tenfold.format import tree
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.file import accept
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet, first_chunks
 from tenfold.protocol.file.state import FileState
 from tenfold.store import format1
 from tenfold.store.catalog import CATALOG_NAME
@@ -206,13 +206,13 @@ def _over_gap(held: FileState, logged: FileState, delta: Delta | None) -> FileSt
     copies = {(copy.header.id, copy.share): copy for copy in held.copies}
     for copy in logged.copies:
         key = copy.header.id, copy.share
-        lacking = list(copies[key].missing) if key in copies else [(0, copy.header.chunks)]
+        lacking = copies[key].missing if key in copies else first_chunks(copy.header.chunks)
         if delta and key == (delta.version, delta.share):
-            names = [*filter(None, [delta.base]), *(name for name, _ in delta.grafts)]
-            sources = [held.copy(name, delta.share) for name in names]
-            lacking = tree.merge(span for one in sources for span in (one.missing if one else [(0, delta.chunks)]))
+            lacking = NO_CHUNKS
+            for name in {*filter(None, [delta.base]), *(name for name, _ in delta.grafts)}:
+                source = held.copy(name, delta.share)
+                lacking |= source.missing if source else first_chunks(delta.chunks)
             written = [(run.first, run.count) for run in delta.runs] + [(one.first, one.count) for one in delta.extents]
-            lacking = tree.subtract(lacking, tree.merge([*delta.holes, *written]))
-        missing = tree.clip(tree.merge([*copy.missing, *lacking]), 0, copy.header.chunks)
-        copies[key] = replace(copy, missing=tuple(missing))
+            lacking -= ChunkSet.of([*delta.holes, *written])
+        copies[key] = replace(copy, missing=(copy.missing | lacking) & first_chunks(copy.header.chunks))
     return accept.pruned(replace(logged, copies=tuple(sorted(copies.values(), key=lambda copy: copy.header.version))))

@@ -8,6 +8,7 @@ import logging
 from tenfold.format import tree
 from tenfold.format.tree import Span
 from tenfold.protocol.file import accept
+from tenfold.protocol.file.chunk_set import ChunkSet
 from tenfold.store.heads import decode_row
 from tenfold.store.maps import Loaded, beneath
 from tenfold.store.parts import Parts
@@ -27,9 +28,9 @@ async def note_shortfall(parts: Parts, cut: set[int]) -> bool:
         file = parts.files.get(index)
         state = file.state
         for copy in state.copies:
-            lost = await _lost_under(parts, short, *file.versions[copy.header.id, copy.share].rooted, 0, {})
-            lost = tree.intersect(tree.merge(lost), copy.present())
-            state, chunks = accept.with_rot(state, copy.header.id, copy.share, lost), chunks + tree.total(lost)
+            spans = await _lost_under(parts, short, *file.versions[copy.header.id, copy.share].rooted, 0, {})
+            lost = ChunkSet.of(spans) & copy.present()
+            state, chunks = accept.with_rot(state, copy.header.id, copy.share, lost), chunks + lost.total()
         if state != file.state:
             parts.apply(file, parts.log.change + 1, state, None, 0)
             files += 1

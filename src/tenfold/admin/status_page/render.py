@@ -68,6 +68,9 @@ def verdict(overview: Overview) -> tuple[str, str]:
         )
     if weak := sum(files[:WRITE_QUORUM]):
         return "weak", f"{counted(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
+    for state, trouble in ("disk failing", "a failing disk"), ("unreachable", "a closed port"):
+        if unfit := sum(server.state == state for server in overview.servers):
+            return "weak", f"{counted(unfit, 'server')} with {trouble}"
     if full:
         return "short", f"{counted(full, 'server')} full"
     if down:

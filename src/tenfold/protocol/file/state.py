@@ -1,20 +1,19 @@
 """What one server knows about one file. `accept.py` has the rules that change it."""
 
-from collections.abc import Callable
 from operator import attrgetter
 
 import msgspec
 
-from tenfold.format import tree
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, Version, parse_statement
-from tenfold.format.tree import Span
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet, Packed, first_chunks
 from tenfold.protocol.file.grants import Grant
 from tenfold.protocol.file.twins import Votes, votes_by_order
 
 SPARE_VERSIONS = 8
 _FOLLOWING_CHUNKS = 256
+_LISTED_SPANS = 8
 FILE_OVERHEAD_BYTES = 2048
 """Charged for every file and version besides its records, so that empty ones are not free."""
 
@@ -32,11 +31,11 @@ class Copy(msgspec.Struct, frozen=True, gc=False):
     share: int
     added_chunks: int
     """How many of its chunks it does not have in common with its base."""
-    missing: tuple[Span, ...] = ()
-    """Chunks that have no sound record here, in order: they rotted, or this server has only taken a change."""
+    missing: ChunkSet = NO_CHUNKS
+    """Chunks that have no sound record here: they rotted, or this server has only taken changes."""
 
-    def present(self) -> list[Span]:
-        return tree.subtract([(0, self.header.chunks)], self.missing)
+    def present(self) -> ChunkSet:
+        return first_chunks(self.header.chunks) - self.missing
 
 
 Receipt = tuple[bytes, int]
@@ -55,6 +54,28 @@ class Fence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The id of the version that it protects. One that was inherited has none."""
 
 
+class _Difference(msgspec.Struct, omit_defaults=True):
+    """What a copy lacks, given by what another does."""
+
+    more: Packed = ()
+    less: Packed = ()
+
+
+def _pack_missing(missing: ChunkSet, like: Copy | None) -> Packed | _Difference:
+    """A state is logged with every change, so a long list is given as its difference from a similar one."""
+    if not like or missing.has_at_most(_LISTED_SPANS):
+        return missing.pack()
+    return _Difference((missing - like.missing).pack(), (like.missing - missing).pack())
+
+
+def _unpack_missing(packed: Packed | _Difference, like: Copy | None, chunks: int) -> ChunkSet:
+    """If damage has cost the other copy, only the chunks that it lacked are known to be here."""
+    if not isinstance(packed, _Difference):
+        return ChunkSet.unpack(packed)
+    missing = like.missing & first_chunks(chunks) if like else first_chunks(chunks)
+    return missing - ChunkSet.unpack(packed.less) | ChunkSet.unpack(packed.more)
+
+
 class _Stored(msgspec.Struct, array_like=True):
     copies: list[tuple[bytes, int, int]]
     doubts: list[bytes]
@@ -62,7 +83,7 @@ class _Stored(msgspec.Struct, array_like=True):
     notice: bytes
     high: Version
     receipt: Receipt | None = None
-    missing: list[tuple[Span, ...]] = []
+    missing: list[Packed | _Difference] = []
     """For each copy. Empty if all are complete."""
     votes: Votes | None = None
     grant: Grant | None = None
@@ -183,17 +204,13 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
 
     def encode(self, before: "FileState | None" = None) -> bytes:
         """Copies that the state `before` has too get only their ids. `changed_to` undoes that."""
-        copies, missing = [], []
+        copies, missing, previous = [], [], None
         for copy in self.copies:
             header = copy.header
-            copies.append(
-                (
-                    header.id if before and before.copy(header.id, copy.share) else header.raw,
-                    copy.share,
-                    copy.added_chunks,
-                )
-            )
-            missing.append(copy.missing)
+            earlier = before.copy(header.id, copy.share) if before else None
+            copies.append((header.id if earlier else header.raw, copy.share, copy.added_chunks))
+            missing.append(_pack_missing(copy.missing, earlier or previous) if copy.missing else ())
+            previous = copy
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts] if self.doubts else []
         gaps = missing if any(missing) else []
@@ -203,28 +220,29 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     @classmethod
     def decode(cls, raw: bytes) -> "FileState":
         """Undo `encode`. The caller vouches for the bytes: no signature is checked."""
-        return _restored(_decode(raw), lambda header, share: Header.parse(header))
+        return _restored(_decode(raw), FileState())
 
     def changed_to(self, raw: bytes) -> tuple["FileState", bool]:
         """A state that was encoded after this one, and whether this has all the headers that it left out."""
-
-        def header_of(header: bytes, share: int) -> Header | None:
-            return self.find(header, share) if len(header) == len(NO_ID) else Header.parse(header)
-
         stored = _decode(raw)
-        state = _restored(stored, header_of)
+        state = _restored(stored, self)
         return state, len(state.copies) == len(stored.copies)
 
 
-def _restored(stored: _Stored, header_of: Callable[[bytes, int], Header | None]) -> FileState:
+def _restored(stored: _Stored, before: FileState) -> FileState:
     notice = parse_statement(stored.notice) if stored.notice else None
-    copies = zip(stored.copies, stored.missing or [()] * len(stored.copies), strict=True)
+    copies: list[Copy] = []
+    previous = None
+    for (raw, share, added), packed in zip(stored.copies, stored.missing or [()] * len(stored.copies), strict=True):
+        earlier = None
+        if len(raw) == len(NO_ID) and not (earlier := before.copy(raw, share)):
+            previous = None
+            continue
+        header = earlier.header if earlier else Header.parse(raw)
+        missing = _unpack_missing(packed, earlier or previous, header.chunks) if packed else NO_CHUNKS
+        copies.append(previous := Copy(header, share, added, missing))
     return FileState(
-        tuple(
-            Copy(header, share, added, gaps)
-            for (raw, share, added), gaps in copies
-            if (header := header_of(raw, share))
-        ),
+        tuple(copies),
         tuple(Header.parse(header) for header in stored.doubts),
         Claim.parse(stored.claim) if stored.claim else None,
         None if isinstance(notice, Claim) else notice,

@@ -107,6 +107,10 @@ class Status(Message):
     """It runs on a substitute data folder, and keeps beside its keys what the missing one would need."""
     blank_groups: tuple[Count, ...] = ()
     """The prefixes of its groups whose older files, if any, are on missing disks alone. Nobody can count those."""
+    unreachable: bool = False
+    """Other servers cannot connect to its port."""
+    failing_disk: bool = False
+    """Its disk keeps losing what has been fetched again."""
 
 
 class GroupStatus(Record, frozen=True):

@@ -40,7 +40,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callabl
 
 
 async def _may_name(seat: Seat, council: Council) -> bool:
-    """The asker has polled, unless it is of release 0.4.0. Checking again is worth a poll only for a large change."""
+    """An honest asker has polled. Checking again is worth a poll only for a large change."""
     present = seat.view.councils[0].members
     if len(council.members) <= len(present) and len(set(council.members).difference(present)) <= quorum.ROLLBACKS:
         return True

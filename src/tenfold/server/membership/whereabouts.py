@@ -17,14 +17,12 @@ from collections.abc import Callable
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.net import names
-from tenfold.net.knock import KNOCK_S
 from tenfold.protocol.file.reading import LIARS
-from tenfold.protocol.wire.status_messages import Reach, Reached
 from tenfold.server.membership.local import Local
+from tenfold.server.membership.port_check import FAILURES, reach
 
 RETRY_S = (2.0, 300.0)
 """The first and the longest gap between tries, while peers see another address than the one in the settings."""
-FAILURES = 3
 
 
 class Whereabouts:
@@ -89,18 +87,14 @@ class Whereabouts:
         return all(address.rpartition(":")[0] in named for address in addresses)
 
     async def _try(self, choices: list[str]) -> None:
-        tries = dict(zip(choices, await asyncio.gather(*map(self._reach, choices)), strict=True))
+        results = await asyncio.gather(*(reach(self._local, list(self._told), address) for address in choices))
+        tries = dict(zip(choices, results, strict=True))
         best = next((address for address in choices if sum(tries[address].values()) > LIARS), self.address)
         failed = sum(works and tries[self.address].get(key) is False for key, works in tries[best].items()) > LIARS
         self._failures = self._failures + 1 if failed else 0
         if best != self.address and (best == self._configured or self._failures >= FAILURES):
             self.address, self._failures = best, 0
             self._on_move()
-
-    async def _reach(self, address: str) -> dict[bytes, bool]:
-        """Whether each peer gets through, unless it does not say."""
-        replies = await self._local.ask_all(list(self._told), Reach(address), Reached, 2 * KNOCK_S)
-        return {key: reply.by_udp or reply.by_tcp for key, reply in replies.items()}
 
 
 def _host(origin: str) -> str:

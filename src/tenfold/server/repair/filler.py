@@ -3,14 +3,15 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import aclosing, closing
-from functools import cache, partial
+from functools import cache, partial, reduce
+from operator import or_
 
-from tenfold.format import tree
-from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, SEGMENT_CHUNKS
+from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.tree import Span
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.inquiry import Inquiry
 from tenfold.protocol.file import accept, danger, recovery
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
 from tenfold.protocol.file.state import Copy
 from tenfold.protocol.wire.messages import Report
 from tenfold.server.limits.budget import Transfers
@@ -58,15 +59,11 @@ class Filler:
         self._jobs = jobs
         self._room = Room(shares.store)
 
-    async def verify(self, job: Job, start: int) -> int | None:
-        """Read the share from a chunk on. A copy can list only so much rot, so this may stop early, and says where."""
-        found = self._shares.rotten_chunks
-        async with aclosing(rot.walk(self._shares, job.index, job.share, start)) as steps:
-            async for step in steps:
-                if self._shares.rotten_chunks - found >= accept.MAX_GAPS // 4:
-                    return sum(step)
+    async def verify(self, job: Job) -> None:
+        """Read the whole share, which notes its rot."""
+        async with aclosing(rot.walk(self._shares, job.index, job.share)) as steps:
+            async for _ in steps:
                 await asyncio.sleep(0)
-        return None
 
     async def merge(self, job: Job, inquiry: Inquiry) -> None:
         """Fill copies from each other. This waits for no turn, since readers cannot get at the older ones' records."""
@@ -84,7 +81,7 @@ class Filler:
 
     def window(self, job: Job, start: int) -> list[Span]:
         """The next chunks that any copy lacks."""
-        return window_of(tree.clip(self._missing(job), start, MAX_CHUNKS))
+        return window_of(self._missing(job).spans(start))
 
     async def fill(self, job: Job, inquiry: Inquiry, window: list[Span]) -> None:
         """The oldest copy goes first: most servers have that version, and later ones mostly lack the same chunks."""
@@ -122,10 +119,10 @@ class Filler:
         return Pull(self._shares, self._transfers, patch, job.index, job.share, turn)
 
     def _take_room(self, job: Job, chunks: int) -> None:
-        self._room.take(job, chunks, max(chunks, tree.total(self._missing(job))))
+        self._room.take(job, chunks, max(chunks, self._missing(job).total()))
 
-    def _missing(self, job: Job) -> list[Span]:
-        return tree.merge(span for copy in self._to_fill(job) for span in copy.missing)
+    def _missing(self, job: Job) -> ChunkSet:
+        return reduce(or_, (copy.missing for copy in self._to_fill(job)), NO_CHUNKS)
 
     def _postponed(self, inquiry: Inquiry, copies: list[Copy]) -> set[bytes]:
         """Each version costs round trips, and a writer that kept trying leaves many. So of those that others list, the

@@ -5,6 +5,8 @@ still serves after the file has been edited, and a copy that took only a change 
 """
 
 from collections.abc import Sequence
+from functools import reduce
+from operator import or_
 from typing import NamedTuple
 
 from tenfold.format import tree
@@ -12,6 +14,7 @@ from tenfold.format.chunks import HASH_BYTES
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.diff import any_hashes
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
 from tenfold.protocol.file.state import Copy
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
 from tenfold.server.serving.shares import Shares
@@ -27,7 +30,7 @@ class _Part(NamedTuple):
 
 class Fit(NamedTuple):
     delta: Delta
-    filled: list[Span]
+    filled: ChunkSet
     """Of the chunks that were asked for, those that the copy has after the delta."""
 
 
@@ -49,12 +52,15 @@ class Patch:
         self._parts: dict[Node, _Part] = {}
         """Each under every node that covers it."""
         self._staged: list[Extent] = []
+        self._found = NO_CHUNKS
+        """Where it has a part, or has seen a hole, of any version."""
 
     @property
     def is_empty(self) -> bool:
         return not self._parts
 
     def learn(self, header: Header, proved: dict[Node, bytes]) -> None:
+        self._found |= ChunkSet.of(_span_in(header, node) for node, hashed in proved.items() if hashed == EMPTY)
         for node, hashed in proved.items():
             left, right = _halves(node)
             if left in proved and (right in proved or not _span_in(header, right)[1]):
@@ -66,8 +72,9 @@ class Patch:
         if isinstance(data, Extent):
             self._staged.append(data)
         self._parts |= dict.fromkeys(tree.cover(run.first, run.count), _Part(run.leaves, data))
+        self._found |= ChunkSet.of([(run.first, run.count)])
 
-    async def fit(self, header: Header, share: int, sources: Sequence[Copy], wanted: Sequence[Span]) -> Fit:
+    async def fit(self, header: Header, share: int, sources: Sequence[Copy], wanted: ChunkSet) -> Fit:
         """Walk down a version's tree toward the `wanted` chunks, and take all of them that are at hand.
 
         The first of the `sources` is the delta's base. That is the version's own copy, if there is one.
@@ -75,24 +82,27 @@ class Patch:
         kept: dict[Node, bytes] = {}
         grafts: list[tuple[bytes, Node]] = []
         holes: list[Span] = []
-        filled: list[Node] = []
+        filled: list[Span] = []
+        taken = NO_CHUNKS
+        held = reduce(or_, (source.present() for source in sources), NO_CHUNKS)
         fetched: list[Run | Extent] = []
         nodes = {(tree.height(header.chunks), 0): header.root} if header.chunks else {}
         while nodes:
-            unfilled = {node: hashed for node, hashed in nodes.items() if tree.clip(wanted, *_span_in(header, node))}
+            unfilled = {node: hashed for node, hashed in nodes.items() if wanted.touches(*_span_in(header, node))}
             kept |= {node: hashed for node, hashed in nodes.items() if node not in unfilled}
             for source in sources:
-                for node in await self._whole_in(source, unfilled):
+                best = await self._best_in(source, header, unfilled, held)
+                for node in best:
                     kept[node] = unfilled.pop(node)
-                    filled.append(node)
                     grafts += [] if source is sources[0] else [(source.header.id, node)]
+                taken |= ChunkSet.of(_span_in(header, node) for node in best) - source.missing
             nodes = {}
             for node, hashed in unfilled.items():
                 if hashed == EMPTY:
                     holes.append(_span_in(header, node))
                 elif data := self._fetched(header, node, hashed):
                     fetched.append(data)
-                    filled.append(node)
+                    filled.append(_span_in(header, node))
                 elif below := self._below.get((node, hashed)):
                     halves = zip(_halves(node), below, strict=True)
                     nodes |= {half: known for half, known in halves if _span_in(header, half)[1]}
@@ -102,12 +112,12 @@ class Patch:
         extents = [extent for extent in fetched if isinstance(extent, Extent)]
         base = sources[0].header.id if sources else None
         delta = Delta(header.id, share, header.chunks, base, runs, extents, tree.merge(holes), kept, grafts)
-        return Fit(delta, tree.intersect(tree.merge([*holes, *(_span_in(header, node) for node in filled)]), wanted))
+        return Fit(delta, (taken | ChunkSet.of([*holes, *filled])) & wanted)
 
     def close(self) -> None:
         """Start afresh. Records that a copy has taken stay with it."""
         self._shares.store.release(self._staged)
-        self._parts, self._below, self._staged = {}, {}, []
+        self._parts, self._below, self._staged, self._found = {}, {}, [], NO_CHUNKS
 
     def _fetched(self, header: Header, node: Node, hashed: bytes) -> Run | Extent | None:
         """The records under a node, if one part has them. An edit that came after a part spoils no more than itself."""
@@ -121,14 +131,22 @@ class Patch:
                 return part.data.under(node, hashed) if isinstance(part.data, Extent) else part.data.part(first, count)
         return None
 
-    async def _whole_in(self, source: Copy, nodes: dict[Node, bytes]) -> list[Node]:
-        """The nodes that a copy has in full. Where it has only a part, or ends lower, learn how to go on down."""
-        side = self._shares.side(source)
-        spans = {node: _span_in(source.header, node) for node in nodes}
-        lacking = {node: tree.total(tree.clip(source.missing, *span)) for node, span in spans.items()}
-        held = await any_hashes(side, [node for node in nodes if lacking[node] < spans[node][1]])
-        same = {node: hashed for node, hashed in held.items() if nodes[node] == hashed}
-        whole = {node: None for node in same if not lacking[node] and node[0] <= tree.height(source.header.chunks)}
-        if halves := [half for node in same if node not in whole for half in _halves(node)]:
+    async def _best_in(self, source: Copy, header: Header, nodes: dict[Node, bytes], held: ChunkSet) -> list[Node]:
+        """The nodes under which a copy has all that is at hand. For its other nodes, learn how to go on down.
+
+        Such a node is taken with its gaps. So the work follows what is new, however scattered the copy's chunks are.
+        """
+        side, present, top = self._shares.side(source), source.present(), tree.height(source.header.chunks)
+        elsewhere = source.missing & (held | self._found)
+
+        def is_best(node: Node) -> bool:
+            span = _span_in(source.header, node)
+            needed = elsewhere if span == _span_in(header, node) else source.missing
+            return node[0] <= top and not needed.touches(*span)
+
+        hashes = await any_hashes(side, [node for node in nodes if present.touches(*tree.span_of(node))])
+        same = {node: hashed for node, hashed in hashes.items() if nodes[node] == hashed}
+        best = dict.fromkeys(filter(is_best, same))
+        if halves := [half for node in same if node not in best for half in _halves(node)]:
             self.learn(source.header, same | await any_hashes(side, halves))
-        return list(whole)
+        return list(best)

@@ -1,6 +1,6 @@
 """Getting one share of one file from other servers' shares: a version's first copy, or the chunks that one lacks."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Protocol
@@ -14,6 +14,7 @@ from tenfold.peers.diff import Side, common, difference, unsaved_chunks
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.protocol.file import accept
+from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
 from tenfold.server.limits.budget import Transfers
@@ -41,13 +42,13 @@ class Turn(Protocol):
     def rank(self) -> int: ...
 
 
-def window_of(spans: Sequence[Span]) -> list[Span]:
+def window_of(spans: Iterable[Span]) -> list[Span]:
     """The start of some spans."""
     window, room = [], WINDOW_CHUNKS
     for first, count in spans:
-        if room:
-            window.append((first, min(count, room)))
-            room -= window[-1][1]
+        window.append((first, min(count, room)))
+        if not (room := room - window[-1][1]):
+            break
     return window
 
 
@@ -83,22 +84,22 @@ class Pull:
     async def begin(self, fetcher: Fetcher, saved: Fetcher | None, at_once: int) -> None:
         """Keep a copy of a version. If it takes more chunks than `at_once`, it may lack what the `saved` one has."""
         header = fetcher.header
-        everything = tree.merge([(0, header.chunks)])
+        everything = first_chunks(header.chunks)
         if header.chunks <= at_once or await self._sources(header):
             wanted = await self._plan(fetcher, everything)
             if tree.total(wanted) <= at_once:
                 await self._fetch(fetcher, wanted)
         fit = await self._fit(header, everything)
-        if missing := tree.subtract(everything, fit.filled):
-            needed = left = tree.intersect(missing, await unsaved_chunks(self._thrifty(fetcher), saved))
-            while window := window_of(left):
+        if missing := everything - fit.filled:
+            needed = left = missing & ChunkSet.of(await unsaved_chunks(self._thrifty(fetcher), saved))
+            while window := ChunkSet.of(window_of(left)):
                 if await self._fetch(fetcher, await self._plan(fetcher, window)):
                     break
-                left = tree.subtract(left, window)
+                left -= window
             fit = await self._fit(header, everything)
-            if tree.subtract(needed, fit.filled):
+            if needed - fit.filled:
                 raise FetchError("some of the chunks that this version changed have fewer than three shares in reach")
-        copy = Copy(header, self._share, self._fetched_chunks, tuple(tree.subtract(everything, fit.filled)))
+        copy = Copy(header, self._share, self._fetched_chunks, everything - fit.filled)
 
         def keep(state: FileState) -> Step:
             if state.find(header.id, self._share):
@@ -119,14 +120,15 @@ class Pull:
     async def fill(self, fetcher: Fetcher, others: Sequence[Fetcher], window: Sequence[Span]) -> None:
         """Fetch what a copy lacks in a window. Servers that have only `others` of the versions may have it too."""
         copy = (await self._store.load(self._index)).copy(fetcher.header.id, self._share)
-        if not (copy and (wanted := tree.intersect(copy.missing, window))):
+        if not (copy and (wanted := copy.missing & ChunkSet.of(window))):
             return
         try:
             lost = await self._fetch(fetcher, await self._plan(fetcher, wanted))
             if lost and others:
                 _, *same = await common([*map(self._side, (fetcher, *others))], lost)
                 self._patch.learn(fetcher.header, fetcher.nodes)
-                lost = tree.subtract(lost, (await self._fit(fetcher.header, lost)).filled)  # It may have found holes.
+                holes = (await self._fit(fetcher.header, ChunkSet.of(lost))).filled
+                lost = tree.subtract(lost, list(holes))
                 differing = [(other, tree.subtract(lost, spans)) for other, spans in zip(others, same, strict=True)]
                 lost = await self._fetch(fetcher, lost, differing)
             for span in lost:
@@ -173,31 +175,31 @@ class Pull:
         """This version's copy if there is one, and then those that may have chunks that it lacks, newest first."""
         state = await self._store.load(self._index)
         own = state.copy(header.id, self._share)
-        wanted = own.missing if own else [(0, header.chunks)]
+        wanted = own.missing if own else first_chunks(header.chunks)
         copies = (copy for copy in reversed(state.copies) if copy.share == self._share)
-        others = [copy for copy in copies if tree.intersect(copy.present(), wanted)]
+        others = [copy for copy in copies if copy.present() & wanted]
         return [*filter(None, [own]), *others[: _MAX_SOURCES // 2], *others[_MAX_SOURCES // 2 :][-_MAX_SOURCES // 2 :]]
 
-    async def _fit(self, header: Header, wanted: Sequence[Span]) -> Fit:
+    async def _fit(self, header: Header, wanted: ChunkSet) -> Fit:
         return await self._patch.fit(header, self._share, await self._sources(header), wanted)
 
-    async def _plan(self, fetcher: Fetcher, wanted: Sequence[Span]) -> list[Span]:
+    async def _plan(self, fetcher: Fetcher, wanted: ChunkSet) -> list[Span]:
         """Those of these chunks that have to be fetched: not holes, nor in another copy, nor fetched already."""
         header = fetcher.header
         others = [copy for copy in await self._sources(header) if copy.header.id != header.id]
         await self._compare(fetcher, others, wanted)
-        return tree.subtract(wanted, (await self._fit(header, wanted)).filled)
+        return list(wanted - (await self._fit(header, wanted)).filled)
 
-    async def _compare(self, fetcher: Fetcher, others: Sequence[Copy], wanted: Sequence[Span]) -> None:
+    async def _compare(self, fetcher: Fetcher, others: Sequence[Copy], wanted: ChunkSet) -> None:
         """Learn the version's hashes, as far down as it takes to tell them from those of other copies, and holes."""
         unseen = wanted
         for copy in others:
-            await self._open(fetcher, self._held_side(copy), tree.subtract(wanted, copy.missing))
-            unseen = tree.intersect(unseen, copy.missing)
-        if SEGMENT_CHUNKS < tree.total(unseen) <= WINDOW_CHUNKS:
+            await self._open(fetcher, self._held_side(copy), wanted - copy.missing)
+            unseen &= copy.missing
+        if SEGMENT_CHUNKS < unseen.total() <= WINDOW_CHUNKS:
             await self._open(fetcher, None, unseen)
 
-    async def _open(self, fetcher: Fetcher, old: Side | None, within: Sequence[Span]) -> None:
+    async def _open(self, fetcher: Fetcher, old: Side | None, within: ChunkSet) -> None:
         if len(fetcher.nodes) > WINDOW_CHUNKS:
             fetcher.nodes = {}  # Or its cache could overflow halfway.
         await difference(self._side(fetcher), old, within)
@@ -207,7 +209,7 @@ class Pull:
         """A copy's tree, in which what it lacks looks like holes."""
 
         async def hashes(nodes: Sequence[Node]) -> dict[Node, bytes]:
-            held = [node for node in nodes if tree.clip(present, *tree.span_of(node))]
+            held = [node for node in nodes if present.touches(*tree.span_of(node))]
             return dict.fromkeys(nodes, EMPTY) | await self._shares.side(copy).hashes(held)
 
         present = copy.present()

@@ -269,13 +269,20 @@ class Surplus:
         return True
 
     async def _is_read_back(self, key: bytes, copy: Copy, sequence: int) -> bool:
-        held = copy.present() or [(0, 1)]
-        for first, count in held:
-            for at in range(first, first + count, MAX_SUPPLY_CHUNKS):
-                request = Verify(
-                    copy.header.index, sequence, copy.share, at, min(MAX_SUPPLY_CHUNKS, first + count - at)
-                )
-                if not isinstance(await self._peers.ask(key, request, _VERIFY_S), Done):
+        """Scattered chunks are asked for together with those between them, and singly only if that fails."""
+
+        async def has(first: int, count: int) -> bool:
+            request = Verify(copy.header.index, sequence, copy.share, first, count)
+            return isinstance(await self._peers.ask(key, request, _VERIFY_S), Done)
+
+        if not (held := copy.present()):
+            return await has(0, 1)
+        for start in range(0, copy.header.chunks, MAX_SUPPLY_CHUNKS):
+            spans = list(held.spans(start, MAX_SUPPLY_CHUNKS))
+            if len(spans) > 1 and await has(spans[0][0], sum(spans[-1]) - spans[0][0]):
+                continue
+            for span in spans:
+                if not await has(*span):
                     return False
         return True
 

@@ -9,6 +9,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.format.tree import Span
 from tenfold.net.host import Host
 from tenfold.peers.fetch import compute
+from tenfold.protocol.file.chunk_set import ChunkSet
 from tenfold.protocol.file.state import Copy
 from tenfold.store.store import DamagedError, Store
 
@@ -31,11 +32,11 @@ async def examine(host: Host, store: Store, copy: Copy, span: Span) -> Findings:
     present = copy.present()
     rotten: list[Span] = []
     sound: list[Span] = []
-    for piece in tree.clip(present, *span):
+    for piece in present.spans(*span):
         rotten += await _invalid(host, store, copy, *piece)
-    for piece in tree.clip(copy.missing, *span):
+    for piece in copy.missing.spans(*span):
         sound += tree.subtract([piece], await _invalid(host, store, copy, *piece))
-    return Findings(tree.intersect(tree.merge(rotten), present), sound)
+    return Findings(list(ChunkSet.of(rotten) & present), sound)
 
 
 async def _invalid(host: Host, store: Store, copy: Copy, first: int, count: int) -> list[Span]:
@@ -54,7 +55,7 @@ async def _invalid(host: Host, store: Store, copy: Copy, first: int, count: int)
         return tree.merge(lost)
     if not _leads_to_root(copy, first, b"".join(stored), proof):
         # Some stored hashes are wrong too. Under chunks that the copy is known to lack, they all may be.
-        if count == 1 or tree.clip(copy.missing, first, count):
+        if count == 1 or copy.missing.touches(first, count):
             return [(first, count)]
         halves = (first, count // 2), (first + count // 2, count - count // 2)
         return tree.merge([span for half in halves for span in await _invalid(host, store, copy, *half)])

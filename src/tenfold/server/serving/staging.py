@@ -101,7 +101,7 @@ class Staging:
         """A copy has the hashes beside each chunk that it has. Other servers must supply the rest."""
         present, top = base.present(), tree.height(base.header.chunks)
         parents = (tree.span_of((level + 1, index >> 1)) for level, index in nodes if level < top)
-        if not base.missing or all(tree.clip(present, *parent) for parent in parents):
+        if not base.missing or all(present.touches(*parent) for parent in parents):
             return await self._shares.side(base).hashes(nodes)
         try:
             return await Fetcher(self._shares.peers, base.header, []).hashes(nodes)
