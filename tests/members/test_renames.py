@@ -1,10 +1,12 @@
 """A rename over a file takes effect at one moment, for its name and all of its caps, wherever it is cut off."""
 
 import asyncio
+import gc
 import itertools
 
 import pytest
 
+import tenfold
 from tenfold.client.directory import pointers
 from tenfold.errors import OutcomeUnknownError, RefusedError, UnavailableError, UnvouchedError
 from tests.members.household import Household, at_each_step, cut_off
@@ -170,3 +172,17 @@ async def test_the_last_other_name_of_a_replaced_hard_link_can_be_restored():
         if (await by_read_cap(home))["note"] == "new":
             await home.do("rm twin", "put other text", "mv-f other note", "restore twin")
         assert (await home.files())["twin"] == "old"
+
+
+async def test_a_programs_own_edit_of_what_it_has_set_aside_is_no_conflict_however_many_files_it_opens(shared_grid):
+    async with tenfold.connect(shared_grid.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        cap = (await (root / "note").create(b"old")).cap
+        await (root / "note").rename(root / "note~")
+        await grid.file(cap).append(b"+")
+        await (root / "note").create(b"new")
+        await grid.chores.finished()
+        grid._recent.clear()
+        gc.collect()
+        await (root / "note~").remove()
+        assert [entry.name for entry in await root.entries()] == ["note"]

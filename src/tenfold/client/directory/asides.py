@@ -11,6 +11,7 @@ from collections import OrderedDict
 from collections.abc import Hashable
 from dataclasses import dataclass
 
+from tenfold.client.api.file import File
 from tenfold.client.directory.names import fold
 from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap
@@ -29,7 +30,8 @@ Place = tuple[Hashable, str, Cap]
 class Aside:
     name: str
     """The key of the one that the file had."""
-    file: Cap | None
+    file: File
+    """While this is kept, it remembers which versions this session has saved."""
     moved_us: int
     seen: Stat | None
     """The version that was moved, if the file could be asked."""
@@ -61,5 +63,5 @@ class Asides:
 
     def forget(self, file: Cap) -> None:
         """Its cap has been given out under the new name."""
-        for place in [place for place, aside in self._asides.items() if aside.file == file]:
+        for place in [place for place, aside in self._asides.items() if aside.file.cap == file]:
             del self._asides[place]

@@ -7,6 +7,7 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+from tenfold.client.api.file import File
 from tenfold.client.directory import pointers, renaming
 from tenfold.client.directory.arriving import copy_as_conflict
 from tenfold.client.directory.asides import Aside
@@ -69,9 +70,10 @@ async def rename_within(
     chores = holder.session.chores
     async with chores.renaming.setdefault((holder.cap, fold(new_name)), asyncio.Lock()):
         moved = await _run(holder, begin, freeing)
-    if moved.entry.kind is Kind.FILE:
-        seen, now_us = await _last_seen(holder, moved.entry), holder.session.peers.host.wall_us()
-        chores.asides.note_move((program, fold(new_name), holder.cap), Aside(fold(name), moved.entry.cap, now_us, seen))
+    if moved.entry.kind is Kind.FILE and moved.entry.counted:
+        file = holder.session.file(moved.entry.write_cap)
+        seen, now_us = await _last_seen(file), holder.session.peers.host.wall_us()
+        chores.asides.note_move((program, fold(new_name), holder.cap), Aside(fold(name), file, now_us, seen))
     return moved
 
 
@@ -88,12 +90,12 @@ async def end_save(
         def check(header: Header, stat: Stat) -> None:
             assert plan
             plan.check(header, stat)
-            known = rows.session.file(old.write_cap).own_through(aside.seen) if aside.seen else 0
+            known = aside.file.own_through(aside.seen) if aside.seen else 0
             if not (plan.decider or stat.unchanged_since(max(known, copied))):
                 raise _Changed("another device has saved it meanwhile")
 
         old = await rows.found(name, seen)
-        if old.cap != aside.file or not (heir := await _heir_of(rows, aside)) or old.names_same(heir):
+        if old.cap != aside.file.cap or not (heir := await _heir_of(rows, aside)) or old.names_same(heir):
             raise _NoSave
         await legacy_renames.check_finished(rows.session, old, heir)
         if not (plan := await pointers.plan(rows, old, heir, Terms(True, True, in_use))):
@@ -112,13 +114,13 @@ async def end_save(
         return old
 
     aside, copied = holder.session.chores.asides.get((program, fold(name), holder.cap)), 0
-    if not (aside and aside.file and aside.heir):
+    if not (aside and aside.heir):
         return None
     try:
         with suppress(_Changed):
             return (await _run(holder, partial(begin, aside), freeing)).displaced
         with preparing():
-            copied = await holder.session.file(aside.file).look(partial(copy, aside))
+            copied = await aside.file.look(partial(copy, aside))
         return (await _run(holder, partial(begin, aside), freeing)).displaced
     except _NoSave:
         return None
@@ -173,10 +175,9 @@ async def _settle(name: str, turn: int, rows: Rows) -> None:
         await pointers.settle(rows, row)
 
 
-async def _last_seen(holder: Holder, entry: Entry) -> Stat | None:
+async def _last_seen(file: File) -> Stat | None:
     with suppress(TenfoldError):
-        if entry.counted:
-            return (file := holder.session.file(entry.write_cap)).last_seen or await file.stat()
+        return file.last_seen or await file.stat()
     return None
 
 
