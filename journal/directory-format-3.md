@@ -16,7 +16,7 @@ It must refuse whichever name it looks up, in a directory of any size, and also 
 | **Write the root page too, and keep it when the directory is emptied** | One more chunk, once | Chosen. A lookup descends from page 0, and a listing parses page 0 first |
 
 Only the last was built. Its cost is 4,096 bytes of quota for each emptied directory or trash, on top of the 5,687 that any file costs. That was underestimated
-in one way: three tests of leaked space had limits that left no room for it. Each now allows exactly those pages.
+in one way: six tests of leaked space had limits that left no room for it. Each now allows exactly those pages.
 
 A directory that 0.6.0 has made but never changed is an empty file, which has no format. 0.5.0 may write there. That is harmless, as it has no rows.
 
@@ -25,6 +25,9 @@ A conversion in bulk would not have spared that code, because a read cap cannot 
 
 Tried with the real 0.5.0 on a directory that 0.6.0 had changed: `ls`, `get`, `mkdir`, `rm`, `mv`, `unshare`, `tidy`, `revive -r` and `trash list` all exit with 1 and ask for a newer release.
 Its synced folder reports that one directory as failed, keeps the local edits, and syncs the rest. After an upgrade it sent them.
+
+A 0.5.0 device can also be in mid-move when one end changes format. So the real one was paused after each of eight saves of three kinds of move, while 0.6.0 added a name
+at either end, moved or removed either name, or repeated the move. In those 168 races it was stopped 89 times, and no file was lost.
 
 ## Entries that can grow
 

@@ -10,7 +10,7 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.btree import BTree, scan
-from tenfold.client.directory.entry import MAX_TARGET_BYTES, Entry, Kind
+from tenfold.client.directory.entry import MAX_TARGET_BYTES, Entry, Kind, _Stored
 from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.client.directory.pages import Page
@@ -19,6 +19,7 @@ from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.sections import Tag
 from tests.members.household import Household
 from tests.members.memory import Content
 
@@ -189,3 +190,12 @@ def test_only_legacy_code_reads_what_only_earlier_releases_wrote():
     reading = re.compile(r"\.(mover|turning|replaced_at|borrowed_key)\b")
     readers = [path for path in Path(tenfold.__file__).parent.rglob("*.py") if reading.search(path.read_text())]
     assert [path.name for path in readers if path.parent.name != "legacy"] == ["entry.py"]
+
+
+def test_the_specification_lists_every_key_and_section():
+    page = (Path(__file__).parents[2] / "docs" / "format.md").read_text()
+    keys = page.partition("## Directory entries")[2].partition("\n## ")[0]
+    sections = page.partition("#### Sections")[2].partition("| Tag | Holds |")[2].partition("\n\n")[0]
+    stored = {(field.encode_name, field.name) for field in msgspec.structs.fields(_Stored)}
+    assert {*re.findall(r"\| `(\w+)` \| `(\w+)`", keys)} == stored
+    assert {*map(int, re.findall(r"\n\| (\d+) \| (?!Reserved)", sections))} == {*Tag}
