@@ -13,6 +13,9 @@
 
 A restore fills the directory while it is still in the trash, and moves it last. So a repeat still finds it, and others see the tree appear whole.
 
+**Restoring one file first still ended the sharing,** as the trial `names/restore-takes-live-files` showed. It made a new parent, into which the rest was later merged. Bringing back the original parent without
+its other names would have a restore remove names, which races with a second restore. So a directory whose cap was handed out comes back whole, and the restore says so.
+
 **The model** (`model/closing.py`, 1,123 states) showed a race that had been suspected from the code, after 515 states. One remover gives up and takes the note off the entry, while a second, relying on that note, marks the directory.
 It then has its name and refuses new ones. In 0.5.0 the same order would leave a name of a deleted directory. A remover that gives up now saves the directory first.
 

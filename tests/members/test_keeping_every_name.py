@@ -106,6 +106,14 @@ class TestEmptiedDirectories:
         await home.do("restore d", "put sub:new text", "put top:f edited")
         assert await home.files() == FILES | {"d/f": "edited", "d/sub/new": "text"}
 
+    @pytest.mark.parametrize("removal", [["rm-r d"], BOTTOM_UP], ids=len)
+    async def test_also_if_only_one_of_their_files_is_asked_for(self, removal, caplog):
+        home = await Household.make(
+            *TREE, *removal, "restore d/sub/g", "empty .", "put sub:new text", "put top:f edited"
+        )
+        assert await home.files() == FILES | {"d/f": "edited", "d/sub/new": "text"}
+        assert caplog.messages == ["'d' is shared, so all of it is restored"]
+
     @pytest.mark.parametrize("arrival", ["put e:new text", "mkdir e:new", "mv f e:new", "ln f e:new"])
     @pytest.mark.parametrize("order", [1, -1])
     async def test_a_removal_and_a_new_name_never_both_succeed(self, arrival, order):
@@ -248,7 +256,7 @@ class TestLaterWork:
     )
     async def test_nothing_else_brings_a_tree_back(self, meanwhile):
         linking = ["ln d/f twin"] * ("twin" in meanwhile)
-        home = await Household.make(*TREE, *linking, "mkdir p", "mv d p/d", "rm-r p/d", meanwhile)
+        home = await Household.make(*TREE[:3], *linking, "mkdir p", "mv d p/d", "rm-r p/d", meanwhile)
         before = await home.files()
         await a_month_later(home)
         assert (await home.files(), await home.trash()) == (before, [])

@@ -54,8 +54,9 @@ _NAMES_SHOWN = 5
 async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]) -> tuple[Item, int] | None:
     """What last had a path, even if it went with a directory above it. `trail` has the directories that are there.
 
-    Nothing is taken out of a directory that still has another name. The answer is then that directory itself, so it
-    also says how many of the names it stands for.
+    Nothing is taken out of a directory that still has another name. Nor is it out of one whose cap was handed out,
+    if that can have its name back: a new directory in its place would have another cap. The answer is then that
+    directory itself, so it also says how many of the names it stands for.
     """
     places: dict[Place, tuple[Item, int] | None] = {}
     found: list[tuple[Item, tuple[Item, int] | None]] = []
@@ -66,10 +67,12 @@ async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]
         places = {}
         for item, outer in found:
             if item.inside and item.entry.counted and item.entry.cap not in trail[depth + 1 : depth + 2]:
-                is_shared = await has_other_names(session, item.entry)
+                is_shared = (item.entry.given and depth + 1 >= len(trail)) or await has_other_names(session, item.entry)
                 places[item.inside] = outer or ((item, depth + 1) if is_shared else None)
     for item, outer in sorted(found, key=lambda one: one[0].removed_us, reverse=True):
         if item.entry.former_register or not await is_gone(session, item):
+            if outer:
+                log.warning("%r is shared, so all of it is restored", "/".join(names[: outer[1]]))
             return outer or (item, len(names))
     return None
 
