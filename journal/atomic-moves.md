@@ -43,6 +43,9 @@ The study had the replaced file's own save decide. Calling that off takes its wr
 
 - **Bystanders leave an open move alone.** It is in nobody's way, and the 15 s of an upload's row would call off every move of a tree
   whose search for a ring takes longer. A listing with an open move has no version, or a synced folder would never look again.
+- **A writer looks ten times before calling a move off.** At first it did so at once, with a random pause for the mover. Six processes
+  that claimed 30 files by moving them managed with that. But two that kept saving one name made a move onto it fail, in both of two
+  runs. The first change after a killed move now waits about a second.
 - **Rows are resolved in `Table` and `Rows`,** so no other code can see both names. A chore skips a marked row. Otherwise clearing a new
   file's mark would call off the same session's move.
 - **A hard link uses the same verdict.** Its token is pending until then. Without that, `rm --final` would still need its search.

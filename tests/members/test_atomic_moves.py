@@ -200,3 +200,16 @@ async def test_the_longest_symlinks_replace_each_other_in_a_full_directory():
     with pytest.raises(NameTooLongError):
         await (a / spelled).rename(b / spelled)
     await grid.chores.close()
+
+
+async def test_a_name_that_others_keep_changing_does_not_starve_a_move_onto_it():
+    async def keep_changing(grid):
+        while not moving.done():
+            await (grid.path(home.top) / "b/x").set_attributes(mode=0o600)
+        await grid.chores.close()
+
+    for seed in range(20):
+        home = await Household.make(*FILE, "put b/x old", seed=seed)
+        moving = asyncio.ensure_future(home.run("mv-f a/x b/x"))
+        await asyncio.gather(*(keep_changing(home.session()) for _ in range(3)))
+        assert (await moving, await home.files()) == (None, {"b/x": "text"})

@@ -115,7 +115,7 @@ async def test_a_long_put_keeps_the_cap_of_a_file_that_got_the_name_meanwhile():
 
 
 async def test_an_empty_directory_can_be_removed_just_after_its_move():
-    for seed in range(40):
+    for seed in range(400):
         home = await Household.make("mkdir a/d", "mkdir b", seed=seed)
         grid = home.session()
         await home.perform(grid, "mv a/d b/d")

@@ -1,5 +1,6 @@
 """Asking the file that decides a row's change. `rules.py` says what follows from the answer."""
 
+import asyncio
 import enum
 from contextlib import suppress
 
@@ -12,6 +13,9 @@ from tenfold.errors import BygoneError, DeletedError, NotFoundError, UnvouchedEr
 from tenfold.format import pointer
 from tenfold.format.sections import Tag
 from tenfold.format.verdict import Ticket
+
+_LOOKS = 10
+_LONGEST_PAUSE_S = 0.2
 
 
 async def outcome_of(session: Session, row: Entry, change: Pending) -> Outcome:
@@ -37,6 +41,17 @@ async def verdict_on(session: Session, ticket: Ticket, *, call_off: bool = False
         return None
     with preparing():
         return await file.decide(ticket.number, done=False) if call_off else outcome
+
+
+async def final_verdict_on(session: Session, ticket: Ticket) -> Outcome | None:
+    """Calls an open change off only after a few round trips, since a session that is alive would just start again."""
+    host = session.peers.host
+    for looks in range(_LOOKS):
+        began_us = host.wall_us()
+        if await verdict_on(session, ticket) is not Outcome.OPEN:
+            break
+        await asyncio.sleep(min((host.wall_us() - began_us) * 2**looks / 10**6, _LONGEST_PAUSE_S))
+    return await verdict_on(session, ticket, call_off=True)
 
 
 async def _making(session: Session, row: Entry) -> Outcome:

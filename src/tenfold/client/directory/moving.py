@@ -8,8 +8,8 @@ No save spans two files, so one save of a third decides (`format/verdict.py`):
 4. Each row is rewritten as what it now counts as (`rules.py`).
 
 Whoever reads a marked row asks for the verdict, so the file has exactly one name at every moment, wherever its mover
-dies. Whoever changes a marked row first saves the verdict "called off", unless there is one. That takes only the write
-cap of one of the directories, so a dead mover blocks nobody. A live one starts again.
+dies. Whoever changes a marked row first saves the verdict "called off", unless one comes soon. That takes only the
+write cap of one of the directories, so a dead mover blocks nobody. A live one starts again.
 
 A directory must not end up under itself, which is ruled out between steps 2 and 3 (`nesting.py`). The caps of a
 replaced file follow the same verdict (`pointers.py`). Any number of rows could share one ticket.
@@ -142,8 +142,14 @@ class Change:
 
     async def _clear_up(self, *, wait: bool) -> None:
         """After an outage or an interruption, the caller is not kept waiting for this."""
+
+        async def call_off() -> None:
+            assert self._ticket
+            await verdict_on(self._session, self._ticket, call_off=True)
+            await self._rewrite()
+
         if holder := next(iter(self._marked), None):
-            await ended([self._session.chores.start(holder.cap, "/", self._rewrite)], wait)
+            await ended([self._session.chores.start(holder.cap, "/", call_off)], wait)
 
     async def _commit(self) -> bool:
         assert self._ticket

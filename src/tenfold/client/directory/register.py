@@ -24,7 +24,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from tenfold.client.directory import tickets
-from tenfold.client.directory.asking import verdict_on
+from tenfold.client.directory.asking import final_verdict_on
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError, preparing
 from tenfold.client.directory.legacy.registers import fields_of
@@ -263,7 +263,7 @@ class Register:
     async def _decided(self, names: _Names, tokens: set[int]) -> _Names:
         """A name whose verdict is lost may be there, so it counts."""
         for token in sorted(names.pending & tokens):
-            verdict = await verdict_on(self._session, self.ticket(token), call_off=True)
+            verdict = await final_verdict_on(self._session, self.ticket(token))
             names.pending.remove(token)
             if verdict is not Verdict.OFF:
                 names.counted.add(token)

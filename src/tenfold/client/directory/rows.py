@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from tenfold.client.api.file import File
 from tenfold.client.directory import pointers, rules
-from tenfold.client.directory.asking import Presence, outcome_of, presence, verdict_on
+from tenfold.client.directory.asking import Presence, final_verdict_on, outcome_of, presence
 from tenfold.client.directory.btree import BTree
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
@@ -110,7 +110,7 @@ class Rows:
         row = await self.stored(key)
         if not (row and row.move):
             return row
-        if outcome := await verdict_on(self.session, row.move.ticket, call_off=True):
+        if outcome := await final_verdict_on(self.session, row.move.ticket):
             await self.rewrite(row, Pending.MOVING, outcome)
         else:
             log.warning("%r is now only a link: whether it was moved may be recorded on lost disks", row.name)

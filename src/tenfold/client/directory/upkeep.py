@@ -164,14 +164,10 @@ class Upkeep:
             change = await mended(self.session, entry)
             await self.edit(lambda rows: rows.swap(entry.name, change))
 
-    def give_up(self, row: Entry, *, pointers: bool = True) -> Chore:
+    def give_up(self, row: Entry) -> Chore:
         """Frees the file of a row that this session holds, unless it has been given a name."""
-
-        def released(now: Entry | None) -> Entry | None:
-            return given_up(now if pointers else now and now.but(digest=b""))
-
         self.let_go(row)
-        return self._chores.start(self.cap, row.name, partial(self._discard, row, released))
+        return self._chores.start(self.cap, row.name, partial(self._discard, row, given_up))
 
     def let_go(self, row: Entry) -> None:
         """Stops renewing a row."""
