@@ -20,6 +20,7 @@ from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.moving import Change, as_open, carry_out
 from tenfold.client.directory.names import clean_name
 from tenfold.client.directory.pointers import CalledOffError, lasting_cap
+from tenfold.client.directory.pointing import give_cap
 from tenfold.client.directory.register import FIRST, Register, first_register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import new_token
@@ -41,6 +42,8 @@ async def further_name(destination: Upkeep, name: str, source: Upkeep, source_na
         with preparing():
             await source.mend(entry)
         return await _hard_link(source, source_name, destination, name)
+    if entry.kind is Kind.DIRECTORY:
+        await give_cap(source, entry)  # Whoever can read the link has its cap.
     cap = await lasting_cap(session, entry) or entry.cap
     entry = (
         legacy_marks.unstamped(as_open(entry)).without_caps().but(name=name, cap=cap, owned=False, register=0, serial=0)
