@@ -117,6 +117,30 @@ def test_a_repeated_open_that_overtakes_a_removal_can_be_written_to(grid, root, 
     assert [(root / entry.name).open().read() for entry in root.entries()] == [b"third"]
 
 
+def test_so_can_one_whose_name_was_missing_for_a_moment(grid, root):
+    """The kernel asks about a name that it remembers, and once more if it is gone."""
+
+    async def open_twice():
+        nodes = Nodes(grid.twin, await root.twin.cap())
+        names, top = Names(nodes, files := Files(nodes, Pages(None))), nodes.root
+        opening = Opening(nodes, files)
+        try:
+            node = await opening.look_up(top, "log", 2)
+            await names.remove(top, "log", 1)
+            with pytest.raises(OSError, match="Stale"):
+                await opening.open(node, os.O_RDWR, 2)
+            assert not await opening.look_up(top, "log", 2)
+            await (root.twin / "log").create(b"second")
+            node = await opening.look_up(top, "log", 2)
+            await names.remove(top, "log", 1)
+            return bytes(await files.read(await opening.open(node, os.O_RDWR, 2), 0, 100))
+        finally:
+            await nodes.close()
+
+    (root / "log").create(b"first")
+    assert grid.thread.run(open_twice) == b"second"
+
+
 @pytest.fixture
 def go_during_save(grid, root, monkeypatch):
     """Has `log` removed or replaced during a save, which waits for that if it `is_long`. Gives the files left."""

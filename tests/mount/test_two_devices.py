@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import random
 import re
 import signal
 import sqlite3
@@ -47,13 +48,13 @@ def test_stat_is_current_for_a_program_that_has_just_made_a_lock_file(here, root
         assert (here / "packed").stat().st_size == size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="asking each time makes a walk wait once for each file")
-def test_the_size_from_stat_is_that_of_the_content_that_an_open_then_gets(here, root):
+def test_an_open_has_the_newest_size_even_while_stat_may_remember_an_older(here, root):
     stored = (root / "file").create(b"")
     for size in range(1, 30):
-        (here / "file").stat()
+        assert (here / "file").stat().st_size == size - 1
         stored.replace(bytes(size))
-        assert (here / "file").stat().st_size == len((here / "file").read_bytes())
+        with open(here / "file", "rb") as file:
+            assert os.fstat(file.fileno()).st_size == len(file.read()) == size
 
 
 @pytest.mark.parametrize("script", ["cp new file", "mv new file", "rm file"])
@@ -236,6 +237,77 @@ def test_a_lock_holds_between_programs_that_opened_different_versions(here, root
             files.append(stack.enter_context(open(here / "count", "r+b", buffering=0)))
         at_once(count, *files)
     assert stored.read() == b"84"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_descriptors_that_count_in_any_order_lose_no_confirmed_increment(here, root, seed):
+    """Each writes one more than it last read, however long ago, and whatever others have opened or locked since."""
+    stored, choose, files, confirmed = (root / "count").create(b"0000"), random.Random(seed), {}, 0
+
+    def close(file):
+        del files[file]
+        with contextlib.suppress(OSError):
+            file.close()
+
+    for _ in range(150):
+        step = choose.choice(["open", "open", "close", "theirs", "write", "map", "lock and write", "lock and map"])
+        if step == "theirs":
+            stored.update(lambda old: b"%04d" % (int(old) + 1))
+            confirmed += 1
+        elif step == "open" or not files:
+            file = open(here / "count", "r+b", buffering=0)  # noqa: SIM115
+            files[file] = int(file.read())
+            assert files[file] == confirmed
+        elif step == "close":
+            close(choose.choice(list(files)))
+        else:
+            file = choose.choice(list(files))
+            try:
+                count = increment(file, files[file], is_locked="lock" in step, is_mapped="map" in step)
+            except OSError as error:
+                assert error.errno == errno.ESTALE
+                close(file)
+            else:
+                confirmed += 1
+                # Programs on one device must lock to exclude each other, as on a local disk.
+                files |= {
+                    one: count for one, seen in files.items() if one is file or "lock" in step or seen == count - 1
+                }
+        assert int(stored.read()) == confirmed
+    for file in list(files):
+        close(file)
+    here.stop()
+
+
+def increment(file, seen, *, is_locked, is_mapped):
+    if is_locked:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        seen = int(os.pread(file.fileno(), 4, 0))
+    if is_mapped:
+        with mmap.mmap(file.fileno(), 0) as memory:
+            memory[:] = b"%04d" % (seen + 1)
+    else:
+        os.pwrite(file.fileno(), b"%04d" % (seen + 1), 0)
+    os.fsync(file.fileno())
+    fcntl.flock(file, fcntl.LOCK_UN)
+    return seen + 1
+
+
+@pytest.mark.parametrize("magic", [b"DUCK", b"else"])
+def test_duckdb_is_told_that_its_file_is_locked_if_that_has_changed_since_it_read_the_header(here, root, magic):
+    """These are DuckDB's steps as it connects."""
+
+    def connect(meanwhile):
+        header = (here / "db").read_bytes()
+        meanwhile()
+        with open(here / "db", "r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return header
+
+    stored = (root / "db").create(bytes(8) + magic + b"1")
+    with pytest.raises(BlockingIOError) if magic == b"DUCK" else contextlib.nullcontext():
+        connect(lambda: stored.write(12, b"2"))
+    assert connect(lambda: None).endswith(b"2")
 
 
 def connect(mount, timeout_s=200):

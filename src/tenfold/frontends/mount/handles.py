@@ -22,7 +22,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.frontends.lease import Lease
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.ranges import Lock, Ranges
-from tenfold.frontends.mount.view import Make, View, current
+from tenfold.frontends.mount.view import Make, Stamp, View, current
 from tenfold.frontends.sides import Side
 
 
@@ -88,6 +88,7 @@ class OpenFile:
         if not any(held.owner == lock.owner for held in self.ranges.locks):
             for one in self.handles_on(handle.view):
                 one.is_outdated &= not (one is handle or 0 != one.process == lock.process)
+        handle.read_before = None
         self.ranges.set(lock)
 
     def is_left_out(self, handle: "Handle") -> bool:
@@ -142,6 +143,8 @@ class Handle:
     locks: bool = False
     """It has asked for a lock at some time."""
     is_outdated: bool = False
+    read_before: Stamp | None = None
+    """What its process had last opened for reading. See `early_reads.py`."""
     ahead: ReadAhead | None = None
     process: int = 0
     """The one that opened it."""

@@ -24,6 +24,8 @@ from tenfold.frontends.mount.nodes import Nodes
 
 _REPEAT_S = 10.0
 """How long the kernel is given for its next step. It takes none if the program has been killed."""
+_MOST_LOOKUPS = 6
+"""Of the file's own name. There are one or two, and more only if other threads keep being given other nodes."""
 
 
 @dataclass(eq=False)
@@ -34,6 +36,9 @@ class _Repeat:
     began_at: float
     handle: Handle | None = None
     timer: asyncio.TimerHandle | None = None
+    lookups_left: int = _MOST_LOOKUPS
+    missing: tuple[Node, str] | None = None
+    """The name that was last not found. If the kernel had remembered it, it asks once more before it gives up."""
 
 
 class Opening:
@@ -70,16 +75,32 @@ class Opening:
 
     async def look_up(self, folder: Node, name: str, caller: int) -> Node | None:
         """For an open that was sent back, this believes nothing that was heard before that began."""
-        if not (repeat := self._take(caller)):
+        repeat = self._repeats.get(caller)
+        if not (repeat and repeat.lookups_left and repeat.missing in (None, (folder, name))):
+            self.forget(caller)
             return await self._nodes.look_up(folder, name, caller)
-        folder.doubted_at, node = max(folder.doubted_at, repeat.began_at), None
+        self._take(caller)
+        folder.doubted_at = max(folder.doubted_at, now() if repeat.missing else repeat.began_at)
         try:
-            return (node := await self._look_up_and_open(folder, name, repeat, caller))
-        finally:
-            self._keep(caller, repeat) if node else self._give_up(repeat)
+            node = await self._look_up_and_open(folder, name, repeat, caller)
+        except BaseException:
+            self._give_up(repeat)
+            raise
+        if not (node or repeat.missing):
+            self._give_up(repeat)
+            repeat.missing, repeat.lookups_left = (folder, name), 1
+        elif repeat.missing or (repeat.handle and repeat.handle.node is node):
+            repeat.lookups_left -= 1
+        self._keep(caller, repeat)
+        return node
 
     def is_repeating(self, caller: int) -> bool:
         return caller in self._repeats
+
+    def forget(self, caller: int) -> None:
+        """The thread's open is not coming back."""
+        if repeat := self._take(caller):
+            self._give_up(repeat)
 
     def close(self) -> None:
         """The handles are closed with all others."""
@@ -126,18 +147,14 @@ class Opening:
         return node
 
     def _keep(self, caller: int, repeat: _Repeat) -> None:
-        self._forget(caller)  # Threads that the mount cannot see all have the number 0.
-        repeat.timer = asyncio.get_running_loop().call_later(_REPEAT_S, self._forget, caller)
+        self.forget(caller)  # Threads that the mount cannot see all have the number 0.
+        repeat.timer = asyncio.get_running_loop().call_later(_REPEAT_S, self.forget, caller)
         self._repeats[caller] = repeat
 
     def _take(self, caller: int) -> _Repeat | None:
         if (repeat := self._repeats.pop(caller, None)) and repeat.timer:
             repeat.timer.cancel()
         return repeat
-
-    def _forget(self, caller: int) -> None:
-        if repeat := self._take(caller):
-            self._give_up(repeat)
 
     def _give_up(self, repeat: _Repeat) -> None:
         if handle := repeat.handle:
