@@ -1,0 +1,78 @@
+# An open file on the mount has one identity
+
+## The problem
+
+Five expected failures, all in plain use, had two causes.
+
+| What showed | Cause |
+|---|---|
+| A read went past the end with zeros; a lock holder read an old page; a time that was set did not show | Programs that opened different versions had a kernel inode each, and so a page cache and a size each |
+| An append to a replaced file landed in its successor; a removed file came back as a conflict copy | A descriptor held a cap, which follows pointers, and its file was kept alive on the grid until it was closed |
+
+Three rounds of fixes had made `pages.py` 276 lines that passed single pages between caches, with three timers and a special case for
+SQLite. Removal waited up to 2 s for a save. See `bug-older-mapping-beats-synced-mapping.md` and `bug-removed-file-comes-back.md`.
+
+## Inodes
+
+| Option | Verdict |
+|---|---|
+| An inode for each version, sharing one view | What we had. FUSE cannot lower another inode's size, or say whether a write has a page locked |
+| The same, with the inodes excluding each other | Locks out a second SQLite connection in WAL mode for as long as the first lives |
+| One inode for everybody | A reader in mid-file would get two versions mixed |
+| One inode for all who write or lock, and others only for readers | Chosen. The kernel keeps them coherent, and `pages.py` has about 50 lines |
+
+The common inode has to move to the newest version when anyone opens the file. Doing that only for writers looked kinder. But then a new
+reader beside an idle writer could never lock, however often it reopened, and `sqlite3 -readonly` would fail for good.
+
+Moving it takes away the check that made an outdated write fail, since the view is now current. So the check is on the descriptor.
+Failing the whole view at such a write would punish the programs that had done nothing wrong. Three details came from reading how the kernel writes:
+
+- A mapping's page comes back through one of the descriptors that have a mapping, not the one that changed it. So without a lock, any outdated
+  descriptor that could have a mapping fails the save. Under a lock that would stop two programs that count in turn, so there the page is believed.
+- A program could write to its outdated mapping and then lock, which would launder the page. Such pages are collected before the lease is taken.
+- A refused `write` is already in the kernel's cache. Its pages are dropped, and if one comes back dirty, the save fails.
+
+Letting an older reader lock, and failing its reads at the next write instead, would refuse less. The mount does not hear of mapped writes, so it would
+sometimes read old bytes under a lock. The lock is refused.
+
+**Wrong guess: one inode ends the zeros.** The test passed. The same test with the file cut by another device, before the lock, still read 4,095 zeros:
+a lock's answer carries no size, and the kernel ignores a short read that a write has overtaken. Ordering reads and writes in the mount leaves a gap, because the kernel
+ends a write after the answer. The mount now runs `stat` on the locker's descriptor, in another process, and only when a lock has brought a smaller version.
+
+**Followers.** `tail -f` beside a local appender used to get the two devices' appends in an order of its own. Moving the inode under it would have repeated
+or skipped bytes. Now its read saves the local appends first, so there is one order, and `following.py` is gone. That read waits for a save, and fails in an outage.
+
+## Ending a file
+
+A descriptor resolves its name once and never follows a pointer. We had assumed that an open file must stay on the grid. But a pinned version outlives
+its file: 30 MB were read whole 40 s after the deletion. So the file ends at once, other devices' saves fail aloud, and nothing needs rescuing later.
+A save of the mount's own that fails meanwhile waits to hear whether this mount ended the file, and if so stays local. The save waits for the removal, and no longer the other way round.
+A rename over the file still waits for a save that has been sent, since both are saves of one file.
+
+The lease now goes with the file too, and a lost lease stops all changes in its directory. So an ended file's lease is not checked, or `flock x sh -c 'rm x; ...'` would fail.
+
+## The repeated open
+
+The kernel repeats an open once after `ESTALE`, and the name could lose its file again in between. Making the inode stand for the next file covered
+replacements only. A lookup may answer with any inode, so the second lookup now opens the file, and the second open collects the handle.
+The same step brings a second name, or a renamed file, to the common inode.
+
+One of 427 opens still failed beside a loop of `rm`. After "no such name" for a name that it remembers, the kernel asks once more, and we had dropped the open by then.
+An open can still fail if its one repeat was spent on a swapped directory or symlink, and the file then needs another inode as well.
+
+## Checks
+
+Two mounts on ten local servers, 15 s for each line, on a busy machine. The counts show coverage, not speed.
+
+| Load | 0.5.0 | Now |
+|---|---|---|
+| `rm` in a loop beside three appenders | 29 conflict copies in 185 removals | none in 191, and no failed open |
+| Counting without locks, by `pwrite` and by mappings | 567 confirmed, all there | 1,012, all there |
+| Counting under `flock`, in Python and with flock(1) | 311, all there | 454, all there, none refused |
+| SQLite in each of six journal modes: four writers, two of them with two connections outside WAL mode, and two read-only checkers | not run | 872 commits, all there, no error |
+| `tail -f` beside appenders on both devices and `cat` | not run | 1,341 lines, as in the file |
+
+git, vim and rsync worked as before. DuckDB did not, and had not: see `bug-duckdb-reads-before-it-locks.md`.
+The rules depend on the kernel's caches, which a model would only have guessed at. Seeded random histories run on a real mount instead, in `test_two_devices.py` and `test_shared_pages.py`.
+
+Three tests that mocked the passing of pages became one in which six threads write and read one page. The tests of a repeated open now take the kernel's steps through `Opening`.
