@@ -14,6 +14,11 @@ move it on from there.
 **A guard:** FAT numbers its inodes anew at each mount, so two directories of one age can swap identities. If more of a directory's files are still under the old name, with new
 identities, than under the new one, it has not moved.
 
-**Not changed:** A directory that is deleted and made anew between two passes keeps its cap. `git checkout` does that, and on some disks any write changes a directory's identity.
+**The first fix was too narrow.** It covered only an old directory that was still in sight. An independent tester got the same leak by `rm -r accounts; mv private accounts`, by moving
+the old one to a left-out name, and by moving it out of the folder. Those now vacate too, to a name like `accounts (replaced 3f9a)`, from which the ordinary rules remove
+them, or keep a colleague's edit. Taking every new identity for a new directory would end the sharing at each `git checkout` or restore, so a newly made one that has
+one of the old names counts as the same. So does any newly made one on a disk whose identities do not last.
+
+**Cost:** A shared directory that is deleted, made anew and filled only seconds later is no longer shared. The folder warns of that.
 
 **Test:** `tests/sync/test_reused_names.py`, with 300 random series of renames and kills.

@@ -14,4 +14,4 @@ Undoing the save needs the overwritten content, and a second change in the new p
 
 The folder does check again afterwards, so the edit also stays in the directory.
 
-**Test:** `tests/sync/test_known_limits.py`, `test_a_move_out_after_the_last_check_stops_the_save`, expected to fail.
+**Test:** `tests/sync/test_limits.py`, `test_a_save_follows_a_file_that_is_moved_out_after_the_last_check`, asserts what is left, which the manual lists as a limit.

@@ -20,6 +20,10 @@ unrecorded on the colleague's folder, whose check of names fails, and so beats t
 The planner decides as before, and then puts one step in the place of all removals under a directory that is to go. If anything under it is changed, skipped or
 being moved, the rule applies to each subdirectory instead. 16,000 random histories of the planner's model, with kills, converge and lose no content.
 
+**A slow `rm -r`** is still followed in several steps. At first the restore grouped those by the trash's pause of 5 minutes, and an independent tester saw a draft
+come back that had been deleted earlier on purpose. The record now notes when the folder began to follow a deletion, and the tree's entry carries that time. A deletion ends when
+no name has left the *folder* for 30 s, so a sleep or an outage while it is being followed does not part it.
+
 **Cost.** Two reads of each file, as before, and one save in place of one or more for each name. A colleague who syncs the deleted directory by its own cap
 keeps it until the trash is emptied, as after `tenfold rm -r`. Before, their files vanished one by one.
 

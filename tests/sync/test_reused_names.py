@@ -1,10 +1,12 @@
 """A directory keeps its cap through a rename, also if another has taken its old name before the next pass."""
 
 import random
+from functools import partial
 
 import pytest
 
 from tenfold import Kind
+from tenfold.frontends.sync.planner import plan
 from tests.sync import model
 from tests.sync.test_planner import Pair
 
@@ -27,6 +29,44 @@ def test_a_new_directory_is_not_shared_with_those_who_had_the_old_one(a, b, root
     a.once(), b.once()
     assert (root / place).cap() == shared and (b / place).stat().st_ino == inode
     assert a.files() == b.files() == on_grid() == files and not root.trash()
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "rm -r accounts && mv private accounts",
+        "mv accounts/part t && rm -r accounts && mv t accounts",
+        "mv accounts old.tmp && mkdir accounts",
+        "mv accounts .. && mkdir accounts",
+        "rm -r accounts && mkdir accounts",
+    ],
+)
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_nor_if_the_old_one_has_left_the_folder(a, root, on_grid, command, is_edited):
+    a.write({"accounts/sums": b"sums", "accounts/part/x": b"x", "private/sums": b"private", "other": b""}), a.once()
+    shared = (root / "accounts").cap()
+    a.shell(command), a.write({"accounts/salaries": b"private"})
+    if is_edited:
+        (root / "accounts/sums").put(b"theirs")
+    mine = {path: content for path, content in a.files().items() if not path.startswith("old.tmp")}
+    a.once(code=int("old.tmp" in command))
+    assert (root / "accounts").cap() != shared and (b"theirs" in on_grid().values()) == is_edited
+    assert {path: content for path, content in on_grid().items() if "(replaced " not in path} == mine
+
+
+def test_one_that_is_made_anew_with_the_same_names_stays_shared(a, root):
+    a.write({"site/index": b"old", "other": b""}), a.once()
+    shared = (root / "site").cap()
+    a.shell("rm -r site && mkdir site && echo new > site/index"), a.once()
+    assert (root / "site").cap() == shared
+
+
+def test_so_does_one_whose_files_have_all_changed_on_a_disk_where_that_changes_its_identity():
+    pair = Pair("inbox/", "inbox/old", "other")
+    pair.world.plan, shared = partial(plan, identities_last=False), pair.world.grid.all()["inbox"]
+    pair.a.take("inbox/old"), pair.a.add("inbox/new", pair.a.new(Kind.FILE, b"new"))
+    pair.a.all()["inbox"].identity = "as on FAT after a write"
+    assert pair.settle().keys() == {"inbox/new", "other"} and pair.world.grid.all()["inbox"] is shared
 
 
 def test_any_renames_between_two_passes_keep_every_cap_although_the_device_dies():

@@ -1,10 +1,13 @@
 """A synced folder follows deletions into the trash, and out of it."""
 
 import shutil
+import time
 
 import pytest
 
+from tenfold.client.directory import restoring
 from tenfold.frontends.sync.planner import Do
+from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trashing import Trashing
 from tests.sync.test_planner import Pair
 from tests.sync.test_races import Killed, planned
@@ -48,10 +51,22 @@ def test_a_shared_directory_is_restored_whole_and_shared_as_before(a, b, root, o
     assert caps == {path: (root / path).cap() for path in caps}
 
 
-def test_so_is_one_whose_first_files_went_singly(a, root, on_grid):
-    a.write(FILES), a.once()
-    for command in "rm album/2026/two", "rm -r album/2027", "rm -r album":
-        a.shell(command), a.once()
+@pytest.mark.parametrize("has_slept", [False, True])
+async def test_so_is_one_whose_first_files_went_singly(a, root, on_grid, monkeypatch, has_slept):
+    """However long the device takes to follow that. What was deleted well before stays in the trash."""
+    a.write(FILES | {"album/draft": b"draft"}), a.once()
+    now_s = time.time()
+    for command, ago_s in {
+        "rm album/draft": 99,
+        "rm album/2026/two": 40,
+        "rm -r album/2027": 20,
+        "rm -r album": 0,
+    }.items():
+        monkeypatch.setattr(LocalTree, "gone_by_s", lambda *_, at=now_s - ago_s: at)
+        a.shell(command)
+        await a.once_in_process()
+    if has_slept:  # Each gap between the steps now counts as a long one.
+        monkeypatch.setattr(restoring, "PAUSE_US", 0)
     (root / "album").restore()
     assert on_grid() == FILES
 

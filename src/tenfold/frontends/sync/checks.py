@@ -122,13 +122,13 @@ class Checks:
         """No program on a mount depends on the name that it has there."""
         if entry.kind is Kind.FILE:
             await self.own_database(step, entry)
-        elif step.below:
+        elif step.do is Do.REMOVE_REMOTE:
             for path in step.below:
                 if (was := self._folder.record.synced.get(path)) and databases.has_whole_pages(was.local.size):
                     await self.own_database(
                         Step(step.do, path, None, was.remote, was), self._remote.entry(path, was.remote)
                     )
-        elif entry.kind is Kind.DIRECTORY and step.to and await databases.is_any_leased(self._grid, entry):
+        elif entry.kind is Kind.DIRECTORY and await databases.is_any_leased(self._grid, entry):
             raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
 
     async def no_log_to_meet(self, path: str) -> None:

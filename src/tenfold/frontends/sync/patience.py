@@ -77,7 +77,7 @@ class Patience:
         if step.path in self._older:
             return min(self._changed_at + QUIET_S, self._older[step.path] + BUSY_S)
         since = max((self._missing[at] for at in (step.path, *step.below) if at in self._missing), default=None)
-        if step.do is not Do.REMOVE_REMOTE or since is None:
+        if not (step.do is Do.REMOVE_REMOTE or step.below) or since is None:
             return -math.inf
         is_much = self._most - self._fewest >= max(MUCH_NAMES, MUCH_PART * self._most)
         shrinking = min(self._shrunk_at + (MUCH_S if is_much else DELETION_S), since + LONGEST_S)

@@ -16,8 +16,8 @@ A side has *changed* a path if its node differs from the one that it had when th
 The rules for removing and moving also hold with the sides swapped. A directory counts as changed if anything under it
 is. It leaves the grid whole if all that it holds is to go, and otherwise, as in the folder, only once it is empty.
 
-A file whose old name is in use again has been saved, as editors do it. A directory has been moved all the same, and
-*vacates* that name first. Otherwise the new directory would take over its cap, and be shown to all who hold that.
+A file whose old name is in use again has been saved, as editors do it. A directory has been moved or removed all the
+same, and *vacates* that name first. Otherwise the new one would take over its cap, and be shown to all who hold that.
 
 A change to the grid is noted as an *attempt* before it begins. If the grid shows an attempt's effect, the agreement
 that it would have recorded is recorded first. Otherwise it would pass for a colleague's change, and undo what the
@@ -53,10 +53,13 @@ from tenfold.frontends.sync.trees import (
     child_of,
     is_unknown,
     is_within,
+    name_of,
     parent_of,
 )
 
 Attempts = Mapping[str, Sequence[Attempt]]
+_SPARE_NAME_START = 50
+"""So many characters of any name leave room for an ending."""
 
 
 class Do(enum.Enum):
@@ -93,7 +96,7 @@ class Step(NamedTuple):
     to: str = ""
     """Where a move leads."""
     below: tuple[str, ...] = ()
-    """What goes with a directory that is removed whole."""
+    """What has left the folder with this directory."""
 
 
 def plan(
@@ -102,9 +105,14 @@ def plan(
     synced: Mapping[str, Synced],
     attempts: Attempts,
     arrivals: Container[str] = (),
+    *,
+    identities_last: bool = True,
 ) -> list[Step]:
-    """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied."""
-    planning = _Planning(local, remote, synced, attempts)
+    """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied.
+
+    Unless `identities_last`, as they do not on FAT, a local directory may get a new one and still be the same.
+    """
+    planning = _Planning(local, remote, synced, attempts, identities_last)
     if lost := planning.revived() + planning.unmounted():
         return [Step(Do.MERGE, path) for path in lost]
     if planning.is_emptied(arrivals):
@@ -226,21 +234,35 @@ class _Side:
             if new and (source := sources.pop((node.kind, node.identity), None)):
                 yield source, path
 
-    def vacated(self) -> dict[str, str]:
-        """Where the directories are whose old names something else has taken."""
+    @cached_property
+    def _reused(self) -> dict[str, str]:
+        """By the identities with which they were synced, the paths of directories that now show another."""
         changed = ((path, self.was.get(path)) for path in self.unlike)
-        sources = {
+        return {
             was.identity: path
             for path, was in changed
             if was and was.kind is Kind.DIRECTORY and self.tree[path].identity != was.identity != ""
         }
-        found = ((path, self.tree[path]) for path in self.unlike if sources)
-        moved = {
-            sources[node.identity]: path
-            for path, node in found
-            if node.identity in sources and node.kind is Kind.DIRECTORY and node.skip != LEFT_OUT
+
+    def vacated(self) -> dict[str, str]:
+        """Where the directories are whose old names something else has taken."""
+        found = ((path, self.tree[path]) for path in self.unlike if self._reused)
+        moved = {self._reused.get(node.identity, ""): path for path, node in found if node.kind is Kind.DIRECTORY}
+        return {source: to for source, to in moved.items() if source and not self._is_renumbered(source, to)}
+
+    def replaced(self, identities_last: bool) -> set[str]:
+        """The directories whose names others have taken: synced ones, or new ones that have none of their names.
+
+        One that is made anew with some of the same names, as by `git checkout` or a restore, counts as the same.
+        """
+        if not (paths := {path for path in self._reused.values() if self.is_directory(path)}):
+            return set()
+        places = {was.identity: path for path, was in self.was.items() if was.kind is Kind.DIRECTORY}
+        moved_onto = {
+            at for at in paths if (old := places.get(self.tree[at].identity)) and not self._is_renumbered(old, at)
         }
-        return {source: to for source, to in moved.items() if not self._is_renumbered(source, to)}
+        had, has = ({parent_of(at) for at in names} for names in (self.was, self.was.keys() - self.gone))
+        return moved_onto | (paths & had - has if identities_last else set())
 
     def _is_renumbered(self, source: str, to: str) -> bool:
         """Whether the files have stayed, with new identities. After a mount of FAT, two directories may swap theirs."""
@@ -255,8 +277,14 @@ class _Side:
 
 class _Planning:
     def __init__(
-        self, local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced], attempts: Attempts
+        self,
+        local: Mapping[str, Local],
+        remote: Mapping[str, Remote],
+        synced: Mapping[str, Synced],
+        attempts: Attempts,
+        identities_last: bool,
     ) -> None:
+        self._identities_last = identities_last
         self._local, self._remote, self._synced, self._attempts = local, remote, synced, attempts
         self._here, self._there = _Side(local, synced, is_local=True), _Side(remote, synced, is_local=False)
         self._sides = (self._here, self._there), (self._there, self._here)
@@ -407,19 +435,24 @@ class _Planning:
     def _vacating(self, moving: set[str]) -> list[Step]:
         """Adds to `moving` all that must wait for these steps.
 
-        A directory that cannot go straight to its new name, as in a swap, gets a spare one. From there it is moved by
-        the ordinary rules. If the other side has moved or removed it too, only the record needs that name.
+        A directory that is gone, or cannot go straight to its new name, as in a swap, gets a spare one. From there the
+        ordinary rules move or remove it. If the other side has moved or removed it too, only the record needs that.
         """
         steps, own = [], dict(self._own_moves())
         for side, other in self._sides:
-            vacated = side.vacated()
+            gone = side.replaced(self._identities_last) if side is self._here else ()
+            vacated = dict.fromkeys(gone, "") | side.vacated()
             for source, to in sorted(vacated.items()):
-                ends = {source, to}
+                is_gone = not to or to in self._left_out
+                ends = {source} if is_gone else {source, to}
                 if not any(is_within(at, self._skipped) or is_within(at, moving) for at in ends):
-                    spare = self._spare_name(source, moving)
+                    spare = self._spare_name(source, "replaced" if is_gone else "being renamed", moving)
                     is_free = to not in other.tree and to not in self._synced and not is_within(to, vacated)
                     if source in own or not other.still_has(source):
                         step = self._step(Do.MOVE_RECORD, source, own.get(source, spare))
+                    elif is_gone:
+                        below = tuple(at for at in sorted(side.gone) if source in above(at))
+                        step = self._step(side.move_there, source, spare)._replace(below=below)
                     else:
                         is_ready = is_free and other.is_directory(parent_of(to))
                         step = self._step(side.move_there, source, to if is_ready else spare)
@@ -429,9 +462,10 @@ class _Planning:
                 moving |= ends | {at for at in side.gone if side.was[at].identity in arrived}
         return steps
 
-    def _spare_name(self, beside: str, taken: Container[str]) -> str:
-        first = zlib.crc32(self._synced[beside].local.identity.encode())  # Another device picks another.
-        names = (child_of(parent_of(beside), f"being renamed {number:08x}") for number in itertools.count(first))
+    def _spare_name(self, path: str, why: str, taken: Container[str]) -> str:
+        first = zlib.crc32(self._synced[path].local.identity.encode()) >> 16  # Another device picks another.
+        start = child_of(parent_of(path), name_of(path)[:_SPARE_NAME_START])
+        names = (f"{start} ({why} {number:04x})" for number in itertools.count(first))
         return next(
             at for at in names if not any(at in used for used in (self._local, self._remote, self._synced, taken))
         )

@@ -300,8 +300,9 @@ class Steps:
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
                 raise ChangedError
             self._check.place(step)
+            self._trashing.note_removal(step.path, gone_s := self._local.gone_by_s(step.path))
             if not BY_RSYNC.fullmatch(entry.name):  # A restore's own scratch file is not to come back.
-                self._folder.origin.note_trashing(key_of(step.path, step.remote), self._local.gone_by_s(step.path))
+                self._folder.origin.note_trashing(key_of(step.path, step.remote), gone_s)
             with suppress(FileNotFoundError):  # Another device has removed it too.
                 if step.below:
                     self._record.begin(step.path, Attempt(trashed=True))
@@ -330,7 +331,10 @@ class Steps:
             await self._flush()
             if not (new and new.names_same(entry) and await legacy.resume_move(source, old, target, new)):
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
-        self._note_work(step)
+        if not step.below:
+            self._note_work(step)
+        elif entry.given:
+            log.warning("another directory has taken the name %r, and is not shared as the old one was", step.path)
         self._remote.note_move(step.path, step.to, step.remote.identity)
         self._record.move(step.path, step.to)
 

@@ -6,8 +6,11 @@ cut off before the second comparison makes it in its next pass. Either way the n
 only the rest.
 """
 
+import time
 from contextlib import suppress
 from functools import partial
+
+import msgspec
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
@@ -15,19 +18,39 @@ from tenfold.client.directory.names import fold
 from tenfold.client.directory.trash import put_back, remove_unless_changed
 from tenfold.client.directory.walking import Place, items_at
 from tenfold.errors import DeletedError
+from tenfold.frontends.sync.patience import MUCH_S
 from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.trees import child_of
+
+_NOTE = "deletion"
 
 
 class Trashing:
     def __init__(self, record: Record, remote: RemoteTree) -> None:
         self._record, self._remote, self._grid = record, remote, remote.grid
 
+    def note_removal(self, path: str, gone_s: float) -> None:
+        """Of anything, which had left the folder by `gone_s`. A slow `rm -r` is followed in several steps.
+
+        What counts is when the names left the folder, so it does not matter how long following them is held up.
+        """
+        began_us, last_gone_s = self._deletion()
+        if gone_s > last_gone_s:
+            began_us = began_us if gone_s <= last_gone_s + MUCH_S else self._grid.peers.host.wall_us()
+            self._record.note(_NOTE, msgspec.msgpack.encode((began_us, gone_s)))
+
+    def _deletion(self) -> tuple[int, float]:
+        """When this device began to follow the latest one, and when the last of its names left the folder."""
+        note = self._record.notes.get(_NOTE)
+        began_us, gone_s = msgspec.msgpack.decode(note) if note else (0, 0.0)
+        return (began_us, gone_s) if gone_s <= time.time() else (0, 0.0)  # The clock has been put back.
+
     async def remove(self, path: str, entry: Entry) -> None:
         """Raises `ConflictError` if the tree has changed, and so stays."""
-        await remove_unless_changed(self._remote.holder(path), entry, partial(self._has_changed, path, entry))
+        holder, has_changed = self._remote.holder(path), partial(self._has_changed, path, entry)
+        await remove_unless_changed(holder, entry, has_changed, began_us=self._deletion()[0])
 
     async def confirm(self, path: str) -> None:
         """Finishes a removal that was cut off."""
