@@ -79,7 +79,7 @@ In the simulator, from a warm device, with the paths' lookups. Saves are signed 
 | Move one with five levels | 26 | 21 | 7; 11 | 5; 5 |
 | Move a symlink | 9 | 13 | 3; 4 | 5; 5 |
 | First `ln` of a file | 16 | 21 | 6; 6 | 7; 7 |
-| `ln` of that directory | 29 | 5 | 6; 6 | 1; 1 |
+| `ln` of that directory | 29 | 7 | 6; 6 | 2; 2 |
 
 Symlinks and hard links pay for becoming atomic. The last two saves of a move could run side by side, or after it returns. They wait
 in turn so that those who watch versions see the new name before the old one goes. A link no longer keeps its directory alive.

@@ -47,7 +47,7 @@ class Tree:
         await grid.chores.close()
         return error, grid.steps >= 0
 
-    async def names(self):
+    async def names(self, *, through_links=True):
         """Every name, with the content of its file. One that leads nowhere raises an error."""
         grid, found = MemoryGrid(self.world), {}
 
@@ -55,7 +55,7 @@ class Tree:
             for entry in await grid.path(cap).entries():
                 is_file = entry.kind is Kind.FILE
                 found[prefix + entry.name] = await grid.file(entry.cap).read() if is_file else entry.kind
-                if entry.kind is Kind.DIRECTORY and entry.cap not in above:
+                if entry.kind is Kind.DIRECTORY and entry.cap not in above and (through_links or entry.counted):
                     await enter(entry.cap, f"{prefix}{entry.name}/", {*above, entry.cap})
 
         await enter(self.top, "", {self.top})
@@ -73,11 +73,13 @@ class Tree:
         keys = {cap.index for entry in entries for cap in (*entry.caps, entry.next_cap) if cap}
         counted += sum(bool(entry.register and entry.next_cap) for entry in entries)
         assert len(self.world.stored - keys) <= 1 + counted
+        before = await self.names(through_links=False)  # A link does not keep its directory alive.
         left = [name for name in before if "/" not in name]
         self.world.random.shuffle(left)
         while left:
             assert (await self.run(f"rm-r {left.pop()}"))[0] is None
-            assert await self.names() == {name: what for name, what in before.items() if name.split("/")[0] in left}
+            kept = {name: what for name, what in before.items() if name.split("/")[0] in left}
+            assert await self.names(through_links=False) == kept
         await grid.chores.close()
         assert self.world.stored == {self.top.index}
         assert self.world.versions[self.top.index][0] == EMPTY_ROOT

@@ -223,13 +223,14 @@ async def test_renaming_back_during_an_unfinished_move_takes_effect(name, by_way
 @pytest.mark.parametrize("final", [False, True])
 async def test_what_is_moved_out_of_a_tree_while_that_is_removed_is_whole_or_gone(move, kept, final):
     outcomes = set()
-    for seed in range(100):
+    for seed in range(200):
         forest = await Forest.make(seed)
 
         async def remove(grid, forest=forest):
             await (grid.path(forest.top) / "a").remove(recursive=True, final=final)
 
-        error, _ = await asyncio.gather(forest.run(move), forest.run(remove, forest.rng.randrange(100)))
+        delay = max(0, seed - 100)  # A remover waits for a move that has begun.
+        error, _ = await asyncio.gather(forest.run(move, delay), forest.run(remove, forest.rng.randrange(100)))
         left = bytes(sorted(b"".join((await forest.look()).values()))).translate(None, b"bce")
         assert left == kept if error is None or isinstance(error, OutcomeUnknownError) else not left
         outcomes.add(left)
