@@ -19,6 +19,7 @@ A lagging server still answers an old device, but `enable` leaves at most three 
 
 All that served only to run beside 0.4.0: the server's queue of unawaited notices and its twelve callers, the *told* packet, the store's lazy saves, and counting a bare `Done` as a stored notice.
 With the feature added, that was 187 lines removed and 51 added. The simulator's `lose_notices` had used `Done` to let a save return without its notices. It now forges `Noticed`, so the tests of twins face the same histories.
+Two more liars, in the audit and in `test_two_grids.py`, were missed at first. No test failed, since a liar that is no longer believed only makes a test easier. The audit's scripts of twins showed it.
 
 ## The trial
 

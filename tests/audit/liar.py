@@ -14,12 +14,12 @@ from msgspec.structs import replace
 from tenfold.config.running import lock_for_this_process
 from tenfold.config.server import load_server
 from tenfold.format.refusal import Reason
-from tenfold.format.statements import Claim, Header
+from tenfold.format.statements import Claim, Header, index_in
 from tenfold.net.host import Host
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import History, Past
-from tenfold.protocol.wire.messages import Done, Hashes, Pinned, Records, Refused, Report, Stored
+from tenfold.protocol.wire.messages import Hashes, Noticed, Pinned, Records, Refused, Report, Stored
 from tenfold.protocol.wire.sync_messages import Heads, States, pack_state
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.run import PROGRESS_FOLDER
@@ -60,7 +60,7 @@ class Liar:
             if isinstance(request, messages.Write | messages.Announce) and self.tells("miss"):
                 await asyncio.Future()
             if isinstance(request, messages.Announce) and self.tells("deaf", "pretend"):
-                return Done()
+                return Noticed(self.server.membership.standing(index_in(request.notice), request.stamp), True, True)
             return self.falsify(request, await handler(peer, request))
 
         return handle
