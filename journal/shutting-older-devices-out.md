@@ -14,6 +14,7 @@ The check is the one for revoked members, so it also ends sessions that are open
 A lagging server still answers an old device, but `enable` leaves at most three in any group, and a read needs four.
 
 **Cost.** Until the feature is on, a 0.4.0 device is let in, and is not supported. The old device's message, "the servers run a release of Tenfold that does not understand this one", cannot be improved: it ignores the servers' own words.
+A second trial, on twelve servers, showed that its `status` and `doctor` then take the upgraded servers for lost. The manual warns of that.
 
 ## What went
 
