@@ -12,7 +12,7 @@ was made in between. On a mount that gap is several round trips, and a lock wait
 | Call it DuckDB's bug, and advise a lock file | That kept 39 of 39, but nobody would know to do it |
 | Do not wait for the lease | Narrows the gap only |
 | Refuse any process that has read an older version | SQLite also reads before it locks, and reads again. Other programs would be refused for nothing |
-| Refuse only for a file that begins as DuckDB's do | Chosen. It gets the `EAGAIN` that it would have got a moment earlier |
+| Refuse only for a file that begins as DuckDB's do | Chosen. It gets the `EAGAIN` that it would have got a moment earlier. All 57 confirmed rows were kept |
 
 **Cost.** A rule for one program, in `early_reads.py`. Connecting again succeeds.
 

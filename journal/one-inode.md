@@ -39,6 +39,12 @@ sometimes read old bytes under a lock. The lock is refused.
 a lock's answer carries no size, and the kernel ignores a short read that a write has overtaken. Ordering reads and writes in the mount leaves a gap, because the kernel
 ends a write after the answer. The mount now runs `stat` on the locker's descriptor, in another process, and only when a lock has brought a smaller version.
 
+**The first version tore reads.** A tester copied a file that a daemon had open for appending. Another device replaced its content, a third program
+opened it, and the copy was half of each. Failing only that reader's reads is not possible, since the next program refills the cache that it shares.
+Opening readers past the cache helps only those who come after the writer. So an open now leaves such an inode behind, as it does one under a lock: its writers can
+still append, and a new inode becomes the common one. A file that programs here have locked still moves, as it always did at each lock. Otherwise one `cp` could
+cost an idle SQLite connection its locks.
+
 **Followers.** `tail -f` beside a local appender used to get the two devices' appends in an order of its own. Moving the inode under it would have repeated
 or skipped bytes. Now its read saves the local appends first, so there is one order, and `following.py` is gone. That read waits for a save, and fails in an outage.
 

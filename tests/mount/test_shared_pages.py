@@ -294,9 +294,28 @@ def test_a_writer_takes_over_from_a_holder_that_a_save_without_the_lock_has_over
     stored.replace(b"new")
     with open(here / "file", "r+b", buffering=0) as writer:
         writer.write(b"N")
+        assert content(holder) == b"old"
+        holder.write(b"O")
         with pytest.raises(OSError, match=STALE):
-            holder.write(b"O")
-    assert (content(holder), stored.read()) == (b"old", b"New")
+            holder.close()
+    assert stored.read() == b"New"
+
+
+@pytest.mark.parametrize("script", ["cat file", "flock file cat file", "cat <> file"])
+def test_a_reader_keeps_its_version_beside_an_idle_writer(here, root, opened, script):  # noqa: F811
+    stored = (root / "file").create(b"old")
+    appender, reader = opened(here / "file", "ab"), opened(here / "file", "rb")
+    stored.replace(b"new")
+    assert (sh(script, here.path), content(reader)) == ("new", b"old")
+    appender.write(b"er")
+    assert sh(script, here.path) == "newer"
+
+
+def test_a_reader_sees_what_is_written_under_another_name(here, root, opened):  # noqa: F811
+    sh("printf old > file; ln file other", here.path)
+    reader = opened(here / "file", "rb")
+    opened(here / "other").write(b"new")
+    assert content(reader) == b"new"
 
 
 @pytest.mark.parametrize("link", ["hard", "to a cap", "to the cap of a replaced file"])

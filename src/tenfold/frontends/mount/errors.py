@@ -4,6 +4,7 @@ import errno
 import logging
 import os
 
+from tenfold.client.directory.errors import HasCountsError
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.refusal import Reason
 
@@ -24,6 +25,8 @@ def errno_of(error: Exception) -> int:
         return errno.ESTALE
     if isinstance(error, OutcomeUnknownError) and isinstance(error.__cause__, RefusedError):
         return errno_of(error.__cause__)
+    if isinstance(error, HasCountsError):
+        return errno.EPERM
     if isinstance(error, RefusedError):
         return _REFUSALS.get(error.reason, errno.EACCES)
     return errno.EIO

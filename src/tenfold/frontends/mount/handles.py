@@ -4,11 +4,12 @@ An open file is one file of the grid for as long as it is open. If a name leads 
 it is opened, and never afterwards.
 
 The kernel keeps a page cache for each node, and two copies of a page cannot be merged. So all who write to a file or
-lock it use one node, its *common node*, whichever name and version they opened. Other nodes have only readers, who keep
-an older version, and may not lock.
+lock it use one node, its *common node*, whichever name and version they opened. Other nodes keep an older version. No
+lock is granted through them, and no change but an append can be saved.
 
 The common node moves to the newest version when a program opens or locks the file. The descriptors that were on it are
 then *outdated*: what their programs would write may rest on the older version. They can only append until they lock.
+If a program relies on its version, an open leaves that node behind instead.
 """
 
 import asyncio
@@ -60,8 +61,8 @@ class OpenFile:
 
     def common_node(self, *, writable: bool = True) -> Node | None:
         """Those who came by a read cap have one of their own. A node whose save has failed can only be read."""
-        sharing = (one.node for one in self.handles if (one.writes or one.locks) and not one.view.failure)
-        return next((node for node in sharing if node.writable == writable), None)
+        sharing = (one for one in self.handles if (one.writes or one.locks) and one.node.writable == writable)
+        return next((one.node for one in sharing if not (one.view.failure or one.view.is_left_behind)), None)
 
     def handles_on(self, view: View) -> list["Handle"]:
         return [handle for handle in self.handles if handle.view is view]
@@ -75,12 +76,17 @@ class OpenFile:
     def is_locked(self, view: View) -> bool:
         return any(handle.view is view for handle in self.holders)
 
+    def keeps_version(self, view: View) -> bool:
+        """For a lock's holder, or for a reader. One who reads a file that others lock must lock too, as on a disk."""
+        handles = self.handles_on(view)
+        return self.is_locked(view) if any(one.locks for one in handles) else not all(one.writes for one in handles)
+
     def may_lock(self, handle: "Handle") -> bool:
         """Not if its node could miss what is written through another."""
         return not handle.is_changeable or self.common_node() in (None, handle.node)
 
     def is_locked_apart_from(self, handle: "Handle") -> bool:
-        """Whether a lock is still held through a node that was the common one until it failed."""
+        """Whether a lock is still held through a node that used to be the common one."""
         return handle.is_changeable and any(one.is_changeable and one.node is not handle.node for one in self.holders)
 
     def grant(self, handle: "Handle", lock: Lock) -> None:
