@@ -22,6 +22,9 @@ restores would each count one. Without the last rule, a restore that woke late w
 **The limit.** Whoever has the other name can still end the file: by `rm --final`, by emptying their trash, by `unshare`, or by renaming another file over it. They could as well overwrite it.
 The restore then fails and names the link. The old expected failure also wanted the file to outlive a colleague's `rm --final`. That is the counted name again, so the test now asserts the refusal there.
 
+A tester showed that plain use reaches this: `cp -al live snap; rm -r snap; sed -i … live/doc`, and `snap/doc` cannot be restored. It has an expected failure. The replaced file must become a pointer for its caps
+to follow the save, so keeping its content takes a copy. An editor's save would then upload the whole old file, or be refused for quota, on account of a name that may lie in a colleague's trash. That was not built.
+
 ## Spent logs
 
 The mount's test for a spent log stays, but only labels the entry. So a wrong answer costs a line of output, and the test no longer has to exclude a database with unsaved changes,
@@ -44,6 +47,7 @@ The first and third were not built. What the tests found in the chosen one:
   and found the tree unchanged. Expiry now checks that no directory or trash under an entry has changed since the walk, and trusts only other names that are known to be in use.
 - **Restoring one file changed the fingerprint of the rest.** The restore renews it, but only from what was there before, so a save in between still counts.
 - **A snapshot made with `cp -al` would come back whenever a live file was edited.** The contents of hard links have their own half of the fingerprint. At first their names were in that half too, and an `ln` into a removed tree went unnoticed.
+- **A tester's random histories, 4 of 2,400, lost work in a file that could not be read at its removal.** It had fallen back on dates. It now gets a fingerprint that nothing matches, and comes back.
 
 A save that lands between the last check and the deletion, 30 days after the removal, is deleted with its file, as one is that races `rm --final`.
 

@@ -51,6 +51,11 @@ class TestHardLinks:
         assert {name for name in await home.files() if "/" in name} == {"d/sub/g"}
         assert "hard link" in str(await home.run("restore d/f"))
 
+    @pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the file becomes a pointer, for its caps' sake")
+    async def test_it_outlasts_a_save_by_renaming_over_its_other_name(self):
+        home = await Household.make("put f old", "ln f snapshot", "rm snapshot", "save f new", "restore snapshot")
+        assert await home.files() == {"f": "new", "snapshot": "old"}
+
     async def test_it_follows_its_file_to_a_fresh_key(self):
         home = await Household.make(*TREE, "ln d/f d/twin", "rm d/twin", "unshare d", "restore d/twin", "final d/f")
         assert (await home.files())["d/twin"] == "one"
@@ -242,6 +247,15 @@ class TestLaterWork:
             assert await home.shown(cap) == "work"
             if not listing.slept:
                 break
+
+    @pytest.mark.parametrize("command", ["rm d/f", "rm-r d"])
+    async def test_nor_by_an_outage_during_the_removal(self, command):
+        async for home in cut_off([*TREE, "alias f d/f"], command, outage=1):
+            await home.do("put f: later")
+            for _ in range(2):
+                await a_month_later(home)
+                await home.trash()
+            assert await home.files() == FILES | {"d/f": "later"}
 
     async def test_a_spent_log_never_gets_its_own_name_back_unasked(self):
         home = await Household.make("put db-wal old", "alias log db-wal")

@@ -28,6 +28,9 @@ from tenfold.errors import NotFoundError, TenfoldError, UnvouchedError
 from tenfold.format.caps import Cap
 from tenfold.format.crypto import tagged_hash
 
+UNKNOWN = 1
+"""For what was out of reach at its removal. Nothing matches it, so the entry comes back rather than lose any work."""
+
 _HALF_BITS = 31
 _AT_ONCE = 64
 
@@ -60,7 +63,7 @@ async def stamps_under(session: Session, top: Entry) -> dict[Stamp, Entry]:
 
 
 def fingerprint_of(stamps: Iterable[Stamp]) -> int:
-    """It is never 0."""
+    """It is never 0 or `UNKNOWN`."""
     value, in_order = 1, sorted(stamps)
     linked = [stamp for stamp in in_order if stamp.is_linked]
     for half in ([stamp.names if stamp.is_linked else stamp for stamp in in_order], linked):
@@ -69,11 +72,10 @@ def fingerprint_of(stamps: Iterable[Stamp]) -> int:
 
 
 async def take_fingerprint(session: Session, entry: Entry) -> int:
-    """It is 0 if something is out of reach, which must not keep the entry from being removed."""
+    """What is out of reach must not keep the entry from being removed."""
     with suppress(TenfoldError):
-        if entry.counted:
-            return fingerprint_of(await stamps_under(session, entry))
-    return 0
+        return fingerprint_of(await stamps_under(session, entry)) if entry.counted else 0
+    return UNKNOWN
 
 
 async def has_new_work(session: Session, entry: Entry, since_us: int) -> bool:

@@ -12,7 +12,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import doubt_names_under
-from tenfold.client.directory.fingerprints import fingerprint_of, stamps_under, take_fingerprint
+from tenfold.client.directory.fingerprints import UNKNOWN, fingerprint_of, stamps_under, take_fingerprint
 from tenfold.client.directory.pointers import InUse, unused
 from tenfold.client.directory.register import doubt_name
 from tenfold.client.directory.rows import Rows, removal_time_us
@@ -107,7 +107,7 @@ async def _read_tree(session: Session, top: Entry, *, final: bool) -> int:
             await each([entry for entry in stamps.values() if entry.register], partial(doubt_name, session))
             return fingerprint_of(stamps)
     await doubt_names_under(session, top)
-    return 0
+    return UNKNOWN
 
 
 async def _version_not_worth_keeping(holder: Upkeep, entry: Entry) -> int | None:
