@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tenfold.cli import space
 from tenfold.client.api.servers_clock import ServersClock
 from tenfold.client.directory.trashed import KEPT_S
 from tenfold.errors import OutcomeUnknownError, UnavailableError
@@ -133,6 +134,14 @@ async def test_a_slow_clock_that_cannot_be_put_right_costs_no_days():
 async def test_nor_does_one_whose_device_dies_before_filing():
     async for home in cut_off(["put f text"], "rm f", ahead_s=-2 * KEPT_S):
         assert [*await home.files(), *await home.trash()] == ["f"]
+
+
+async def test_tidying_after_lost_disks_misses_no_trash_that_was_never_made(capsys):
+    home = await Household.make(*TREE, "rm d/f", "alias d d")
+    home.world.era = 1
+    await space._tidy(grid := home.session(), SimpleNamespace(paths=[]))
+    await grid.chores.close()
+    assert (capsys.readouterr().out, await home.trash()) == ("", ["d/f"])
 
 
 async def test_the_servers_are_asked_the_time_again_after_an_outage_and_after_a_sleep():
