@@ -166,8 +166,9 @@ async def test_after_lost_disks_an_open_verdict_does_not_pass_for_a_lost_one():
         assert await text_by_cap(home) is None
 
 
-async def test_a_link_does_not_keep_its_directory_alive_or_empty_it():
+async def test_a_link_does_not_keep_its_directory_alive_or_empty_it(caplog):
     home = await Household.make(*TREE, "ln a/x b/x", "ln a/x b/y", "final b/y")
+    assert "'x' is only a link" in caplog.text
     assert await text_by_cap(home) == "text"
     await home.do("final a/x")
     assert await text_by_cap(home) is None
@@ -213,3 +214,9 @@ async def test_a_name_that_others_keep_changing_does_not_starve_a_move_onto_it()
         moving = asyncio.ensure_future(home.run("mv-f a/x b/x"))
         await asyncio.gather(*(keep_changing(home.session()) for _ in range(3)))
         assert (await moving, await home.files()) == (None, {"b/x": "text"})
+
+
+async def test_of_two_equal_moves_onto_a_file_only_one_succeeds():
+    command = "mv-f a/x b/y"
+    async for home, *errors in at_each_step([*FILE, "put b/y old"], command, lambda home: home.run(command)):
+        assert errors.count(None) == 1 and await home.files() == {"b/y": "text"}

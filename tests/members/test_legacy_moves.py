@@ -3,6 +3,7 @@
 import pytest
 
 from tenfold.client.directory.legacy.moves import lives_elsewhere
+from tenfold.errors import UnavailableError
 from tests.members.old_moves import left_by
 
 
@@ -70,7 +71,7 @@ async def test_it_keeps_programs_out_of_one_whose_other_name_is_out_of_reach(nam
 
 async def test_a_second_name_keeps_its_directory_alive():
     home = left_by("second name")[-1]
-    assert [await shown_as_directory(home, home.session(), name) for name in ("a/d", "b/d")] == [True, False]
+    assert [await shown_as_directory(home, home.session(), name) for name in ("a/d", "b/d")] == [False, False]
     await home.do("final a/d", "mv b/d d")
     assert await home.files() == {"d/f": "text"} and await shown_as_directory(home, home.session(), "d")
     cap = await home.cap("d/f")
@@ -82,6 +83,19 @@ async def test_until_it_is_converted_to_a_link():
     home = left_by("second name")[-1]
     cap = await home.cap("a/d/f")
     await home.do("rm-r b/d", "ln a/d b/d")
-    assert await home.cap("b/d/f") == cap
+    assert await home.cap("b/d/f") == cap and await shown_as_directory(home, home.session(), "a/d")
     await home.do("final a/d")
     assert await home.shown(cap) is None
+
+
+async def test_a_search_that_too_few_servers_answer_does_not_pass_for_one_that_found_no_name(monkeypatch):
+    async def fail(_):
+        raise UnavailableError
+
+    *_, home = [home for home in left_by("directory") if {"a/d", "b/d"} <= {*await home.entries()}]
+    await home.do("alias top .")
+    grid, entry = home.session(), (await home.entries())["b/d"]
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(grid.file(await home.cap("a")), "look", fail)
+        await lives_elsewhere(grid, entry)
+    assert await shown_as_directory(home, grid, "b/d")

@@ -120,8 +120,9 @@ def test_removing_the_old_name_spares_the_files_if_the_new_one_is_out_of_reach(h
 
 
 @needs_fuse
-def test_a_second_name_from_an_older_release_is_a_symlink_and_the_first_is_not(here, grid, root, photos):
+@pytest.mark.parametrize(("removed", "kept"), [("live", "archive"), ("archive", "live")])
+def test_removing_either_of_two_names_from_an_older_release_spares_the_files(here, grid, root, photos, removed, kept):
     live, archive = ((root / name).cap() for name in ("live", "archive"))
     grid.thread.run(lambda: add_second_name(grid.twin, live, "photos", archive, "photos"))
-    assert sh("find * -type f", here.path) == "live/photos/picture"
-    assert sh("cat archive/photos/picture; rm -r archive; cat live/photos/picture", here.path) == "xx"
+    sh(f"rm -r {removed}", here.path)
+    assert (root / kept / "photos/picture").open().read() == b"x"

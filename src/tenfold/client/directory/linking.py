@@ -10,6 +10,7 @@ A hard link is made as a move is (`moving.py`), with the file's register in the 
 4. The verdict is saved, which makes the name and counts it at one moment.
 """
 
+import logging
 from contextlib import suppress
 from functools import partial
 
@@ -28,6 +29,8 @@ from tenfold.client.directory.upkeep import Upkeep
 from tenfold.errors import ConflictError, TenfoldError
 from tenfold.format.caps import WriteCap
 
+log = logging.getLogger(__name__)
+
 
 async def further_name(destination: Upkeep, name: str, source: Upkeep, source_name: str) -> Entry:
     """See `Directory.link`. An entry that is not counted is only returned, for the caller to add."""
@@ -42,7 +45,8 @@ async def further_name(destination: Upkeep, name: str, source: Upkeep, source_na
         with preparing():
             await source.mend(entry)
         return await _hard_link(source, source_name, destination, name)
-    if entry.kind is Kind.DIRECTORY:
+    if entry.kind is Kind.DIRECTORY and entry.counted and isinstance(entry.cap, WriteCap):
+        log.warning("%r is only a link: it will not keep the directory if %r is removed", name, source_name)
         await give_cap(source, entry)  # Whoever can read the link has its cap.
     cap = await lasting_cap(session, entry) or entry.cap
     entry = (

@@ -249,7 +249,7 @@ class MemberTrash:
         aliases: list[Entry] = []
         listed: list[Entry] = []
         reach = _Reach(session, links=True, skipping=TenfoldError)
-        with suppress(TenfoldError):
+        with suppress(TenfoldError), reach.noting_outage():
             if self._list:
                 aliases = (await listing(session, self._aliases_cap)).entries
             reach.aliases = {entry.cap.index for entry in aliases if entry.cap}

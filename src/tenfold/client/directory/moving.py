@@ -136,7 +136,12 @@ class Change:
             if not await self._commit():
                 raise CalledOffError(name)
         except BaseException as error:
-            await self._clear_up(wait=isinstance(error, RefusedError | BadInputError | SameFile))
+            is_refused = isinstance(error, RefusedError | BadInputError | SameFile)
+            # Once a rival has called it off, a refusal may be about an entry that has left the source.
+            is_stale = is_refused and self._ticket and await verdict_on(self._session, self._ticket) is Verdict.OFF
+            await self._clear_up(wait=is_refused)
+            if is_stale:
+                raise CalledOffError(name) from error
             raise
         await self._rewrite()
 

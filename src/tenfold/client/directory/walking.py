@@ -5,8 +5,8 @@ from it. A tree that was removed whole is one entry there. One that was removed 
 name, in the trashes of directories that are now empty, and each of those is an entry in the trash above it.
 """
 
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NamedTuple
 
@@ -21,7 +21,7 @@ from tenfold.client.directory.removing import settle
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Listing, Table
 from tenfold.client.directory.trashed import EARLIER, How, Label, entry_for, is_bound_for_trash, trash_cap
-from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError, UnvouchedError
+from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 
 
@@ -116,6 +116,8 @@ class Walk:
         """The hidden rows that are no items."""
         self.versions: dict[Cap, str] = {}
         """Of each directory and trash, as it was read."""
+        self.outage: UnavailableError | None = None
+        """Why something was skipped that a later walk may be able to read."""
         self._session, self._links, self._skipping = session, links, skipping
         self._seen: set[WriteCap] = set()
         self._with_other_names: set[WriteCap] = set()
@@ -145,11 +147,20 @@ class Walk:
                 items += self.places.get(inside.trash, ())
         return items
 
+    @contextmanager
+    def noting_outage(self) -> Iterator[None]:
+        try:
+            yield
+        except UnavailableError as error:
+            if not isinstance(error, NotFoundError | BygoneError):
+                self.outage = error
+            raise
+
     async def through(self, places: Iterable[Place]) -> "Walk":
         """Adds all that is in these places and under them, removed or not."""
 
         async def visit(place: Place) -> list[Item]:
-            with suppress(self._skipping):
+            with suppress(self._skipping), self.noting_outage():
                 self.places[place.trash] = items = await self.items_at(place)
                 return [item for item in items if item.inside and await self._enters(item)]
             return []

@@ -46,13 +46,16 @@ async def finish(session: Session, entries: Iterable[Entry], search: Callable[[]
     if not doubtful:
         return True
     reach = await search()
-    return all([await _finish(session, entry, tokens, reach) for entry, tokens in doubtful])
+    are_found = all([await _finish(session, entry, tokens, reach) for entry, tokens in doubtful])
+    if reach.outage and not are_found:
+        raise reach.outage
+    return are_found
 
 
 async def lives_elsewhere(session: Session, directory: Entry) -> bool:
     """Whether a mount must keep programs from emptying a directory through this name, which has a register.
 
-    That holds for a second name that `ln` gave it, and for one end of a move whose other end is out of reach.
+    That holds for both names if `ln` gave it a second, and for one end of a move whose other end is out of reach.
     """
     register = Register(session, directory)
     if not directory.owned:
@@ -63,7 +66,7 @@ async def lives_elsewhere(session: Session, directory: Entry) -> bool:
             searches[key] = await session.trash.settle_names(directory)
         if not searches[key]:
             return True
-    return directory.token not in (await register.tokens() or [directory.token])
+    return bool(await register.confirmed() - {directory.token})
 
 
 async def _finish(session: Session, entry: Entry, tokens: set[int], reach: Walk) -> bool:
