@@ -19,6 +19,9 @@ The entry is stored as a link that remembers its register, so no other code need
 The token for the restore follows from the entry's label, is written into the entry before it is counted, and can be counted only once. With a random token, two racing
 restores would each count one. Without the last rule, a restore that woke late would count a name that had since gone. Either keeps a file's caps alive for ever.
 
+A tester found that a restore and a rename over the other name could both succeed, which left a name of a pointer. The restore had only read the file. It now saves it after counting the name, and the
+rename's deciding save reads the register again.
+
 **The limit.** Whoever has the other name can still end the file: by `rm --final`, by emptying their trash, by `unshare`, or by renaming another file over it. They could as well overwrite it.
 The restore then fails and names the link. The old expected failure also wanted the file to outlive a colleague's `rm --final`. That is the counted name again, so the test now asserts the refusal there.
 

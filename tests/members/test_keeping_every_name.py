@@ -103,6 +103,21 @@ class TestHardLinks:
         async for home, *errors in racing:
             assert await home.files() == ({} if errors[commands.index("restore g")] else {"g": "text"})
 
+    @pytest.mark.parametrize("source", ["new", "d/new"])
+    @pytest.mark.parametrize("order", [1, -1])
+    async def test_nor_does_one_that_races_a_rename_over_the_other_name(self, source, order):
+        first = ["mkdir d", "mkdir e", "put f old", "ln f e/g", "rm e/g", f"put {source} new"]
+        one, other = [f"mv-f {source} f", "restore e/g"][::order]
+        async for home, *errors in at_each_step(first, one, lambda it: it.run(other)):
+            await home.run("restore e/g")
+            assert await home.files() == {"f": "new"} | ({} if errors[::order][1] else {"e/g": "old"})
+
+    async def test_one_that_has_followed_a_pointer_does_not_become_a_name_of_the_heir(self):
+        home = await Household.make("mkdir d", "put d/f old", "ln d/f d/g", "rm d/g", "save d/f new", "unshare d")
+        assert "hard link" in str(await home.run("restore d/g"))
+        await home.do("unshare d", "empty d")
+        assert await home.files() == {"d/f": "new"}
+
 
 class TestEmptiedDirectories:
     async def test_their_caps_work_again_once_they_are_restored(self):

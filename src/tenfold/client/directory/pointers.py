@@ -195,7 +195,7 @@ async def decide(session: Session, plan: Plan) -> None:
     """Step 2. The rename has happened unless this raises, and has not unless that is `OutcomeUnknownError`."""
 
     async def section(draft: Draft) -> bytes:
-        _check_open(plan, draft)
+        await _check_open(session, plan, draft)
         return plan.section
 
     if plan.decider:  # The file lives on, and this name must not make its other one spare.
@@ -211,7 +211,7 @@ async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
     """Has the caps follow the verdict of a move. If the mover dies, whoever next edits the file calls it off."""
 
     async def add(draft: Draft) -> None:
-        _check_open(plan, draft)
+        await _check_open(session, plan, draft)
         assert draft.snapshot
         other = pointer.ticket_of(draft.snapshot.header, plan.cap)
         if other and other != ticket and await session.file(other.cap).verdict(other.number) is not Verdict.OFF:
@@ -227,9 +227,11 @@ async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
         raise CalledOffError(plan.old.name) from None
 
 
-def _check_open(plan: Plan, draft: Draft) -> None:
+async def _check_open(session: Session, plan: Plan, draft: Draft) -> None:
     assert draft.snapshot
     if not renaming.is_open(draft.snapshot.header, plan.turn):
+        raise CalledOffError(plan.old.name)
+    if not plan.decider and await has_other_names(session, plan.old):  # See `Register.count_again`.
         raise CalledOffError(plan.old.name)
     plan.check(draft.snapshot.header, draft.base)
 

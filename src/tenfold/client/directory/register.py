@@ -143,7 +143,11 @@ class Register:
         await self._edit(lambda _: None, only_own=True)
 
     async def count_again(self) -> bool:
-        """Counts the name of an entry that is to leave the trash. Returns False if its file has ended."""
+        """Counts the name of an entry that is to leave the trash. Returns False if its file has ended.
+
+        A rename over the file's other name reads the register in the save that ends the file. This saves the file after
+        changing the register, so one of the two sees the other.
+        """
 
         def add(names: _Names) -> None:
             if self._token not in names.counted and (self._token in names.barred or not names.counted):
@@ -151,9 +155,15 @@ class Register:
             names.counted.add(self._token)
             names.barred.add(self._token)
 
+        async def touch(draft: Draft) -> None:
+            if not (draft.snapshot and draft.snapshot.header.index == self._entry.write_cap.index):
+                raise _Unchanged
+            draft.stand_for_base()
+
         try:
             await self._edit(add)
-            return not (await self._session.file(self._entry.write_cap).own_header()).section(Tag.SUCCESSOR)
+            await self._session.file(self._entry.write_cap).edit(touch)
+            return True
         except UnvouchedError:
             raise
         except (_Unchanged, NotFoundError):

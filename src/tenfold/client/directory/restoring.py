@@ -311,12 +311,13 @@ class Restoring:
 
         session, entry = self._session, item.entry
         number = entry.register or entry.former_register
-        if not number or (entry.register and entry.token in await Register(session, entry).tokens()):
-            return True
         token = int.from_bytes(tagged_hash("restored", entry.name.encode())[:8]) >> 1 or 1
+        is_as_removed = entry.register and entry.token != token
+        if not number or (is_as_removed and entry.token in await Register(session, entry).tokens()):
+            return True
         register = Register(session, entry.but(register=number, token=token))
         with preparing():
-            if await register.tokens():
+            if await presence(register.file) is Presence.EXISTS and await register.tokens():
                 now, _, _ = await Table(session, item.holder).edit(lambda rows: rows.swap(entry.name, counted))
                 if now and await register.count_again():
                     return True
