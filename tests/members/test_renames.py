@@ -186,3 +186,9 @@ async def test_a_programs_own_edit_of_what_it_has_set_aside_is_no_conflict_howev
         gc.collect()
         await (root / "note~").remove()
         assert [entry.name for entry in await root.entries()] == ["note"]
+
+
+@pytest.mark.parametrize("source", SOURCES)
+async def test_the_same_cap_is_given_out_wherever_the_rename_died(source):
+    async for home in cut_off([*GIVEN, f"put {source} new"], f"mv-f {source} note"):
+        assert await home.cap("note") == await home.session().aliases.get("one")

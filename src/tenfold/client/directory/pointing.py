@@ -251,14 +251,18 @@ async def give_cap(holder: Holder, entry: Entry) -> Cap:
     if cap := await lasting_cap(holder.session, entry):
         return cap
 
-    async def mark_given(rows: Rows) -> None:
+    async def mark_given(rows: Rows) -> Cap | None:
+        """A file that a move has brought gets the name's pointers only as its row is rewritten."""
         if (now := await rows.get(entry.name)) and now.cap == entry.cap:
+            if cap := await lasting_cap(holder.session, now):
+                return cap
             await rows.set(now.name, now.but(given=True))
+        return None
 
     if entry.counted and isinstance(holder.cap, WriteCap):
         await holder.mend(entry)
         if not entry.given:
             with suppress(TenfoldError):  # The mark matters only to later moves.
-                await holder.edit(mark_given)
+                cap = await holder.edit(mark_given)
     assert entry.cap
-    return entry.cap
+    return cap or entry.cap
