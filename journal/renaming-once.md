@@ -42,8 +42,8 @@ off, and would need the write cap of the file that was to be replaced: a move ou
 writers a private file. The replaced file is also deleted afterwards, and the source's row would lose its answer.
 
 So the move's own verdict decides. The replaced file first announces its heir and the verdict's key. Readers ask the verdict, and
-a writer calls the move off after 3 s, so a dead mover blocks nobody. The price: if the move is called off after that, the holders of the
-target's caps have been able to learn the moved file's, which they were about to be given.
+a writer calls the move off after 3 s, so a dead mover blocks nobody. The announcement is masked with the ticket's number, which only a verdict of done
+publishes. It was first left open, as a small price. A test then killed a move out of a private directory, and read that file's later contents with the target's cap.
 
 At first a writer finished the move instead, which needs no wait and starves nobody. The model found nothing wrong, since name and caps
 still agreed. The test that cuts the real code off did: after a killed `mv` both files looked intact, and a later `put` to the target would finish the move and
@@ -55,6 +55,11 @@ No order of two saves passes counts on correctly ([bug-failed-rename-leaves-coun
 in the pointer would make every numbered edit a change to two files. So the deciding save refuses a file that has counts.
 `sed -i` on a ledger now fails; editing in place, `put` and synced folders work. A hard link with counts is refused too, though
 no save of it is made. If its very first count races with the rename, that edit stays in the old file, under its other name.
+
+vim's save cannot be refused, since the new file has the name before anything says that it is a save. The counted file was first left under a conflict's name.
+A test with the real vim showed that a repeat by name was then applied twice, where 0.5.0 had been right. So the counted file now gets the new content, and its name back.
+
+The case `once_count_lost_in_rename` rotates a counted log by renaming, which is now refused. `test_a_first_numbered_append_that_meets_a_rotation_is_applied_once` takes its place.
 
 ## What the plan had missed
 

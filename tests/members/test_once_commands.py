@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 import tenfold
+from tenfold.client.directory.asides import Aside
 from tenfold.client.directory.entry import Kind
 from tenfold.client.write import once, placing
 from tenfold.format import conflicts
@@ -51,6 +52,7 @@ def test_the_counts_outlast_unsharing_and_put_and_forbid_a_save_by_renaming(cli,
     def save_by_renaming():
         cli("put", "-", f"{place}.new", stdin=b"other")
         assert "in place" in fails(4, "mv", "-f", f"{place}.new", place)
+        assert not root.trash()
 
     def put():
         cli("put", "-", place, stdin=cli("get", place).stdout + b"-")
@@ -91,6 +93,20 @@ async def test_a_rename_over_a_file_with_counts_is_refused_and_changes_neither(s
         assert [(await named.append(b"b", once=f"till:{number}")).repeated for number in (1, 2)] == [True, False]
         assert not (await new.append(b"c", once="till:1")).repeated
         assert (await named.read(), await (await (root / source).open()).read()) == (b"-ab", b"-c")
+
+
+@pytest.mark.parametrize("meanwhile", [[], [b"a+"]], ids=["alone", "beside an appender"])
+def test_a_save_by_setting_aside_keeps_the_counts_and_the_caps_with_the_name(root, cli, monkeypatch, meanwhile):
+    monkeypatch.setattr(Aside, "is_within_a_save", lambda *_: True)
+    (ledger := (root / "ledger").create(b"")).append(b"a", once="till:1")
+    (root / "ledger").rename(root / "ledger~")
+    (root / "ledger").create(b"A")
+    if meanwhile:
+        cli("append", ledger.cap, "-", stdin=b"+")
+    (root / "ledger~").remove()
+    assert (root / "ledger").open().append(b"a", once="till:1").repeated
+    ledger.append(b"b", once="till:2")
+    assert [(root / entry.name).open().read() for entry in root.entries()] == [b"Ab", *meanwhile]
 
 
 def test_a_rename_that_ends_the_caps_may_replace_it(root):

@@ -10,6 +10,7 @@ from tenfold.client.directory import pointers
 from tenfold.client.directory.errors import HasCountsError
 from tenfold.client.read.following import FileReplacedError
 from tenfold.errors import UnavailableError, UnvouchedError
+from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
@@ -152,7 +153,7 @@ async def announced(world, *, is_linked=False):
         )
         await pointers.announce(grid, plan, ticket)
 
-    log, ticket = await Log().make(world), Ticket(WriteCap(bytes(range(32))), b"a number")
+    log, ticket = await Log().make(world), Ticket(WriteCap(bytes(range(32))), b"a secret number.")
     await log.rotate()
     await log.device.run(announce(log.device.grid))
     return log, lambda done: log.device.run(log.device.grid.file(ticket.cap).decide(ticket.number, done=done))
@@ -182,6 +183,15 @@ async def test_an_edit_calls_an_announced_move_off_unless_that_is_done(world, do
     stat = await file.append(b"+")
     assert (await file.read(), Header.parse(stat.header).section(Tag.HEIR)) == (text, b"")
     assert await decide(True) is (Verdict.DONE if done else Verdict.OFF)
+
+
+@simulated(converges=False)
+async def test_until_the_move_is_done_the_announcement_shows_nothing_of_the_moved_file(world):
+    log, _ = await announced(world)
+    old, heir = [(await log.device.run((log.folder / name).entry())).cap for name in ("log", "new")]
+    header, section = await log.device.run(log.device.grid.file(old).own_header()), pointer.leading(old, heir, 0)
+    assert header.section(Tag.HEIR)
+    assert not [part for part in (section[:32], section[-64:-32], section[-32:], b"a secret") if part in header.raw]
 
 
 @simulated(converges=False)

@@ -10,11 +10,11 @@ from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash, xor
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.format.verdict import NUMBER_BYTES, Ticket
+from tenfold.format.verdict import Ticket
 
 _CHECK_BYTES = 8
 _OPEN = struct.Struct(f">{KEY_BYTES}sQ{_CHECK_BYTES}s{KEY_BYTES}s{KEY_BYTES}s")
-_TICKET = struct.Struct(f">{KEY_BYTES}s{KEY_BYTES}s{NUMBER_BYTES}s")
+_TICKET = struct.Struct(f">{KEY_BYTES}s{KEY_BYTES}s{_CHECK_BYTES}s")
 
 ENDED = bytes(KEY_BYTES)
 """A closed pointer that names no successor: the file was replaced by something to which its caps do not pass."""
@@ -38,24 +38,29 @@ def closed(new: Cap) -> bytes:
 
 
 def announcing(old: WriteCap, section: bytes, ticket: Ticket) -> bytes:
-    """The section `HEIR`: the file keeps its content, but counts as this pointer once the ticket's change is done."""
-    return (
-        _TICKET.pack(ticket.cap.index, _mask(old, ticket.cap.index, ticket.cap.write_cap().body), ticket.number)
-        + section
-    )
+    """The section `HEIR`: the file keeps its content, but counts as this pointer once the ticket's change is done.
+
+    Only that verdict shows the ticket's number, without which the pointer cannot be read.
+    """
+    index, secret = ticket.cap.index, ticket.cap.write_cap().body
+    return _TICKET.pack(index, _mask(old, index, secret), _check(ticket.number)) + _veil(section, ticket.number)
 
 
-def announced(header: Header) -> bytes:
-    return header.section(Tag.HEIR)[_TICKET.size :]
+def announced(header: Header, number: bytes) -> bytes:
+    """The pointer that a file announces, if that is for the ticket with this number."""
+    heir = header.section(Tag.HEIR)
+    if len(heir) <= _TICKET.size or _TICKET.unpack_from(heir)[2] != _check(number):
+        return b""
+    return _veil(heir[_TICKET.size :], number)
 
 
-def ticket_of(header: Header, cap: Cap) -> Ticket | None:
-    """That of the pointer which a file announces. Only the file's writers may give its verdict."""
-    if not announced(header):
+def verdict_cap(header: Header, cap: Cap) -> Cap | None:
+    """That of the move which a file announces. Only the file's writers may call it off."""
+    if len(heir := header.section(Tag.HEIR)) <= _TICKET.size:
         return None
-    index, secret, number = _TICKET.unpack_from(header.section(Tag.HEIR))
+    index, secret, _ = _TICKET.unpack_from(heir)
     key = WriteCap(_mask(cap, index, secret)) if isinstance(cap, WriteCap) else None
-    return Ticket(key if key and key.index == index else VerifyCap(index), number)
+    return key if key and key.index == index else VerifyCap(index)
 
 
 def is_closed(header: Header) -> bool:
@@ -96,6 +101,12 @@ def successor_in(section: bytes, cap: Cap) -> Cap | None:
 def _mask(old: WriteCap, index: bytes, secret: bytes) -> bytes:
     """Hides or reveals the secret of the file with this index."""
     return xor(secret, tagged_hash("pointer-write", old.body + index))
+
+
+def _veil(section: bytes, number: bytes) -> bytes:
+    """Hides or reveals it."""
+    blocks = (tagged_hash("pointer-heir", number + bytes([block])) for block in range(len(section) // KEY_BYTES + 1))
+    return xor(section, b"".join(blocks)[: len(section)])
 
 
 def _check(key: bytes) -> bytes:

@@ -15,7 +15,8 @@ from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 
-NUMBER_BYTES = 8
+NUMBER_BYTES = 16
+"""It must not be guessed, since it also hides the pointer that a file announces. See `pointer.py`."""
 
 
 class Verdict(enum.Enum):

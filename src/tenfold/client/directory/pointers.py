@@ -51,7 +51,7 @@ from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.format.verdict import Ticket, Verdict
+from tenfold.format.verdict import Ticket
 
 if TYPE_CHECKING:
     from tenfold.client.directory.rows import Rows
@@ -213,8 +213,8 @@ async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
     async def add(draft: Draft) -> None:
         await _check_open(session, plan, draft)
         assert draft.snapshot
-        other = pointer.ticket_of(draft.snapshot.header, plan.cap)
-        if other and other != ticket and await session.file(other.cap).verdict(other.number) is not Verdict.OFF:
+        header = draft.snapshot.header
+        if not pointer.announced(header, ticket.number) and await session.file(plan.cap).announced(header) != b"":
             raise CalledOffError(plan.old.name)
         draft.stand_for_base()
         draft.sections[Tag.HEIR] = pointer.announcing(plan.cap, plan.section, ticket)
@@ -316,9 +316,9 @@ async def _fulfil(session: Session, cap: Cap, ticket: Ticket) -> bytes:
     async def section(draft: Draft) -> bytes:
         nonlocal announced
         assert draft.snapshot
-        if pointer.ticket_of(header := draft.snapshot.header, cap) != ticket:
+        if not (announced := pointer.announced(header := draft.snapshot.header, ticket.number)):
             raise _Needless(header.section(Tag.SUCCESSOR))
-        return (announced := pointer.announced(header))
+        return announced
 
     try:
         with preparing(), suppress(*GONE):

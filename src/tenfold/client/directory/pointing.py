@@ -14,14 +14,17 @@ from tenfold.client.directory.asides import Aside
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.errors import HasCountsError, preparing
 from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.names import conflict_name, fold
 from tenfold.client.directory.pointers import CalledOffError, InUse, Moved, Plan, Terms, lasting_cap
+from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.rows import HOLD_S, Rows
 from tenfold.client.read.snapshot import Snapshot, Stat
+from tenfold.client.write.copying import copy_content
+from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
@@ -82,17 +85,21 @@ async def end_save(
 ) -> Entry | None:
     """If removing this name ends a save (see `asides.py`), does that and returns the entry.
 
-    What another device has saved to the file since it was moved is first copied to a conflict's name. If that cannot be
-    done, or the file has `once` counts, it gets such a name itself, and keeps its caps.
+    What another device has saved to the file since it was moved is first copied to a conflict's name. A file with
+    `once` counts cannot be replaced, so it gets the new content, and its name back. If there is no room for either, the
+    file itself gets a conflict's name, and keeps its caps.
     """
+
+    def check_known(aside: Aside, stat: Stat) -> None:
+        if not stat.unchanged_since(max(copied, aside.file.own_through(aside.seen) if aside.seen else 0)):
+            raise _Changed("another device has saved it meanwhile")
 
     async def begin(aside: Aside, rows: Rows) -> _Begun:
         def check(header: Header, stat: Stat) -> None:
             assert plan
             plan.check(header, stat)
-            known = aside.file.own_through(aside.seen) if aside.seen else 0
-            if not (plan.decider or stat.unchanged_since(max(known, copied))):
-                raise _Changed("another device has saved it meanwhile")
+            if not plan.decider:
+                check_known(aside, stat)
 
         old = await rows.found(name, seen)
         if old.cap != aside.file.cap or not (heir := await _heir_of(rows, aside)) or old.names_same(heir):
@@ -102,6 +109,32 @@ async def end_save(
             raise _NoSave
         await _mark(rows, plan, heir, keeps_name=True)
         return _Begun(Moved(heir, old), plan._replace(check=check))
+
+    async def save_in_place(aside: Aside, new: Snapshot) -> None:
+        async def fill(draft: Draft) -> None:
+            check_known(aside, draft.base)
+            await copy_content(new, draft)
+
+        await aside.file.itself().commit(fill)
+
+    async def take_name_back(aside: Aside, rows: Rows) -> Entry:
+        old = await rows.found(name, seen)
+        if not (heir := await rows.get(aside.name)) or heir.cap != aside.heir:
+            raise ConflictError("its name has been changed again")
+        await rows.set(old.name, None)
+        await rows.set(heir.name, old.but(mode=heir.mode))
+        await rows.trash(heir)  # Someone may have saved to it since it was copied.
+        return old
+
+    async def hand_over(aside: Aside, heir: Cap) -> Entry | None:
+        try:
+            return (await _run(holder, partial(begin, aside), freeing)).displaced
+        except HasCountsError:
+            if not (old := await holder.get(name)) or await has_other_names(holder.session, old):
+                raise  # Those are to keep the old content.
+        with preparing():
+            await holder.session.file(heir).look(partial(save_in_place, aside))
+        return await holder.edit(partial(take_name_back, aside))
 
     async def copy(aside: Aside, version: Snapshot) -> int:
         await copy_as_conflict(holder, aside.name, version)
@@ -118,10 +151,10 @@ async def end_save(
         return None
     try:
         with suppress(_Changed):
-            return (await _run(holder, partial(begin, aside), freeing)).displaced
+            return await hand_over(aside, aside.heir)
         with preparing():
             copied = await aside.file.look(partial(copy, aside))
-        return (await _run(holder, partial(begin, aside), freeing)).displaced
+        return await hand_over(aside, aside.heir)
     except _NoSave:
         return None
     except RefusedError as reason:

@@ -12,7 +12,7 @@ from typing import IO
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import NotKeptError, preparing
+from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
 from tenfold.client.directory.moving import ATTEMPTS
 from tenfold.client.directory.overdraft import May, Sections, making
 from tenfold.client.directory.path import GridPath
@@ -59,9 +59,11 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
     try:
         with preparing():
             if old.counted:  # A hard link too, since its other names may be replaced at the same moment.
-                return Kept(old, await _trash_copy(target, holder, old))
+                return Kept(old, await _trash_copy(target, holder, old, inherits=moved.counted))
             await holder.edit(partial(Rows.trash, entry=old))
             return Kept(old)
+    except HasCountsError:
+        raise
     except (RefusedError, UnavailableError) as error:
         is_full = isinstance(error, RefusedError) and error.owner == holder.session.peers.identity.admission.key
         room = ", and 'tenfold trash empty' may make room" * is_full
@@ -69,13 +71,15 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
         raise
 
 
-async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> int:
+async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry, *, inherits: bool) -> int:
     """Returns the number of the version, or 0 if the file is gone."""
 
     def may_overdraw(refusal: RefusedError) -> bool:
         return refusal.short_bytes - freed_bytes <= _MOST_OWED_BYTES
 
     async def download(version: Snapshot) -> tuple[Stat, bytes]:
+        if inherits and version.header.section(Tag.ONCE):
+            raise HasCountsError(old.name)
         content.seek(0)
         content.truncate()
         async with aclosing(version.stream()) as parts:

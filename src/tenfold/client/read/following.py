@@ -13,7 +13,7 @@ from typing import Any, Self, TypeVar
 from tenfold.base.tasks import stop
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.errors import DeletedError, NotFoundError, TenfoldError, UnavailableError, UnvouchedError
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError, UnavailableError, UnvouchedError, vouched
 from tenfold.format import pointer
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
@@ -76,12 +76,26 @@ class Follower:
 
     async def verdict(self, number: bytes | None) -> Verdict:
         """On the ticket with this file's cap and that number. Raises `UnvouchedError` if it may be on lost disks."""
+        end = await self._end()
+        return verdict_of(end, number) if end else Verdict.OPEN
+
+    async def announced(self, header: Header) -> bytes | None:
+        """The pointer that this version announces, if its move is done. None while that move is open."""
+        if not (cap := pointer.verdict_cap(header, self.cap)):
+            return b""
+        with vouched():
+            end = await self._open(cap)._end()
+        return pointer.announced(header, end.section(Tag.VERDICT)) if end else None
+
+    async def _end(self) -> Header | None:
+        """The file's deletion, if there is one."""
         try:
-            return verdict_of(self._finder.deletion or (await self._finder.find())[0].header, number)
+            header = self._finder.deletion or (await self._finder.find())[0].header
         except UnvouchedError:
             raise
         except NotFoundError:
-            return Verdict.OPEN
+            return None
+        return header if header.deleted else None
 
     @property
     def _last(self) -> Self:
@@ -109,22 +123,7 @@ class Follower:
 
     async def _pointer_in(self, header: Header) -> bytes:
         """The pointer that this version of the file counts as, if any."""
-        return (
-            pointer.announced(header)
-            if await self._verdict_in(header) is Verdict.DONE
-            else header.section(Tag.SUCCESSOR)
-        )
-
-    async def _verdict_in(self, header: Header) -> Verdict:
-        """Of the move that this version announces. Without one, that is off."""
-        if not (ticket := pointer.ticket_of(header, self.cap)):
-            return Verdict.OFF
-        try:
-            return await self._open(ticket.cap).verdict(ticket.number)
-        except UnvouchedError:
-            raise UnavailableError(
-                "the file is unavailable: a move onto it may have been decided on lost disks"
-            ) from None
+        return await self.announced(header) or header.section(Tag.SUCCESSOR)
 
     def _led_to(self, file: Self, section: bytes, trail: list[Self]) -> Self:
         if section == pointer.ENDED:
@@ -187,18 +186,20 @@ class Follower:
                     yield snapshot, snapshot.header.section(Tag.SUCCESSOR)
                     snapshot, resumed = await anext(versions), True
                     continue
-                coming, known = asyncio.ensure_future(anext(versions)), None
+                coming, is_given = asyncio.ensure_future(anext(versions)), False
                 try:
                     while not coming.done():
-                        verdict = known
-                        with suppress(*[UnavailableError] * resumed):
-                            verdict = await self._verdict_in(snapshot.header)
-                        if verdict is Verdict.DONE:
-                            yield snapshot, pointer.announced(snapshot.header)
-                        elif verdict and not known:
-                            yield snapshot, snapshot.header.section(Tag.SUCCESSOR)
-                        known, resumed = verdict, True
-                        await asyncio.wait([coming], timeout=_VERDICT_POLL_S if known in (None, Verdict.OPEN) else None)
+                        try:
+                            section = await self.announced(snapshot.header)
+                        except UnavailableError:
+                            if not resumed:
+                                raise
+                            section = None
+                        else:
+                            if section or not is_given:
+                                yield snapshot, section or snapshot.header.section(Tag.SUCCESSOR)
+                            is_given = resumed = True
+                        await asyncio.wait([coming], timeout=_VERDICT_POLL_S if section is None else None)
                     snapshot = coming.result()
                 finally:
                     await stop([coming])
