@@ -25,7 +25,7 @@ A failure is raised by the read, so it comes before any version takes effect, an
 | Again, with 3 bytes changed | 3.5, 3.5, 3.6 | 3.9, 4.2, 4.0 |
 | Again, with 3 bytes inserted | 3.2, 3.3, 3.0 | 4.0, 4.3, 4.0 |
 
-That is 1 to 2 s for each GB, and a second reading from the disk if the file does not fit in memory. A log that grows during the save is now refused, and can be sent through a pipe.
+That is 1 to 2 s for each GB, and a second reading from the disk if the file does not fit in memory. This also refused a log that grew during the save. [A later fix](bug-live-log-is-refused.md) saves that, and changes the checksum.
 No reader can tell that a writer has paused halfway for the whole reading.
 
-**Tests.** `tests/members/test_changing_sources.py`, of which 40 of 61 fail without the fix.
+**Tests.** `tests/members/test_changing_sources.py`, of which 40 of the first 61 fail without the fix.

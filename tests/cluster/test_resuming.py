@@ -157,7 +157,7 @@ def test_an_interrupted_upload_leaves_its_key_only_to_the_same_content(member, c
 
 async def test_a_source_that_changes_after_it_was_recognised_is_not_read():
     source = io.BytesIO(bytes(3 * MIB))
-    await (content := Fingerprinted(Host(), source)).read_through()
+    await (content := await Fingerprinted.of(Host(), source)).read_through()
     source.getbuffer()[2 * MIB] = 1
     assert content.rewound().read(2 * MIB) == bytes(2 * MIB)
     with pytest.raises(ValueError, match="changed while"):

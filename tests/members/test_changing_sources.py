@@ -7,12 +7,15 @@ import os
 import random
 import subprocess
 import sys
+import threading
+import zlib
 
 import fsspec
 import pytest
 
 import tenfold
 from tenfold.client.local.source import Source
+from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.net.host import Host
 
 MIB = 1 << 20
@@ -62,10 +65,44 @@ def rewrite(request, source):
 async def test_a_change_after_any_read_gives_one_content_or_fails(source, rewrite, after):
     with Disturbed(source, rewrite, [after]) as file:
         try:
-            async with await Source.of(Host(), file, None) as content:
-                assert b"".join([part async for part in content.windows(0)]) in {OLD, NEW}
+            assert await saved(file) in {OLD, NEW}
         except tenfold.BadInputError as error:
             assert "book' changed while" in str(error) and file.tell() == 0
+
+
+async def saved(file):
+    async with await Source.of(Host(), file, None) as content:
+        return b"".join([part async for part in content.windows(0)])
+
+
+def append(path, data=b"a line\n"):
+    with open(path, "ab") as file:
+        file.write(data)
+
+
+@pytest.mark.parametrize("after", range(1, 11))
+async def test_a_log_that_grows_is_saved_as_it_was_at_one_moment(source, after):
+    with Disturbed(source, lambda: append(source), [after]) as file:
+        assert await saved(file) == (OLD + b"a line\n" if after <= 5 else OLD)
+
+
+async def test_so_is_one_whose_append_has_set_the_time_but_not_yet_the_size(source, monkeypatch):
+    monkeypatch.setattr("tenfold.client.local.steady.sleep", lambda _: append(source), raising=False)
+    with Disturbed(source, source.touch, [7]) as file:
+        assert await saved(file) == OLD
+
+
+@pytest.mark.parametrize("after", range(1, 11))
+@pytest.mark.parametrize(
+    "new", [NEW + b"more", OLD[:-9] + NEW, b"header" + OLD[6:] + b"page"], ids=["all", "end", "start"]
+)
+async def test_a_file_that_changes_as_it_grows_gives_one_whole_content_or_fails(source, new, after):
+    """Adding to an archive overwrites its end, and adding to a database its start."""
+    with Disturbed(source, lambda: source.write_bytes(new), [after]) as file:
+        try:
+            assert await saved(file) in {OLD, new}
+        except tenfold.BadInputError as error:
+            assert "changed while" in str(error)
 
 
 async def test_reads_at_any_place_give_the_files_bytes(source):
@@ -96,13 +133,29 @@ def test_no_call_saves_a_file_that_is_rewritten(shared_grid, root, source, rewri
     assert ([entry.name for entry in root.entries()], stored.read()) == (["book"], b"stored")
 
 
-def test_nor_one_that_is_still_being_written(root, source):
-    def grow():
-        with open(source, "ab") as file:
-            file.write(NEW)
+def test_nor_one_whose_pages_end_with_their_own_checksums(root, source):
+    """Any run of such pages has the same CRC-32, whatever they hold."""
 
-    with Disturbed(source, grow, [2]) as file, pytest.raises(tenfold.BadInputError, match="changed while"):
+    def paged(content):
+        pages = (content[at : at + 4092] for at in range(0, len(content), 4096))
+        return b"".join(page + zlib.crc32(page).to_bytes(4, "little") for page in pages)
+
+    def write(content):
+        source.write_bytes(paged(content))
+        os.utime(source, (1, 1))
+
+    write(OLD)
+    with Disturbed(source, lambda: write(NEW), [7]) as file, pytest.raises(tenfold.BadInputError, match="changed"):
         (root / "new").create(file)
+
+
+def test_nor_one_that_a_slow_writer_changes_behind_both_readings(root, source):
+    with open(source, "r+b", buffering=0) as writer:
+        writer.write(NEW[:100])
+        os.utime(source, (1, 1))
+        file = Disturbed(source, lambda: writer.write(NEW[100:200]), [7])
+        with file, pytest.raises(tenfold.BadInputError, match="changed while"):
+            (root / "new").create(file)
 
 
 def test_nor_one_that_is_read_through_a_stream_that_cannot_seek(root, source):
@@ -162,3 +215,26 @@ def test_no_command_saves_a_file_that_is_rewritten(shared_grid, root, source, co
         ended = subprocess.run(program, stdin=file, capture_output=True)
     assert (ended.returncode, ended.stdout) == (2, b"") and b"changed while it was being read" in ended.stderr
     assert ([entry.name for entry in root.entries()], stored.read()) == (["book"], b"stored")
+
+
+@pytest.mark.parametrize("size", [100, RESUMABLE_BYTES + 1])
+@pytest.mark.parametrize("command", ["put {tree}/log {top}/tree/log", "cp -r {tree} {top}"])
+def test_a_command_saves_a_live_log_as_far_as_it_has_got(cli, root, tmp_path, command, size):
+    def keep_logging():
+        while not done.wait(0.0002):
+            append(log)
+
+    (tree := tmp_path / "tree").mkdir()
+    (root / "tree").mkdir()
+    (log := tree / "log").write_bytes(random.Random(0).randbytes(size))
+    done = threading.Event()
+    (writer := threading.Thread(target=keep_logging)).start()
+    try:
+        for _ in ("new", "again"):
+            before = log.stat().st_size
+            cli(*(word.format(tree=tree, top=root.cap()) for word in command.split()))
+            stored = (root / "tree/log").open().read()
+            assert len(stored) >= before and log.read_bytes().startswith(stored)
+    finally:
+        done.set()
+        writer.join()

@@ -54,7 +54,7 @@ async def create_and_print(grid: Grid, data: Data, progress: Progress | None, *,
 async def resume_and_print(grid: Grid, data: IO[bytes], progress: Progress | None) -> None:
     """The same for a large local file. A key is used again only while its file is absent, and so was never printed."""
     assert grid.folder
-    content = Fingerprinted(grid.peers.host, data)
+    content = await Fingerprinted.of(grid.peers.host, data)
     prefix = ticket_name(grid.folder, content.size.to_bytes(8))
     notes = sorted(grid.folder.glob(f"{prefix}-*{SUFFIX}"))
     if notes:

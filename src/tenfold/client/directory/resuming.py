@@ -41,7 +41,7 @@ async def create_resumably(directory: Directory, upload: Upload, folder: Path, *
 async def _create(directory: Directory, upload: Upload, opened: AsyncExitStack, ticket: Ticket, replace: bool) -> Entry:
     data = await opened.enter_async_context(upload.opened())
     assert not isinstance(data, bytes | bytearray | memoryview)
-    content = Fingerprinted(directory.session.peers.host, data)
+    content = await Fingerprinted.of(directory.session.peers.host, data)
     fresh = directory.new_entry(upload.name, mode=upload.mode)
 
     async def expect(rows: Rows) -> Entry:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import IO, cast
 
 from tenfold.client.local.positioned import Positioned
-from tenfold.client.local.source import WINDOW_BYTES, Source, check_size
+from tenfold.client.local.source import WINDOW_BYTES, Source
 from tenfold.errors import BadInputError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
@@ -19,13 +19,16 @@ from tenfold.net.host import Host
 class Fingerprinted(Positioned):
     """The rest of a seekable file. Reading a part again gives the same bytes as the first time, or fails."""
 
-    def __init__(self, host: Host, file: IO[bytes]) -> None:
+    def __init__(self, host: Host, source: Source) -> None:
         self.on_progress: Callable[[], None] = lambda: None
         """Called, on the reading thread, after each part that is read for the first time."""
         self._host = host
-        self._source = Source.to_save(host, file)
+        self._source = source
         self._hashes: dict[int, bytes] = {}
-        check_size(self.size)
+
+    @classmethod
+    async def of(cls, host: Host, file: IO[bytes]) -> "Fingerprinted":
+        return cls(host, await Source.to_save(host, file))
 
     @property
     def size(self) -> int:

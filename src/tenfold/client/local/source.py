@@ -72,13 +72,15 @@ class Source:
             self.size = max(0, content.seek(0, 2) - self._start)
 
     @classmethod
-    def to_save(cls, host: Host, file: IO[bytes]) -> "Source":
-        """Of a seekable file. Reading fails if another program changes that meanwhile. See `steady.py`."""
+    async def to_save(cls, host: Host, file: IO[bytes]) -> "Source":
+        """Of a seekable file. Reading gives one content or fails, whatever other programs do. See `steady.py`."""
         source = cls(host, file)
-        source._stamp = Stamp(file)
-        if max(0, file.seek(0, 2) - source._start) != source.size:
-            file.seek(source._start)
-            raise changed(file)
+        try:
+            check_size(source.size)
+            await source._watch(file)
+        except BaseException:
+            await source.close(put_back=True)
+            raise
         return source
 
     @classmethod
@@ -91,7 +93,7 @@ class Source:
             raise BadInputError("an earlier try has read this stream, and it cannot seek; pass bytes or a file")
         start = data.tell() if can_seek(data) else None
         if start is not None and _has_length(data):
-            return await cls.to_save(host, data)._prepared()
+            return await cls.to_save(host, data)
         copy, give_up, stamp = scratch_file(scratch), partial(_remember, _spent, data), Stamp(data)
         try:
             while part := await host.offload(partial(_read_waiting, data)):
@@ -107,16 +109,18 @@ class Source:
         copy.seek(0)
         return cls(host, copy, partial(data.seek, start) if start is not None else bool if is_empty else give_up)
 
-    async def _prepared(self) -> Self:
-        """The first read goes through the whole file, which must not happen while the edit keeps others waiting."""
-        if not isinstance(self._content, bytes) and is_on_disk(self._content):
-            try:
-                check_size(self.size)
-                await self.part(0, 0)
-            except BaseException:
-                await self.close(put_back=True)
-                raise
-        return self
+    async def _watch(self, file: IO[bytes]) -> None:
+        self._stamp = Stamp(file)
+        if is_on_disk(file):
+            self._steady = await self._host.offload(partial(self._read_through, file))
+        size = self._steady.size if self._steady else max(0, file.seek(0, 2) - self._start)
+        if size < self.size:
+            raise changed(file)
+        self.size = size
+
+    def _read_through(self, file: IO[bytes]) -> Steady:
+        with self._seeking:
+            return Steady(file, partial(self._read_from, file))
 
     async def __aenter__(self) -> Self:
         return self
@@ -166,21 +170,21 @@ class Source:
             return self._content[at : at + length]
         read = partial(self._read_from, self._content)
         with self._seeking:
-            if self._stamp and not self._steady and is_on_disk(self._content):
-                self._steady = Steady(self._content, read, self.size)
-            return self._steady.read(read, at, length) if self._steady else read(at, length)
+            part = self._steady.read(read, at, length) if self._steady else read(at, length)
+        if len(part) < length:
+            raise changed(self._content)
+        return part
 
     def _read_from(self, file: IO[bytes], at: int, length: int) -> bytes:
         if self._closed:
             raise BadInputError("the call that was given this input has ended")
+        check_size(at)
         file.seek(self._start + at)
         part = b""
-        while len(part) < length:
-            if not (more := file.read(length - len(part))):
-                raise changed(file)
+        while len(part) < length and (more := file.read(length - len(part))):
             part += more
         if self._stamp:
-            self._stamp.check()
+            (self._stamp.check_unless_grown if is_on_disk(file) else self._stamp.check)()
         return part
 
 
