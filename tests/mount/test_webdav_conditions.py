@@ -227,3 +227,12 @@ def test_an_untested_release_of_wsgidav_is_refused_at_the_start(shared_grid, rel
     command = [sys.executable, "-c", program, "webdav", "nowhere:", "--home", shared_grid.home]
     ended = subprocess.run(command, capture_output=True, text=True)
     assert ended.returncode == 1 and f"WsgiDAV {release}: pip install" in ended.stderr
+
+
+def test_a_download_that_resumes_by_date_gets_no_part_of_another_version(server):
+    server("PUT", "doc", b"old", X_OC_Mtime="1700000000")
+    since = server("GET", "doc").headers["Last-Modified"]
+    server("PUT", "doc", b"new", X_OC_Mtime="1700000000")
+    whole = server("GET", "doc", Range="bytes=1-", If_Range=since)
+    assert (whole.status, whole.body) == (200, b"new")
+    assert server("GET", "doc", Range="bytes=1-", If_Range=whole.headers["ETag"]).body == b"ew"

@@ -94,6 +94,8 @@ def _check(environ: WSGIEnvironment) -> HTTPStatus | None:
     if since := parse_time_string(environ.pop("HTTP_IF_MODIFIED_SINCE", "")):
         # HTTP's times are whole seconds, and a file may have been saved again within the one that the client names.
         environ["HTTP_IF_MODIFIED_SINCE"] = get_rfc1123_time(since - 1)
+    if parse_time_string(environ.get("HTTP_IF_RANGE", "")):  # Likewise, only an ETag shows that two parts fit together.
+        environ.pop("HTTP_RANGE", None)
     return None
 
 
