@@ -65,3 +65,25 @@ def test_zipfile_saves_a_whole_archive_or_says_why_not(fs, path, monkeypatch):  
     with pytest.raises(tenfold.UnavailableError):
         write("b")
     assert ZipFileSystem(f"tenfold://{path}", target_options=fs.storage_options).cat("*") == {"a": b"1"}
+
+
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+def test_zipfile_is_refused_a_file_that_only_appends(fs, path, mode):  # noqa: F811
+    with refused(), fs.open(path, mode) as file, ZipFile(file, "a") as archive:
+        archive.writestr("a", "1")
+    gc.collect()
+    assert fs.cat(path) == b"old"
+
+
+@pytest.mark.filterwarnings("ignore:zip and tar do not support")
+def test_so_is_pandas_which_would_hide_the_earlier_members(fs, path):  # noqa: F811
+    def write(name, mode):
+        options = {"compression": {"method": "zip", "archive_name": name}, "storage_options": fs.storage_options}
+        pandas.DataFrame({"a": [1]}).to_csv(f"tenfold://{path}", mode=mode, **options)
+
+    write("first", "w")
+    before = fs.cat(path)
+    with refused():
+        write("second", "a")
+    gc.collect()
+    assert fs.cat(path) == before

@@ -161,3 +161,14 @@ def test_a_cached_file_in_append_mode_can_be_emptied_and_written_anew(fs, cache,
         file.truncate(0)
         file.write(b"no")
     assert fs.cat(path) == cache.cat_file(path) == b"no"
+
+
+def test_the_garbage_collector_may_close_a_file_on_the_connections_thread(fs, path):  # noqa: F811
+    """A file and its cache refer to each other, so a dropped one is closed by whichever thread collects next."""
+
+    async def collect():
+        file.close()
+
+    file = fs.open(path, cache_type="blockcache")
+    fs.grid.thread.run(collect)
+    assert file.closed and fs.cat(path) == b"old"

@@ -221,3 +221,31 @@ with fsspec.open('tenfold://' + sys.argv[2], 'wb', home=sys.argv[1]).open() as f
 """
     subprocess.run([sys.executable, "-c", program, shared_grid.home, path], check=True)
     assert fs.cat(path)[4 << 20 :].rstrip(b"c") == b"b"
+
+
+def test_a_transaction_that_cannot_be_saved_holds_back_no_later_file(fs, path, monkeypatch):
+    def complete_as_2026_7(transaction, commit=True):
+        while commit and transaction.files:
+            transaction.files.popleft().commit()
+        complete(transaction, commit)
+
+    complete = fsspec.transaction.Transaction.complete
+    monkeypatch.setattr(fsspec.transaction.Transaction, "complete", complete_as_2026_7)
+    own = fsspec.filesystem("tenfold", skip_instance_cache=True, **fs.storage_options)
+    with pytest.raises(NotADirectoryError), own.transaction:
+        for name in (f"{path}/under a file", path):
+            own.open(name, "wb").close()
+    assert fs.cat(path) == b"old"
+    with own.open(path, "wb") as file:
+        file.write(b"later")
+    assert fs.cat(path) == b"later"
+
+
+def test_a_transaction_within_another_is_refused_and_drops_none_of_its_files(fs, path):
+    own = fsspec.filesystem("tenfold", skip_instance_cache=True, **fs.storage_options)
+    with own.transaction:
+        with own.open(path, "wb") as file:
+            file.write(b"outer")
+        with pytest.raises(tenfold.BadInputError, match="already"), own.transaction:
+            pass
+    assert fs.cat(path) == b"outer"

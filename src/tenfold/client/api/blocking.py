@@ -61,8 +61,7 @@ def _entered(thread: LoopThread, manager: AbstractAsyncContextManager[T]) -> Ite
     try:
         yield value
     finally:
-        if thread.usable:
-            thread.run(lambda: manager.__aexit__(None, None, None))
+        thread.clean_up(lambda: manager.__aexit__(None, None, None))
 
 
 @overload

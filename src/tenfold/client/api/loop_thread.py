@@ -6,10 +6,10 @@ The loop keeps running between calls, because a save goes on to the last three s
 import asyncio
 import os
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from typing import ParamSpec, TypeVar
+from typing import Any, ParamSpec, TypeVar
 
 from tenfold.base import system
 from tenfold.errors import ClosedError, TenfoldError
@@ -89,6 +89,15 @@ class LoopThread:
         if not results:
             raise failure
         return results[0]
+
+    def clean_up(self, start: Callable[[], Coroutine[Any, Any, object]]) -> None:
+        """As `run`, but from any thread, since the garbage collector may close a file on the loop's own."""
+        if not self.usable:
+            return
+        if threading.current_thread() is self._thread:
+            asyncio.run_coroutine_threadsafe(start(), self.loop)
+        else:
+            self.run(start)
 
     def close(self) -> None:
         """Calls that are still running fail."""

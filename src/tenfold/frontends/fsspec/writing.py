@@ -11,7 +11,7 @@ from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import Data
 from tenfold.errors import BadInputError
-from tenfold.frontends.fsspec.archives import check_not_for_archive
+from tenfold.frontends.fsspec.archives import check_not_for_archive, check_not_for_zipfile
 from tenfold.frontends.fsspec.caches import Hooks
 from tenfold.frontends.streams import Editor, Replacement, close_after
 
@@ -40,7 +40,7 @@ def open_stream(
     if mode != "r+" and not place.find():
         with suppress(FileExistsError):
             save(b"", "create")
-    editor = Editor(place.open(), appending=mode != "r+")
+    editor = Editor(place.open()) if mode == "r+" else _AtTheEnd(place.open(), appending=True)
     file = (_Appender if mode == "a" else _Updater)(editor, WRITE_BUFFER_BYTES)
     file.after_save = after_save
     return file
@@ -53,6 +53,12 @@ def _followed_by(hooks: Hooks) -> Iterator[None]:
     finally:
         for hook in hooks:
             hook()
+
+
+class _AtTheEnd(Editor):
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        check_not_for_zipfile()  # It begins with a seek.
+        return super().seek(offset, whence)
 
 
 class _NotForArchives(io.BufferedIOBase):
@@ -149,10 +155,21 @@ class Text(io.TextIOWrapper):
 
 
 class WholeFiles(Transaction):  # type: ignore[misc]
-    """A text wrapper or a compressor may still hold the end of a file that has not been closed."""
+    _has_started = False
+
+    def start(self) -> None:
+        if self._has_started:  # fsspec would forget the files so far.
+            raise BadInputError("this file system's transaction has already begun")
+        self._has_started = True
+        super().start()
 
     def complete(self, commit: bool = True) -> None:
+        # A text wrapper or a compressor may still hold the end of a file that has not been closed.
         unfinished = commit and not all(file.is_whole for file in self.files)
-        super().complete(commit and not unfinished)
+        try:
+            super().complete(commit and not unfinished)
+        finally:
+            if self.fs:  # After a failed save, fsspec 2026.7 would stay in the transaction, and save no later file.
+                super().complete(False)
         if unfinished:
             raise BadInputError("a file of this transaction failed or was not closed, so none was saved")
