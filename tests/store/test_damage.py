@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.tree import around, cover
-from tenfold.protocol.file.chunk_set import NO_CHUNKS
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
 from tenfold.store import cells, manifest
 from tenfold.store.errors import DamagedError, StoreError
 from tenfold.store.log import LOG_NAMES
@@ -335,6 +335,32 @@ def test_a_state_that_has_rotted_in_both_mirrors_is_known_to_be_lost(where):
     simulate(scenario)
 
 
+def test_a_copy_with_many_gaps_keeps_an_edit_that_was_logged_after_a_lost_one():
+    gaps = ChunkSet.of((at, 1) for at in range(50, 100, 2))
+
+    async def work(store):
+        def save_with_gaps(index, state, delta):
+            save(index, replace(state, copies=tuple(replace(copy, missing=gaps) for copy in state.copies)), delta)
+
+        save, store.save = store.save, save_with_gaps
+        store.put_meta(b"joined", b"yes")
+        await file.edit(store, 100, runs=[(0, 40)])
+        await asyncio.sleep(30)
+        for chunk in 5, 7:
+            await file.edit(store, 100, runs=[(chunk, 1)])
+            await store.durable(file.index)
+
+    async def scenario(machine):
+        await machine.run(work(await machine.start()))
+        machine.kill()
+        flip(machine, signature_of(machine, "log", list(file.versions.values())[1].header))
+        newest = (await machine.start()).head(file.index).copies[-1]
+        assert (newest.header, list(newest.present())) == (file.head.header, [(7, 1)])
+
+    file = ModelFile(0)
+    simulate(scenario)
+
+
 def test_a_log_cut_anywhere_in_its_frames_makes_the_store_fresh():
     async def scenario(machine):
         await saved_files(machine, edits=3, count=4)
@@ -483,7 +509,7 @@ def test_a_failed_sync_is_final(monkeypatch):
     simulate(scenario)
 
 
-@pytest.mark.parametrize("older", [2, 3])
+@pytest.mark.parametrize("older", [2, 3, 4])
 def test_an_older_format_is_marked_as_the_present_one_before_anything_else_is_written(older):
     async def scenario(machine):
         (file,) = await saved_files(machine)

@@ -94,6 +94,10 @@ class Delta(msgspec.Struct, frozen=True, array_like=True, gc=False):
     grafts: Sequence[tuple[bytes, Node]] = ()
     """Kept nodes that take what is beneath them from another version instead."""
 
+    def written(self) -> list[Span]:
+        """The chunks whose records it brings."""
+        return [(run.first, run.count) for run in self.runs] + [(one.first, one.count) for one in self.extents]
+
     def check(self) -> None:
         for run in self.runs:
             run.check(self.chunks)

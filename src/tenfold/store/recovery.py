@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.file import accept
-from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet, first_chunks
+from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 from tenfold.protocol.file.state import FileState
 from tenfold.store import format1
 from tenfold.store.catalog import CATALOG_NAME
@@ -206,13 +206,12 @@ def _over_gap(held: FileState, logged: FileState, delta: Delta | None) -> FileSt
     copies = {(copy.header.id, copy.share): copy for copy in held.copies}
     for copy in logged.copies:
         key = copy.header.id, copy.share
-        lacking = copies[key].missing if key in copies else first_chunks(copy.header.chunks)
+        lacking = copy.missing | (copies[key].missing if key in copies else first_chunks(copy.header.chunks))
         if delta and key == (delta.version, delta.share):
-            lacking = NO_CHUNKS
+            lacking = copy.missing
             for name in {*filter(None, [delta.base]), *(name for name, _ in delta.grafts)}:
                 source = held.copy(name, delta.share)
                 lacking |= source.missing if source else first_chunks(delta.chunks)
-            written = [(run.first, run.count) for run in delta.runs] + [(one.first, one.count) for one in delta.extents]
-            lacking -= ChunkSet.of([*delta.holes, *written])
-        copies[key] = replace(copy, missing=(copy.missing | lacking) & first_chunks(copy.header.chunks))
+            lacking -= ChunkSet.of([*delta.holes, *delta.written()])
+        copies[key] = replace(copy, missing=lacking & first_chunks(copy.header.chunks))
     return accept.pruned(replace(logged, copies=tuple(sorted(copies.values(), key=lambda copy: copy.header.version))))
