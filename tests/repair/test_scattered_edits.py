@@ -1,14 +1,20 @@
 """A stand-in that has only a large file's edits goes on acknowledging them, however many places they are in."""
 
 import asyncio
+from unittest import mock
 
+from tenfold.format import validate
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers.possession import gaps
 from tenfold.protocol.wire.messages import Announce, Write
 from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.server.repair.patch import Patch
+from tenfold.server.repair.pull import Pull
+from tenfold.store.store import Run
 from tests.history.chunks import chunks_in
 from tests.history.convergence import eventually
-from tests.repair.scripts import head, restored
+from tests.repair.scripts import head, record, restored
+from tests.repair.test_incomplete import Edited
 from tests.simulation.world import simulated
 
 PLACES = 2400
@@ -91,3 +97,34 @@ async def test_one_that_misses_an_edit_takes_its_other_chunks_over_in_a_few_piec
     [copy] = (await server.state(file.cap.index)).copies
     assert not before - copy.present() and copy.present().touches(901, 1) and await server.is_intact(copy)
     assert max(pieces) < 100
+
+
+@simulated()
+async def test_a_graft_with_gaps_does_not_undo_a_fill_that_overtook_it(world):
+    edited = await Edited.of(world)
+    server, index, no_repair = edited.holders[0], edited.file.cap.index, edited.stop_repair()
+    shares, good = server.server.shares, await record(server, edited.file, 9)
+    await asyncio.sleep(15)
+    server.rot(good[100:140])
+    await server.run(shares.examine(index, 0, (9, 1)))
+    await edited.write(160, missed_by=[server])
+    await asyncio.sleep(3)
+    await edited.write(150)
+    older, newest = await edited.copies(server)
+    assert (list(older.missing), list(newest.present())) == ([(9, 1)], [(150, 1)])
+
+    def commit(patch):
+        return Pull(shares, mock.Mock(), patch, index, 0, mock.Mock()).commit()
+
+    class Overtaken(Patch):
+        async def fit(self, *arguments):
+            fit = await super().fit(*arguments)
+            await commit(fetched)
+            return fit
+
+    fetched = Patch(shares)
+    await fetched.add(Run(9, good, validate.leaves_of(good, 0)), in_memory=True)
+    await server.run(commit(Overtaken(shares)))
+    newest = (await edited.copies(server))[-1]
+    assert not newest.missing.touches(0, 128) and await server.is_intact(newest)
+    no_repair.release()

@@ -15,7 +15,7 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.diff import any_hashes
 from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
-from tenfold.protocol.file.state import Copy
+from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import Delta, Extent, Run
@@ -32,6 +32,13 @@ class Fit(NamedTuple):
     delta: Delta
     filled: ChunkSet
     """Of the chunks that were asked for, those that the copy has after the delta."""
+    gaps: ChunkSet
+    """The chunks that the grafts lack. A graft replaces all that the copy has under its node."""
+
+    def is_overtaken(self, state: FileState) -> bool:
+        """Whether the copy has since gained chunks that the delta would take away."""
+        copy = state.copy(self.delta.version, self.delta.share)
+        return bool(copy and self.gaps - copy.missing)
 
 
 def _halves(node: Node) -> tuple[Node, Node]:
@@ -83,7 +90,7 @@ class Patch:
         grafts: list[tuple[bytes, Node]] = []
         holes: list[Span] = []
         filled: list[Span] = []
-        taken = NO_CHUNKS
+        taken = gaps = NO_CHUNKS
         held = reduce(or_, (source.present() for source in sources), NO_CHUNKS)
         fetched: list[Run | Extent] = []
         nodes = {(tree.height(header.chunks), 0): header.root} if header.chunks else {}
@@ -92,10 +99,12 @@ class Patch:
             kept |= {node: hashed for node, hashed in nodes.items() if node not in unfilled}
             for source in sources:
                 best = await self._best_in(source, header, unfilled, held)
-                for node in best:
-                    kept[node] = unfilled.pop(node)
-                    grafts += [] if source is sources[0] else [(source.header.id, node)]
-                taken |= ChunkSet.of(_span_in(header, node) for node in best) - source.missing
+                kept |= {node: unfilled.pop(node) for node in best}
+                under = ChunkSet.of(_span_in(header, node) for node in best)
+                taken |= under - source.missing
+                if source is not sources[0]:
+                    grafts += [(source.header.id, node) for node in best]
+                    gaps |= under & source.missing
             nodes = {}
             for node, hashed in unfilled.items():
                 if hashed == EMPTY:
@@ -112,7 +121,7 @@ class Patch:
         extents = [extent for extent in fetched if isinstance(extent, Extent)]
         base = sources[0].header.id if sources else None
         delta = Delta(header.id, share, header.chunks, base, runs, extents, tree.merge(holes), kept, grafts)
-        return Fit(delta, (taken | ChunkSet.of([*holes, *filled])) & wanted)
+        return Fit(delta, (taken | ChunkSet.of([*holes, *filled])) & wanted, gaps)
 
     def close(self) -> None:
         """Start afresh. Records that a copy has taken stay with it."""

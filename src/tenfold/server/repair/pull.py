@@ -163,11 +163,13 @@ class Pull:
                 done.add(copy.header.id)
                 fit = await self._fit(copy.header, copy.missing)
                 if fit.filled and fit.delta.base == copy.header.id:
-                    await self._shares.learn(self._index, partial(self._filled, fit))
+                    before, _ = await self._shares.change(self._index, partial(self._filled, fit))
+                    if fit.is_overtaken(before):  # A merge and a fill of one copy can run at the same time.
+                        done.remove(copy.header.id)
         self._patch.close()
 
     def _filled(self, fit: Fit, state: FileState) -> Step:
-        if not state.find(fit.delta.version, self._share):
+        if not state.find(fit.delta.version, self._share) or fit.is_overtaken(state):
             return state
         return accept.with_records(state, fit.delta.version, self._share, fit.filled), fit.delta
 
