@@ -13,4 +13,9 @@ The server remembers losses for 256 files, those with the lowest indexes. My fir
 **Fix.** Such a server shows as `disk failing`, its shares are left out of the counts, both `doctor`s report a problem, and it asks to be replaced. Lesser damage is a note that names the server.
 The verdict ends with a restart, and is found again if the disk is the same.
 
-**Test.** `test_a_holder_is_replaced_if_its_disk_loses_the_same_chunks_again`.
+**A false verdict.** The first version took a chunk for mended if it was no longer marked as missing. But a full disk may fail to store the mark, and a read error that passes clears it.
+One bad chunk in each of three files, found twice, then made a server hand over all that it had. Now only a chunk that has been written since its loss counts.
+That is noted where every delta is saved. Noting it in repair's filling alone would miss a copy that is fetched anew, or overwritten by a member.
+Rot among concurrent reads and writes was suspected too, but gave no false relapse in 180 simulated runs.
+
+**Tests.** `test_a_holder_is_replaced_if_its_disk_loses_the_same_chunks_again` and `test_rot_that_is_found_twice_but_was_never_mended_condemns_no_disk`.

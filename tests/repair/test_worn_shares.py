@@ -1,11 +1,14 @@
 """Shares must not wear away unseen: behind a closed port, on a disk that keeps nothing, or for want of a refill."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tenfold.admin.doctor import _problem, _unfit
 from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.store.errors import DiskFullError
 from tests.operations.test_verdicts import reports
 from tests.repair.scripts import KIB, Traffic, head, record, restored
 from tests.simulation.by_hand import Hand
@@ -92,3 +95,29 @@ async def test_a_holder_is_replaced_if_its_disk_loses_the_same_chunks_again(worl
     await asyncio.sleep(400)
     assert (server not in world.holders(files[0])) == relapses
     await restored(world, *files)
+
+
+@pytest.mark.parametrize("cause", ["full disk", "loose cable"])
+@simulated()
+async def test_rot_that_is_found_twice_but_was_never_mended_condemns_no_disk(world, cause):
+    files = [await stored(world) for _ in range(3)]
+    server = world.servers[0]
+    world.hold(Supply)
+    await asyncio.sleep(15)
+    shares, pieces = server.server.shares, [(await record(server, file, 5))[100:140] for file in files]
+
+    async def flip_and_examine(flips):
+        for at, file in enumerate(files):
+            if flips:
+                server.rot(pieces[at])
+                pieces[at] = bytes([pieces[at][0] ^ 1]) + pieces[at][1:]
+            await server.run(shares.examine(file.cap.index, server.standing(file).slot, (5, 1)))
+
+    if cause == "full disk":
+        with mock.patch.object(shares.store, "save", side_effect=DiskFullError("full")):
+            await flip_and_examine(flips=True)
+        await flip_and_examine(flips=False)
+    else:
+        for _ in range(3):
+            await flip_and_examine(flips=True)
+    assert shares.rotten_chunks >= 6 and not shares.disk_health.is_failing
