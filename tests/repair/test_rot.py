@@ -3,10 +3,13 @@
 import asyncio
 from functools import partial
 
+import pytest
+
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.file import accept
 from tenfold.protocol.wire.messages import Done, Fetch, GetHashes, Part
 from tenfold.protocol.wire.repair_messages import Mend, Supply
+from tenfold.server.serving.reads import MAX_LISTED_GAPS
 from tests.history.convergence import eventually
 from tests.repair.scripts import MIB, Traffic, check, head, offers, record, repair, restored, rot
 from tests.simulation.by_hand import Hand
@@ -186,12 +189,13 @@ async def test_records_that_the_disks_only_failed_to_read_for_a_while_come_back(
     assert await (await world.device().open(file.cap)).read() == content
 
 
+@pytest.mark.parametrize("places", [range(5, 1024, 40), range(0, 2 * MAX_LISTED_GAPS + 2, 2)], ids=len)
 @simulated(converges=False)
-async def test_repair_mends_rot_in_many_places(world):
-    file = await world.device().create(world.random.randbytes(4 * MIB))
+async def test_repair_mends_rot_in_many_places(world, places):
+    file = await world.device().create(world.random.randbytes(places.stop * CHUNK_BYTES))
     await restored(world, file)
     server = world.holders(file)[0]
-    (await rot_chunks(world, file, {server: range(5, 1024, 40)})).release()
+    (await rot_chunks(world, file, {server: places})).release()
     assert isinstance(await Hand(world, file).ask(server, Mend(file.cap.index, 0)), Done)
     assert await server.rotten_chunks((await server.state(file.cap.index)).copies[-1]) == set()
 

@@ -142,7 +142,7 @@ async def test_disks_that_replaced_dead_ones_long_ago_may_go_missing_and_return(
 
 
 @pytest.mark.parametrize("settled", [False, True])
-@simulated(servers=14, seeds=range(3), group_bits=0, converges=False)
+@simulated(servers=14, seeds=range(4), group_bits=0, converges=False)
 async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(world, settled):
     """A save that has only just returned may be on the six and a single stand-in, and is then beyond recovery."""
     file, holders = await stored_everywhere(world, b"v1")
@@ -154,6 +154,7 @@ async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(wo
         await restored(world, file)
     stand_ins = [server for server in world.servers if server not in holders]
     shares_left = sum(server in stand_ins for server, _ in await offers(world, file))
+    assert shares_left, "a save needs seven"
     for server in holders[4:]:
         server.wipe()
     for server in stand_ins:
