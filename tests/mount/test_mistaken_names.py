@@ -126,3 +126,12 @@ def test_removing_either_of_two_names_from_an_older_release_spares_the_files(her
     grid.thread.run(lambda: add_second_name(grid.twin, live, "photos", archive, "photos"))
     sh(f"rm -r {removed}", here.path)
     assert (root / kept / "photos/picture").open().read() == b"x"
+
+
+@needs_fuse
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="both names are symlinks, so that rm -r stays out")
+def test_a_copy_includes_a_directory_that_an_older_release_gave_a_second_name(here, grid, root, photos, tmp_path):
+    live, archive = ((root / name).cap() for name in ("live", "archive"))
+    grid.thread.run(lambda: add_second_name(grid.twin, live, "photos", archive, "photos"))
+    sh(f"cp -a live {tmp_path}/copy", here.path)
+    assert (tmp_path / "copy/photos/picture").read_bytes() == b"x"
