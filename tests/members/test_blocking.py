@@ -15,7 +15,7 @@ from tenfold.client.api import blocking
     ("name", "internal"),
     [
         ("Grid", set()),
-        ("File", {"create", "decide", "own_header", "point", "verdict"}),
+        ("File", {"announced", "create", "decide", "own_header", "point", "verdict"}),
         ("GridPath", {"file", "holder", "known_trail"}),
     ],
 )
