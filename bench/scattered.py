@@ -82,11 +82,10 @@ async def run(grid: LocalGrid, size: int, count: int, width: int, in_order: bool
     restart(grid, stand_ins, "1000 Mbit/s")
     while len(check(grid, file.cap)) < 10:
         time.sleep(10)
-    filled_s = round(time.monotonic() - began)
-    grid.signal(holders[4:8], signal.SIGKILL)
-    async with tenfold.connect(grid.home) as client:
-        is_right = await (await client.open(file.cap)).read() == content
-    print(json.dumps({"filled_s": filled_s, "right": is_right}))
+    print(json.dumps({"filled_s": round(time.monotonic() - began)}), flush=True)
+    grid.signal(holders[4:], signal.SIGKILL)
+    command("get", file.cap, grid.folder / "read", "--salvage", "--home", grid.home)
+    print(json.dumps({"right": (grid.folder / "read").read_bytes() == content}))
 
 
 if __name__ == "__main__":
