@@ -45,7 +45,6 @@ def test_a_seed_replays_exactly_in_any_process_and_after_any_other_seed():
     assert len({line.split()[-1] for line in first}) == 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file with many failed saves is unavailable after 40 s")
 def test_a_schedule_with_minutes_of_failed_saves_and_replaced_holders_keeps_the_promises():
-    """A change to what the product sends makes this another schedule, which may pass although the bug remains."""
+    """With 0.5.0 this seed met an open bug, which `UNFENCED` in `test_open_limits.py` shows by a script."""
     assert not run_schedule(9301326)[1]
