@@ -97,14 +97,15 @@ async def _under(session: Session, part: Part) -> list[Part]:
         found = [Part(part.names, Entry.for_cap("", cap_of(cap, name)), "a conflict") for name in listed]
     if not cap.directory:
         return found
-    _, entries, hidden = await Table(session, cap).listing()
-    for entry in entries:
+    _, rows, hidden = await Table(session, cap).stored()
+    # The verdict of a move may be lost, and a file that one has replaced still leads its caps on.
+    for entry in [side for row in rows for side in (row, row.move and row.move.heir) if side]:
         if part.role == TRASH and (split := Label.split(entry.name)):
             found.append(Part((*part.names, split[1]), entry, TRASH if split[0].closed else REMOVED))
         elif part.role == STRAYS:
             found.append(Part(part.names, entry, "an earlier file"))
         else:
-            is_unsure = entry.state is not State.NAMED or entry.next_cap
+            is_unsure = entry.state is not State.NAMED or entry.next_cap or entry.move
             found.append(Part((*part.names, entry.name), entry, part.role or ("unfinished" if is_unsure else "")))
     for row in hidden:
         name, _, ending = row.name.partition(HIDDEN)

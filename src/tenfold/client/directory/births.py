@@ -38,7 +38,7 @@ class Births:
 
 
 class SavedSince(Exception):
-    """The file of a young name has a version that its remover did not see."""
+    """A file that was to be deleted has a version that its remover did not see."""
 
 
 def young_row(nonce: bytes, entry: Entry, state: State, sequence: int, how: How) -> Entry:

@@ -7,7 +7,7 @@ from functools import partial
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import HIDDEN, State
+from tenfold.client.directory.entry import HIDDEN, Kind, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import ROWS_AT_ONCE
 from tenfold.client.directory.legacy import marks as legacy_marks
@@ -23,15 +23,23 @@ from tenfold.errors import (
 from tenfold.format.caps import WriteCap
 
 
-async def discard(session: Session, items: list[Item]) -> None:
-    """Removes them for good, and returns once they are freed. One that is restored meanwhile is left alone."""
+async def discard(session: Session, items: list[Item], *, if_unchanged: bool = False) -> None:
+    """Removes them for good, and returns once they are freed. One that is restored meanwhile is left alone.
+
+    With `if_unchanged`, a file's row keeps its fingerprint, and only a version that has it is deleted.
+    """
 
     async def remove(batch: list[Item], rows: Rows) -> None:
         for item in batch:
             if item.row:
                 await rows.swap(item.row.name, lambda now: given_up(now) if now and is_bound_for_trash(now) else now)
             elif (now := await rows.get(item.entry.name)) and now.names_same(item.entry):
-                await rows.remove(now)
+                if if_unchanged and now.counted and now.kind is Kind.FILE:
+                    row = now.hide(session.peers.host.random.randbytes(4).hex(), State.DISCARDED, 0)
+                    await rows.set(now.name, None)
+                    await rows.renew(row.but(mode=now.mode, fingerprint=now.fingerprint))
+                else:
+                    await rows.remove(now)
 
     async def discard_in(holder: WriteCap) -> None:
         for start in range(0, len(groups[holder]), ROWS_AT_ONCE):

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from tenfold.client.directory.births import SavedSince
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.legacy import marks as legacy_marks
@@ -24,9 +25,12 @@ from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import LATE_US
+from tenfold.client.read.snapshot import Stat
+from tenfold.client.write.draft import Draft
 from tenfold.errors import NotFoundError, TenfoldError, UnvouchedError
 from tenfold.format.caps import Cap
 from tenfold.format.crypto import tagged_hash
+from tenfold.format.sections import Tag
 
 UNKNOWN = 1
 """For what was out of reach at its removal. Nothing matches it, so the entry comes back rather than lose any work."""
@@ -98,6 +102,18 @@ async def has_new_work(session: Session, entry: Entry, since_us: int) -> bool:
     return bool(own) or not all(await each(by_file.values(), partial(_is_in_use_elsewhere, session)))
 
 
+async def unless_changed(row: Entry, draft: Draft) -> None:
+    """For the save that deletes a file which expires or gives way. Its caps have worked until this very moment."""
+    if not draft.snapshot or draft.snapshot.header.section(Tag.SUCCESSOR):
+        return
+    if fingerprint_of([_saved(stamp_of(row), draft.snapshot.stat)]) != row.fingerprint:
+        raise SavedSince
+
+
+def _saved(stamp: Stamp, stat: Stat) -> Stamp:
+    return stamp._replace(size=stat.size, saved_ns=stat.modified_ns) if stat.size else stamp
+
+
 async def _is_in_use_elsewhere(session: Session, names: list[Entry]) -> bool:
     return bool(names[0].register and await Register(session, names[0]).confirmed() - {name.token for name in names})
 
@@ -110,8 +126,7 @@ async def _visit(
     below: list[Entry] = []
     try:
         if entry.counted and entry.kind is Kind.FILE:
-            stat = await session.file(entry.write_cap).stat()
-            stamp = stamp._replace(size=stat.size, saved_ns=stat.modified_ns) if stat.size else stamp
+            stamp = _saved(stamp, await session.file(entry.write_cap).stat())
         elif entry.counted and entry.cap not in entered:
             entered.add(entry.write_cap)
             below = (await Table(session, entry.write_cap).listing()).entries

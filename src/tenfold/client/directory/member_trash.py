@@ -13,6 +13,7 @@ from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Protocol
 
+from tenfold.client.directory import stale_names
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.concurrency import each
@@ -21,7 +22,6 @@ from tenfold.client.directory.emptying import discard, finish_freeing, half_free
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.expiring import due_among, expire, seems_due
 from tenfold.client.directory.giving_way import GivingWay
-from tenfold.client.directory.legacy import moves as legacy_moves
 from tenfold.client.directory.recounting import disown_moved, recount
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import notes_cap
@@ -220,7 +220,7 @@ class MemberTrash:
                     return False
                 chosen.append(item)
                 if (found_bytes := found_bytes + size) >= refusal.short_bytes:
-                    await discard(session, chosen)
+                    await discard(session, chosen, if_unchanged=True)
                     return True
         self._too_little[refusal.owner] = self._searches, found_bytes
         return False
@@ -228,8 +228,7 @@ class MemberTrash:
     # ---- Names that are counted, but not there ----
 
     async def settle_names(self, *entries: Entry) -> bool:
-        """See `legacy/moves.py`. This release's moves leave nothing that has to be looked for."""
-        return await legacy_moves.finish(self._session, entries, self._reach)
+        return await stale_names.settle(self._session, entries, self._reach)
 
     async def _doubt_removed(self, reach: Walk) -> None:
         with suppress(TenfoldError):

@@ -53,6 +53,8 @@ class _Names(msgspec.Struct, omit_defaults=True):
     counted: _Tokens = msgspec.field(default_factory=set)
     in_use: _Tokens = msgspec.field(default_factory=set)
     pending: _Tokens = msgspec.field(default_factory=set)
+    ending: _Tokens = msgspec.field(default_factory=set)
+    """These names may have gone for good. See `stale_names.py`."""
     barred: _Tokens = msgspec.field(default_factory=set)
     """These are not added again, as by a session that wakes up late."""
     old: bool = False
@@ -61,6 +63,11 @@ class _Names(msgspec.Struct, omit_defaults=True):
     def drop(self, token: int) -> None:
         self.counted.discard(token)
         self.in_use.discard(token)
+        self.ending.discard(token)
+
+    @property
+    def left_by_old_moves(self) -> set[int]:
+        return self.counted - self.in_use if self.old else set()
 
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self, order="deterministic")
@@ -89,10 +96,14 @@ class Register:
         """The tokens of the names that are known to be in use."""
         return (await self._read()).in_use
 
-    async def unconfirmed(self) -> set[int]:
+    async def left_by_old_moves(self) -> set[int]:
         """The other tokens that a killed move or link of an older release may have left."""
+        return (await self._read()).left_by_old_moves - {self._token}
+
+    async def unconfirmed(self) -> set[int]:
+        """The other tokens whose names may be gone."""
         names = await self._read()
-        return names.counted - names.in_use - {self._token} if names.old else set()
+        return (names.left_by_old_moves | names.ending) - {self._token}
 
     async def was_used(self, *, since_us: int = 0) -> bool:
         """Whether it has ever listed a further name, unless it was deleted before this time.
@@ -176,13 +187,15 @@ class Register:
 
     # ---- Removing ----
 
-    async def doubt(self) -> None:
+    async def doubt(self, *, for_good: bool = False) -> None:
         """This name is going to the trash, or for good."""
 
         def doubt(names: _Names) -> None:
-            if self._token not in names.in_use:
+            if for_good and {self._token} < names.counted and self._token not in names.ending:
+                names.ending.add(self._token)
+            elif self._token not in names.in_use:
                 raise _Unchanged
-            names.in_use.remove(self._token)
+            names.in_use.discard(self._token)
 
         with suppress(_Unchanged, NotFoundError):
             await self._edit(doubt, only_own=True)
@@ -293,11 +306,11 @@ def first_register(holder: WriteCap, entry: Entry) -> int:
     return int.from_bytes(tagged_hash("first-register", holder.body + entry.token.to_bytes(8))[:8]) >> 1 or 1
 
 
-async def doubt_name(session: Session, entry: Entry) -> None:
+async def doubt_name(session: Session, entry: Entry, *, for_good: bool = True) -> None:
     """For a name that is about to go. Its token stays until its row is freed, and must make no other name spare."""
     if entry.register:
         with suppress(BygoneError, RefusedError, MalformedDirectoryError), preparing():  # Those would never end.
-            await Register(session, entry).doubt()
+            await Register(session, entry).doubt(for_good=for_good)
 
 
 async def has_other_names(session: Session, entry: Entry) -> bool:

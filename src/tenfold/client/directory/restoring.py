@@ -78,9 +78,11 @@ async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]
 
 
 async def is_gone(session: Session, item: Item) -> bool:
-    """Whether its file has been deleted, as by its cap."""
+    """Whether its file has been deleted, as by its cap, or has ended under another name."""
     if not item.entry.counted or item.how is How.CLOSED:
         return False
+    if item.entry.register and not await Register(session, item.entry).tokens():
+        return True
     return await presence(session.file(item.entry.write_cap)) is Presence.DELETED
 
 

@@ -104,7 +104,8 @@ async def _read_tree(session: Session, top: Entry, *, final: bool) -> int:
     with suppress(TenfoldError):
         if top.counted and not final:
             stamps = await stamps_under(session, top)
-            await each([entry for entry in stamps.values() if entry.register], partial(doubt_name, session))
+            linked = [entry for entry in stamps.values() if entry.register]
+            await each(linked, partial(doubt_name, session, for_good=False))
             return fingerprint_of(stamps)
     await doubt_names_under(session, top)
     return UNKNOWN

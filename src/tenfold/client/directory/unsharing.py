@@ -31,6 +31,7 @@ from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.emptying import discard
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
@@ -153,6 +154,7 @@ class Unsharing:
             await self._links.prepare(walk)
             if not self._choice:
                 await outward_links.refuse_any(self._session, cap, walk)
+            await _count_removed(self._session, walk)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
                 async with self._sealed(top[0]) if cap.directory else nullcontext():
@@ -423,6 +425,16 @@ class _Copy:
         if Label.split(self._entry.name):  # A directory that `rmdir` put in the trash goes on refusing names.
             draft.sections[Tag.EMPTIED] = version.header.section(Tag.EMPTIED)
         draft.modified_us = version.header.modified_us
+
+
+async def _count_removed(session: Session, walk: Walk) -> None:
+    """A restore may have died between giving a hard link its token and counting that. It goes if its file has ended."""
+    for item in [item for item in walk.items if item.label and item.entry.register and not item.row]:
+        register = Register(session, item.entry)
+        if not (tokens := await register.tokens()):
+            await discard(session, [item])
+        elif item.entry.token not in tokens:
+            await register.count_again()
 
 
 async def _call_off_each(names: list[Name]) -> None:

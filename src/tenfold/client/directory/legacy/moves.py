@@ -2,24 +2,21 @@
 
 Those releases moved by making a hard link and removing the old name, and stamped both entries with a `mover`. A kill
 could leave the file with both names, or with one name and a hidden row whose token is still counted. Neither end says
-where the other is, so that is looked for in all that the member can reach.
+where the other is, so that is looked for in all that the member can reach (`stale_names.py`).
 
 Such a hidden row is freed. A file keeps both names, as hard links, until the move is repeated. A directory's old name
 becomes a link. `strays.py` has the pointers that such a move could leave without an entry.
 """
 
-import asyncio
-from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 
-from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.register import Register, has_other_names
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.upkeep import Upkeep
-from tenfold.client.directory.walking import Item, Walk
+from tenfold.client.directory.walking import Item
 
 
 def is_other_end(found: Entry | None, moved: Entry) -> bool:
@@ -38,20 +35,6 @@ async def mark_unfinished(destination: Upkeep, seen: Entry) -> None:
         await destination.edit(mark)
 
 
-async def finish(session: Session, entries: Iterable[Entry], search: Callable[[], Awaitable[Walk]]) -> bool:
-    """Returns False if a file is still counted under a name that the member cannot reach, and that may not be there."""
-    linked = [entry for entry in entries if entry.register]
-    unconfirmed = await each(linked, lambda entry: Register(session, entry).unconfirmed())
-    doubtful = [(entry, tokens) for entry, tokens in zip(linked, unconfirmed, strict=True) if tokens]
-    if not doubtful:
-        return True
-    reach = await search()
-    are_found = all([await _finish(session, entry, tokens, reach) for entry, tokens in doubtful])
-    if reach.outage and not are_found:
-        raise reach.outage
-    return are_found
-
-
 async def lives_elsewhere(session: Session, directory: Entry) -> bool:
     """Whether a mount must keep programs from emptying a directory through this name, which has a register.
 
@@ -60,7 +43,7 @@ async def lives_elsewhere(session: Session, directory: Entry) -> bool:
     register = Register(session, directory)
     if not directory.owned:
         return await has_other_names(session, directory)
-    if directory.mover and (tokens := await register.unconfirmed()):
+    if directory.mover and (tokens := await register.left_by_old_moves()):
         key, searches = (register.file.cap, directory.token, frozenset(tokens)), session.chores.searches
         if key not in searches:
             searches[key] = await session.trash.settle_names(directory)
@@ -69,25 +52,14 @@ async def lives_elsewhere(session: Session, directory: Entry) -> bool:
     return bool(await register.confirmed() - {directory.token})
 
 
-async def _finish(session: Session, entry: Entry, tokens: set[int], reach: Walk) -> bool:
-    rows = [edge for edge in reach.hidden if edge.entry.cap == entry.cap]
-    for holder, row in rows:
-        if row.state is not State.HELD and (error := await asyncio.shield(Upkeep(session, holder).give_up(row))):
-            raise error
-    names = [item for item in reach.items if item.entry.cap == entry.cap and item.entry.counted]
-    if entry.kind is Kind.DIRECTORY:
-        await _leave_one_name(session, [item for item in names if item.entry.mover and not item.removed_us])
-    missing = tokens - {item.entry.token for item in names} - {edge.entry.token for edge in rows}
-    return not (missing and missing & await Register(session, entry).unconfirmed())  # They may have gone meanwhile.
-
-
-async def _leave_one_name(session: Session, ends: list[Item]) -> None:
+async def leave_one_name(session: Session, names: list[Item]) -> None:
     """The old name's stamp is the new one's token. The register refuses if the new name has gone meanwhile."""
 
     def as_link(now: Entry | None) -> Entry | None:
         is_same = now and (now.cap, now.token) == (old.entry.cap, old.entry.token)
         return now.but(owned=False, register=0, token=0, mover=0) if now and is_same else now
 
+    ends = [item for item in names if item.entry.mover and not item.removed_us]
     for old in ends:
         for new in ends:
             if old.entry.mover == new.entry.token != old.entry.token:

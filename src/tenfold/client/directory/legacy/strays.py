@@ -42,7 +42,7 @@ async def keep_strays(session: Session, row: Entry) -> bool:
 
     if row.mover and row.digest:
         pointers = Entry.parse("-", row.digest, row.write_cap).pointers
-    elif row.pointers and row.register and not row.turning and await Register(session, row).unconfirmed():
+    elif row.pointers and row.register and not row.turning and await Register(session, row).left_by_old_moves():
         pointers = row.pointers
     else:
         return False

@@ -1,0 +1,93 @@
+"""The shortest stories of what the random histories have found."""
+
+import itertools
+
+import pytest
+
+from tenfold.client.directory.belongings import visit_parts
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.trashed import KEPT_S
+from tenfold.errors import DeletedError
+from tests.members.household import Household, cut_off
+from tests.members.test_keeping_every_name import a_month_later
+
+LINKED = "mkdir a", "mkdir b", "put a/f old", "ln a/f b/l", "put n n"
+LINKED_WITH_POINTER = "mkdir a", "mkdir b", "put b/l first", "save b/l old", "ln b/l a/f", "put b/n n"
+
+
+@pytest.mark.parametrize(("then", "shown"), [("final a/f", None), ("unshare a/f", None), ("save a/f new", "new")])
+@pytest.mark.parametrize(
+    ("first", "killed"), [(LINKED, "mv-f n b/l"), (LINKED, "final b/l"), (LINKED_WITH_POINTER, "mv-f b/n b/l")]
+)
+async def test_a_hard_link_that_a_killed_command_has_ended_does_not_count(first, killed, then, shown):
+    ended = 0
+    async for home in cut_off(first, killed):
+        reader = home.session().path(home.top.read_cap())
+        cap, other = (await (reader / "a/f").entry()).cap, await (reader / "b/l").find()
+        if not other or other.cap != cap:
+            ended += 1
+            await home.do(then)
+            assert await home.shown(cap) == shown
+    assert ended > 2
+
+
+async def test_a_killed_restore_of_a_hard_link_does_not_block_unsharing():
+    async for home in cut_off(["mkdir t", "put t/f text", "ln t/f t/l", "rm t/l", "list t"], "restore t/l"):
+        cap = await home.cap("t/f")
+        await home.do("unshare t")
+        await home.run("restore t/l")
+        await home.do("final t/f")
+        assert (await home.shown(cap), await home.files()) == (None, {"t/l": "text"})
+
+
+@pytest.mark.parametrize(("past", "killed"), [((), "rm b/l"), (("rm b/l",), "restore b/l")])
+async def test_a_removed_hard_link_whose_file_has_been_replaced_expires(past, killed):
+    async for home in cut_off([*LINKED, *past], killed):
+        await home.do("save a/f newer", "list b")
+        await a_month_later(home)
+        assert not await home.trash()
+
+
+async def save_through(home, cap):
+    try:
+        await home.session().file(cap).edit(lambda draft: draft.write(0, b"new work"))
+    except DeletedError:
+        return False
+    return True
+
+
+TREES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tree is checked once, and then taken apart")
+
+
+@pytest.mark.parametrize(
+    "removal", [["rm d/f"], ["ln d/f l", "final l", "rm d/f"], pytest.param(["rm-r d"], marks=TREES)], ids=" ".join
+)
+@pytest.mark.parametrize("command", ["list .", "fill big 4000"])
+async def test_a_save_that_is_confirmed_while_its_file_expires_or_gives_way_is_kept(removal, command):
+    for steps in itertools.count():
+        home = await Household.make("mkdir d", "put d/f old", seed=steps)
+        cap = await home.cap("d/f")
+        await home.do(*removal)
+        if command.startswith("fill"):
+            home.world.quotas["ann"] = home.world.used_bytes("ann")
+        else:
+            home.world.now_s += KEPT_S + 60
+        async with home.asleep(command, steps):
+            if not await save_through(home, cap):
+                break
+        home.world.quotas.clear()
+        await a_month_later(home)
+        await home.trash()
+        assert (await home.files()).get("d/f") == "new work"
+    assert steps > 5
+
+
+async def test_a_revival_reaches_a_file_whose_restore_had_died():
+    async def visit(part):
+        visited.add(part.cap.index)
+        return True
+
+    async for home in cut_off(["put f text", "rm f"], "restore f"):
+        home.world.era, visited = 1, set()
+        await visit_parts(home.session(), Entry.for_cap("", home.top), visit, lambda *_: None, 1)
+        assert b"text" in [home.world.versions[index][0] for index in visited & home.world.stored]
