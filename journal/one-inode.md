@@ -45,6 +45,22 @@ Opening readers past the cache helps only those who come after the writer. So an
 still append, and a new inode becomes the common one. A file that programs here have locked still moves, as it always did at each lock. Otherwise one `cp` could
 cost an idle SQLite connection its locks.
 
+**A lock covered another program's mapping.** One program uses a file, another device saves it, and a second program here locks and maps it.
+The first then writes to its mapping without a lock. We ran four orders with real processes:
+
+| The first program's write | Local disk | 0.5.0 | One inode, at first | Now |
+|---|---|---|---|---|
+| It had mapped the file and never locked; the holder opens after the save | lands | `ESTALE` | lands | `ESTALE` |
+| The holder had opened before the save | lands | lands | lands | lands |
+| The first had once locked | lands | `ESTALE` | lands | lands |
+| The first had only read, and maps after the holder's open | lands | `ESTALE` | lands | lands |
+
+Where it lands, it changes only its own bytes of the new version. Refusing every page while an outdated descriptor is open would close all four,
+but would fail programs that lock correctly and take turns. So a mapping now keeps its version as a reader does, and the holder gets another inode.
+FUSE does not tell of mappings; `/proc/PID/maps` of the opener does, and if that cannot be read, the outcome is a local disk's. The cost is that such a program's first lock
+is refused while another writes to the newer version. A reader that does not lock a file which others lock got parts of two versions on the disk too,
+and in 0.5.0 after a lock. Now an open is enough. It drops no save, so we left it.
+
 **Followers.** `tail -f` beside a local appender used to get the two devices' appends in an order of its own. Moving the inode under it would have repeated
 or skipped bytes. Now its read saves the local appends first, so there is one order, and `following.py` is gone. That read waits for a save, and fails in an outage.
 

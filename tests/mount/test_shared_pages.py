@@ -235,6 +235,22 @@ def test_nor_can_its_mapping(overtaken, here, then):
     assert stored.read() == b"theirs"
 
 
+def test_a_mapping_from_before_another_devices_save_does_not_pass_for_a_later_holders(here, root, opened):  # noqa: F811
+    stored = (root / "file").create(b"old...")
+    early = opened(here / "file")
+    with mmap.mmap(early.fileno(), 0) as outdated:
+        stored.replace(b"theirs")
+        fcntl.flock(holder := opened(here / "file"), fcntl.LOCK_EX)
+        with mmap.mmap(holder.fileno(), 0) as memory:
+            outdated[0] = ord("O")
+            with pytest.raises(OSError, match=STALE):
+                outdated.flush()
+            memory[5] = ord("S")
+            memory.flush()
+    here.stop()
+    assert stored.read() == b"theirS"
+
+
 def test_a_refused_write_is_not_saved_with_a_page_that_a_mapping_has_changed(overtaken, here):
     stored, early, late = overtaken
     locker = subprocess.Popen(["flock", here / "file", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)

@@ -76,10 +76,17 @@ class OpenFile:
     def is_locked(self, view: View) -> bool:
         return any(handle.view is view for handle in self.holders)
 
-    def keeps_version(self, view: View) -> bool:
+    def keeps_version(self, view: View, *, has_mapping: bool) -> bool:
         """For a lock's holder, or for a reader. One who reads a file that others lock must lock too, as on a disk."""
         handles = self.handles_on(view)
-        return self.is_locked(view) if any(one.locks for one in handles) else not all(one.writes for one in handles)
+        if any(one.locks for one in handles):
+            return self.is_locked(view)
+        return has_mapping or not all(one.writes for one in handles)
+
+    def lockless_mappers(self, view: View) -> set[int]:
+        """The processes that keep its version if they have mapped it, or another's lock would cover their writes."""
+        handles = self.handles_on(view)
+        return set() if any(one.locks for one in handles) else {one.process for one in handles if one.may_map}
 
     def may_lock(self, handle: "Handle") -> bool:
         """Not if its node could miss what is written through another."""

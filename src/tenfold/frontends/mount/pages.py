@@ -26,6 +26,14 @@ class Pages:
         await self._channel.extend(node.id, node.view.size if node.view else 0)
 
 
+async def is_mapped(node: Node, processes: set[int]) -> bool:
+    """Whether one of them has a shared mapping of the file. FUSE does not say.
+
+    The list of a process's mappings may wait for a page that it is sending back, so the file's turn must be free.
+    """
+    return bool(processes) and await asyncio.to_thread(any, (_maps(process, node) for process in processes))
+
+
 async def tell_size(node: Node, process: int) -> None:
     """Has the kernel ask for the size of a node that this process has open.
 
@@ -39,6 +47,13 @@ async def tell_size(node: Node, process: int) -> None:
             if _is_on(info, node)
         ]
         await asyncio.to_thread(subprocess.run, ["stat", "-L", *links], capture_output=True)
+
+
+def _maps(process: int, node: Node) -> bool:
+    with contextlib.suppress(OSError):
+        mappings = (line.split() for line in Path(f"/proc/{process}/maps").read_bytes().split(b"\n")[:-1])
+        return any(access.endswith(b"s") and int(inode) == node.inode for _, access, _, _, inode, *_ in mappings)
+    return False
 
 
 def _is_on(descriptor_info: Path, node: Node) -> bool:
