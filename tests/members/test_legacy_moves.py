@@ -71,7 +71,7 @@ async def test_it_keeps_programs_out_of_one_whose_other_name_is_out_of_reach(nam
 
 async def test_a_second_name_keeps_its_directory_alive():
     home = left_by("second name")[-1]
-    assert [await shown_as_directory(home, home.session(), name) for name in ("a/d", "b/d")] == [False, False]
+    assert [await shown_as_directory(home, home.session(), name) for name in ("a/d", "b/d")] == [True, False]
     await home.do("final a/d", "mv b/d d")
     assert await home.files() == {"d/f": "text"} and await shown_as_directory(home, home.session(), "d")
     cap = await home.cap("d/f")

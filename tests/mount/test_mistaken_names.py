@@ -2,6 +2,7 @@
 
 import os
 import sqlite3
+import tempfile
 from contextlib import closing, nullcontext
 
 import pytest
@@ -119,19 +120,63 @@ def test_removing_the_old_name_spares_the_files_if_the_new_one_is_out_of_reach(h
     assert (elsewhere / "picture").open().read() == b"x"
 
 
-@needs_fuse
-@pytest.mark.parametrize(("removed", "kept"), [("live", "archive"), ("archive", "live")])
-def test_removing_either_of_two_names_from_an_older_release_spares_the_files(here, grid, root, photos, removed, kept):
+@pytest.fixture
+def second_name(grid, root, photos):
+    """What `ln live/photos archive/photos` left in older releases."""
+    (photos / "sub").mkdir()
+    (photos / "sub/deep").create(b"y")
     live, archive = ((root / name).cap() for name in ("live", "archive"))
     grid.thread.run(lambda: add_second_name(grid.twin, live, "photos", archive, "photos"))
-    sh(f"rm -r {removed}", here.path)
-    assert (root / kept / "photos/picture").open().read() == b"x"
+    return root / "archive/photos"
+
+
+def is_whole(directory):
+    return [(directory / name).open().read() for name in ("picture", "sub/deep")] == [b"x", b"y"]
 
 
 @needs_fuse
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="both names are symlinks, so that rm -r stays out")
-def test_a_copy_includes_a_directory_that_an_older_release_gave_a_second_name(here, grid, root, photos, tmp_path):
-    live, archive = ((root / name).cap() for name in ("live", "archive"))
-    grid.thread.run(lambda: add_second_name(grid.twin, live, "photos", archive, "photos"))
+def test_a_copy_includes_a_directory_that_an_older_release_gave_a_second_name(here, second_name, tmp_path):
     sh(f"cp -a live {tmp_path}/copy", here.path)
     assert (tmp_path / "copy/photos/picture").read_bytes() == b"x"
+
+
+@needs_fuse
+def test_a_move_off_the_mount_includes_it_too_and_leaves_the_second_name_whole(here, second_name, tmp_path):
+    assert "not permitted" in sh(f"mv live {tmp_path}/moved", here.path, code=1)
+    assert sh("cat picture sub/deep", tmp_path / "moved/photos") == "xy" and is_whole(second_name)
+
+
+@needs_fuse
+@pytest.mark.parametrize("script", ["rm -rf live", "find live -type f -exec rm {} +"])
+def test_it_cannot_be_emptied_through_its_first_name(here, second_name, script):
+    assert "not permitted" in sh(script, here.path, code=1)
+    assert is_whole(second_name) and "'photos' has a second name" in here.log
+
+
+@needs_fuse
+def test_removing_the_second_name_spares_the_files_and_ends_that_refusal(here, there, photos, second_name):
+    sh("ls -R live", here.path)
+    sh("rm -r archive", there.path)
+    assert is_whole(photos)
+    assert sh("rm -r live; ls", here.path) == ""
+
+
+@needs_fuse
+def test_it_can_be_emptied_on_purpose_and_then_lose_only_its_first_name(here, second_name):
+    sh("rm archive/photos/picture; rm -r live/.linked-photos/sub; rm -r live", here.path)
+    assert sh("touch archive/photos/new; ls archive/photos/", here.path) == "new"
+
+
+@needs_fuse
+def test_programs_remove_their_own_temporary_files_there(here, second_name):
+    folder = here / "live/photos/sub"
+    for mode in ("DELETE", "WAL"):
+        with closing(sqlite3.connect(folder / "db")) as database:
+            database.executescript(f"PRAGMA journal_mode={mode}; CREATE TABLE in_{mode}(n)")
+    with tempfile.TemporaryDirectory(dir=folder) as scratch:
+        os.symlink("nowhere", f"{scratch}/symlink")
+        os.link(folder / "deep", f"{scratch}/link")
+    backup = (folder / "deep").rename(folder / "deep~")
+    (folder / "deep").write_bytes(b"y")
+    backup.unlink()
+    assert sorted(os.listdir(folder)) == ["db", "deep"] and is_whole(second_name)

@@ -36,9 +36,9 @@ async def mark_unfinished(destination: Upkeep, seen: Entry) -> None:
 
 
 async def lives_elsewhere(session: Session, directory: Entry) -> bool:
-    """Whether a mount must keep programs from emptying a directory through this name, which has a register.
+    """Whether a mount shows this name of a directory, which has a register, as a link.
 
-    That holds for both names if `ln` gave it a second, and for one end of a move whose other end is out of reach.
+    That holds for a second name that `ln` gave it, and for one end of a move whose other end is out of reach.
     """
     register = Register(session, directory)
     if not directory.owned:
@@ -49,7 +49,7 @@ async def lives_elsewhere(session: Session, directory: Entry) -> bool:
             searches[key] = await session.trash.settle_names(directory)
         if not searches[key]:
             return True
-    return bool(await register.confirmed() - {directory.token})
+    return directory.token not in (await register.tokens() or [directory.token])
 
 
 async def leave_one_name(session: Session, names: list[Item]) -> None:
