@@ -14,5 +14,8 @@ A test showed the price: `cp -a` of the tree above copied a dangling symlink and
 A blanket refusal would break SQLite's journal and an editor's backup, so a process may remove the names that it has made, also by renaming.
 Sparing all that is recent would have let `rm -r` take a file that was saved a moment before.
 
+At first only a name that the register lists as in use was protected. But a live name can lose that mark, and `rm -r` then emptied it, so every counted name is.
+None of the 12 states that a killed move of 0.5.0 leaves is refused by that.
+
 The cost: a plain `rm`, a script's `mktemp` and `rm`, and `git checkout` fail there until the second name is made a link. That name may be another member's, so
 `.linked-NAME`, where the symlink used to lead, still takes removals. Each removal under such a directory reads its register. Other directories pay nothing.

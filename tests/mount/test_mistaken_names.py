@@ -8,6 +8,7 @@ from contextlib import closing, nullcontext
 import pytest
 
 from tenfold.client.directory import moving
+from tenfold.client.directory.register import Register
 from tenfold.errors import TenfoldError, UnavailableError
 from tests.members.old_moves import add_second_name
 from tests.mount.mounting import at_once, needs_fuse, sh
@@ -151,6 +152,13 @@ def test_a_move_off_the_mount_includes_it_too_and_leaves_the_second_name_whole(h
 def test_it_cannot_be_emptied_through_its_first_name(here, second_name, script):
     assert "not permitted" in sh(script, here.path, code=1)
     assert is_whole(second_name) and "'photos' has a second name" in here.log
+
+
+@needs_fuse
+def test_nor_if_the_second_is_not_known_to_be_in_use(here, grid, photos, second_name):
+    grid.thread.run(Register(grid.twin, photos.entry()).doubt_all)
+    assert "not permitted" in sh("rm -r live", here.path, code=1)
+    assert is_whole(second_name)
 
 
 @needs_fuse

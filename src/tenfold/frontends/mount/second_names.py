@@ -13,7 +13,7 @@ from itertools import takewhile
 
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.names import fold
-from tenfold.client.directory.register import Register
+from tenfold.client.directory.register import has_other_names
 from tenfold.format.caps import Cap
 from tenfold.frontends.mount.channel import process_of
 from tenfold.frontends.mount.errors import log, os_error
@@ -46,7 +46,7 @@ class SecondNames:
         if node and self._made.get((process_of(caller), folder.cap, fold(name))) == node.inode:
             return
         for above in linked:
-            if await Register(self._grid, above.entry).confirmed() - {above.entry.token}:
+            if await has_other_names(self._grid, above.entry):
                 log.warning(_REFUSAL, name, above.entry.name, BEHIND_LINK + above.entry.name)
                 raise os_error(errno.EPERM)
 
