@@ -6,7 +6,8 @@ import pytest
 
 from tenfold.client.directory.belongings import visit_parts
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.trashed import KEPT_S
+from tenfold.client.directory.trashed import KEPT_S, trash_cap
+from tenfold.client.directory.walking import listing
 from tenfold.errors import DeletedError
 from tests.members.household import Household, cut_off
 from tests.members.test_keeping_every_name import a_month_later
@@ -45,7 +46,7 @@ async def test_a_removed_hard_link_whose_file_has_been_replaced_expires(past, ki
     async for home in cut_off([*LINKED, *past], killed):
         await home.do("save a/f newer", "list b")
         await a_month_later(home)
-        assert not await home.trash()
+        assert not (await listing(home.session(), trash_cap(await home.cap("b")))).entries
 
 
 async def save_through(home, cap):
