@@ -14,7 +14,22 @@ fsspec raised `FileNotFoundError`, WebDAV said 404, and a mount showed a size of
 **Weighed:** Making `UnvouchedError` no `NotFoundError` would be safe by default. But after lost disks, every trash, lease, log and list of names that was never made gives this error too.
 About half of the places would have had to accept it again, and each one that was missed would stop an ordinary command for good.
 
-**Left as it is:** A walk of a member's trees passes over a lost directory, as it does over one of an earlier era. Otherwise one such directory would stop the trash.
+**Walks** at first still took such a directory for an empty one, so that it would not stop the trash. A trial then took the ten disks of one subdirectory away, on 14 real servers:
+
+| Command | Result |
+|---|---|
+| `ls -r`, `cp -r`, `check -r`, `sync --once` | Exit 3, naming the directory. A folder that had its files kept them |
+| fsspec's `find`, `walk`, `du`, `glob`, `get` | `UnavailableError` |
+| `unshare` | Exit 5, and a repeat finished it once the disks were back |
+| `rm -r`, and a later restore | Whole |
+| `usage` | Exit 0. The total comes from the servers and not from a walk; the trash's part is what could give way now |
+| `trash list`, `trash empty` | **Exit 0**, without what was under the directory |
+| `rm -r --final` | **Exit 0.** It deleted the directory unread. With the disks back, a file under it kept its cap and had no name |
+
+The wrong guess was that only housekeeping used this walk. Now the walk raises, as it does at a directory of an earlier era, and expiry and giving way skip both alike.
+A final removal looks through the tree first. Having the freeing itself fail was weighed: a discarded row does not say whether its directory was ever made, so a dead `mkdir` would leave one for good.
+Looking every time took a deep tree past its limit of steps, so a device looks only if it has heard of a loss, as it has once it has met such a directory.
+That misses disks that go during the removal, and a directory in an inner trash whose group the device has not heard from. `revive -r` gives up such a directory in the trash, since no path leads there.
 
 **Cost:** Such a file can be removed by the command, but no longer on a mount, and a detailed listing of its directory by fsspec or WebDAV fails, as with any unavailable file.
 

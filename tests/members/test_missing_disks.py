@@ -1,16 +1,21 @@
 """A file of which no server has a trace may be on disks that come back. It never passes for deleted or for empty."""
 
 from contextlib import contextmanager
+from functools import partial
 from http import HTTPStatus
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
+from tenfold import connect_blocking
+from tenfold.client.directory.entry import Entry
 from tenfold.client.read.finder import Finder
 from tenfold.errors import RefusedError, UnavailableError, UnvouchedError
+from tenfold.format.caps import parse_cap
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.webdav.errors import _status
+from tests.live_grid import wait_for
 from tests.members.household import Household
 from tests.members.test_fsspec import filesystem, top  # noqa: F401
 
@@ -37,6 +42,65 @@ async def test_but_it_can_go_to_the_trash_whole():
         await home.do("rm-r d")
     await home.do("restore d")
     assert await home.files() == {"d/f": "text"}
+
+
+@pytest.mark.parametrize("lost", ["t", "t/d"])
+@pytest.mark.parametrize(("before", "command"), [([], "final t"), (["rm-r t/d"], "final t"), (["rm-r t"], "empty .")])
+async def test_no_tree_is_deleted_while_a_directory_hides_files_whose_caps_would_go_on_working(lost, before, command):
+    home = await Household.make("mkdir t/d", "put t/d/f text")
+    cap, directory = await home.cap("t/d/f"), await home.cap(lost)
+    await home.do(*before)
+    with missing(home.world, directory):
+        assert isinstance(await home.run(command), UnavailableError)
+    await home.do(command)
+    assert await home.shown(cap) is None
+
+
+async def test_nor_is_one_by_its_cap():
+    home = await Household.make("mkdir d", "put d/f text")
+    with missing(home.world, await home.cap("d")), pytest.raises(UnavailableError):
+        await home.session().path(home.top).remove(recursive=True)
+    assert await home.files() == {"d/f": "text"}
+
+
+@pytest.mark.parametrize("command", ["list .", "empty .", "unshare t"])
+async def test_a_walk_does_not_pass_over_the_trashes_under_a_directory(command):
+    home = await Household.make("mkdir t/d/deep", "put t/d/deep/f text", "rm t/d/deep/f")
+    with missing(home.world, await home.cap("t/d")):
+        assert isinstance(await home.run(command), UnavailableError)
+    assert await home.trash() == ["t/d/deep/f"]
+
+
+async def test_the_rest_of_the_trash_still_gives_way():
+    home = await Household.make("mkdir d", "fill video 3000000", "rm video")
+    home.world.quotas["ann"] = home.world.used_bytes("ann")
+    with missing(home.world, await home.cap("d")):
+        await home.do("fill new 2000000")
+    assert not await home.trash()
+
+
+def test_directories_whose_disks_never_return_can_be_given_up(make_grid):
+    grid = make_grid()
+    cli = grid.cli
+    lost = {name: parse_cap(cli("mkdir").text) for name in ("named", "removed")}
+    for step in grid.kill, grid.wipe, grid.start:
+        step(*range(10))
+    grid.forget()
+    wait_for(lambda: not cli("revive", code=None).returncode)
+    cli("alias", "create", "home")
+    with connect_blocking(grid.home) as device:
+        top = device.twin.directory(device.path("home:").cap())
+        for name, cap in lost.items():
+            device.thread.run(partial(top.add, Entry.for_cap(name, cap, owned=True)))
+    cli("rm", "-r", "home:removed")
+    commands = ("rm", "-r", "--final", "home:named"), ("trash", "empty", "home:")
+    for command in commands:
+        assert b"tenfold revive" in cli(*command, code=3).stderr
+    cli("revive", "home:named", "-", stdin=b"")
+    cli("revive", "-r", "home:")
+    for command in commands:
+        cli(*command)
+    assert not cli("ls", "home:").text + cli("trash", "list", "home:").text
 
 
 async def test_a_colleagues_file_does_not_give_way_with_the_removed_tree_that_has_it():

@@ -7,7 +7,7 @@ from dataclasses import replace
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.belongings import CHANGE_LOG, LEASE, STRAYS, TRASH, Part, visit_parts
+from tenfold.client.directory.belongings import CHANGE_LOG, LEASE, REMOVED, STRAYS, TRASH, Part, visit_parts
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.missing_trash import begin_anew
 from tenfold.client.directory.path import GridPath
@@ -118,7 +118,7 @@ async def _tree(grid: Grid, top: Entry) -> None:
 
     async def visit(part: Part) -> bool:
         try:
-            if await begin_unmade(grid, part.entry):
+            if await begin_unmade(grid, part.entry, is_removed=part.role == REMOVED):
                 print(f"{shown(part.label)}: there is no trace of it, so it is made empty")
             revive = _if_made if part.role else _one
             if isinstance(part.cap, WriteCap) and await revive(grid, part.cap, part.role):

@@ -13,6 +13,7 @@ from tenfold.client.directory.births import how_if_young, young_row
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NoSuchEntryError, NotEmptyError, preparing
 from tenfold.client.directory.fingerprints import fingerprint_of, stamp_of
+from tenfold.client.directory.lost_disks import knows_of_loss
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import has_other_names
@@ -22,6 +23,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import closing
 from tenfold.client.directory.upkeep import Upkeep
+from tenfold.client.directory.walking import check_none_missing
 from tenfold.client.write.draft import Draft
 from tenfold.errors import (
     ConflictError,
@@ -57,6 +59,8 @@ async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, fin
         await _take_holds(holder, entry.cap)
         await holder.session.chores.finished(entry.cap)
         if recursive:
+            if knows_of_loss(holder.session, entry.cap):  # The caller has read the tree, and heard from its groups.
+                await check_none_missing(holder.session, entry.write_cap)
             return False
         for _ in range(PASSES):
             with preparing():

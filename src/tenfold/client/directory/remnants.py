@@ -29,9 +29,12 @@ async def revive_or_begin(session: Session, cap: Cap) -> bool:
     return await revive_empty(session, cap)
 
 
-async def begin_unmade(session: Session, entry: Entry) -> bool:
-    """Makes the file of a new entry, empty, if no trace of it is left. Where disks were lost, nobody else dares to."""
-    if entry.state is State.NEW and isinstance(entry.cap, WriteCap):
+async def begin_unmade(session: Session, entry: Entry, *, is_removed: bool = False) -> bool:
+    """Makes the file of a new entry, empty, if no trace of it is left. Where disks were lost, nobody else dares to.
+
+    So it does with a removed directory, which has no path by which it could be revived.
+    """
+    if isinstance(entry.cap, WriteCap) and (entry.state is State.NEW or (is_removed and entry.cap.directory)):
         file = session.file(entry.cap)
         try:
             await file.stat()

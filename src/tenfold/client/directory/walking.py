@@ -87,8 +87,21 @@ class Item(NamedTuple):
         return Place(cap, trash_cap(cap), names, self.removed_us, removed_with)
 
 
-async def listing(session: Session, cap: WriteCap | None, *, trash_of: WriteCap | None = None) -> Listing:
-    """It starts no chore and waits for none. A directory that is not there is empty."""
+class NoTraceError(BygoneError):
+    """A directory may be on missing disks, and with it the keys of all that is under it."""
+
+    def __init__(self, place: Place) -> None:
+        command = "'tenfold revive -r'" if place.removed_us else "'tenfold revive' with an empty FILE"
+        super().__init__(f"the directory {'/'.join(place.names) or '.'!r}", command)
+
+
+async def listing(
+    session: Session, cap: WriteCap | None, *, trash_of: WriteCap | None = None, place: Place | None = None
+) -> Listing:
+    """It starts no chore and waits for none. A directory that is not there is empty.
+
+    That of a `place` was made, unlike many a list or trash. So if it may be on missing disks, it is unavailable.
+    """
 
     async def current(entry: Entry) -> Entry:
         return entry.superseded() if await is_superseded(session, entry) else entry
@@ -101,6 +114,8 @@ async def listing(session: Session, cap: WriteCap | None, *, trash_of: WriteCap 
                 found = await table.listing()
             return found._replace(entries=[await current(entry) for entry in found.entries])
     except NotFoundError as error:
+        if place and isinstance(error, UnvouchedError):
+            raise NoTraceError(place) from None
         if trash_of and isinstance(error, UnvouchedError):
             await check_never_made(session, trash_of)
     return Listing("", [], [])
@@ -118,6 +133,7 @@ class Walk:
         """Of each directory and trash, as it was read."""
         self.outage: UnavailableError | None = None
         """Why something was skipped that a later walk may be able to read."""
+        self.no_trace: NoTraceError | None = None
         self._session, self._links, self._skipping = session, links, skipping
         self._seen: set[WriteCap] = set()
         self._with_other_names: set[WriteCap] = set()
@@ -152,7 +168,9 @@ class Walk:
         try:
             yield
         except UnavailableError as error:
-            if not isinstance(error, NotFoundError | BygoneError):
+            if isinstance(error, NoTraceError):
+                self.no_trace = error
+            elif not isinstance(error, NotFoundError | BygoneError):
                 self.outage = error
             raise
 
@@ -178,7 +196,7 @@ class Walk:
         items: list[Item] = []
         unfiled: list[Item] = []
         if directory := place.directory:
-            self.versions[directory], entries, hidden = await listing(self._session, directory)
+            self.versions[directory], entries, hidden = await listing(self._session, directory, place=place)
             self.hidden += [Edge(directory, row) for row in hidden if not is_bound_for_trash(row)]
             items = [Item(place, directory, entry, entry.name) for entry in entries]
             rows = list(filter(is_bound_for_trash, hidden))
@@ -215,6 +233,15 @@ class Walk:
 
 async def items_at(session: Session, place: Place) -> list[Item]:
     return await Walk(session).items_at(place)
+
+
+async def check_none_missing(session: Session, directory: WriteCap) -> None:
+    """Before a tree is deleted. The files under a directory of which there is no trace would keep their caps for good.
+
+    Any other directory that is out of reach only delays the deletion.
+    """
+    if error := (await Walk(session, skipping=TenfoldError).through([Place.of(directory)])).no_trace:
+        raise error
 
 
 def unfiled_item(place: Place, row: Entry) -> Item | None:
