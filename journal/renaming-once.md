@@ -98,3 +98,26 @@ A later save makes two more saves than before: the replaced file becomes a point
 Whoever reads a marked row pays one round trip more, or two if they asked for only one of the two names.
 
 The source did not shrink. Rescue copies and the merging of counts stay in `legacy/renames.py`, because a killed 0.5.0 can have left either to do.
+
+## A second look at the two late fixes
+
+**vim's save** was tried with a till on another device that appends in the middle of it (`tests/simulation/test_counts_and_renames.py`).
+
+| Scene | It did | Now |
+|---|---|---|
+| A numbered edit reaches the new file | Its bytes were copied back and its count was not, so a repeat was applied | The records are merged |
+| An edit reaches the new file during or after the copy | It was confirmed, and went to the trash with that file | The name goes back by a rename that ends the new file on the copied version, or copies again |
+| The counted file is a hard link | The name had no counts | The new file gets a copy. It has the name already, so no failure can leave them on a stranger |
+| A first edit is repeated by name before the old file is removed | Applied again | Open. Until then nothing tells a save from `mv log log.1` and a new log |
+
+Making the new file a pointer would spare its users an error. It was not built: each save would add a pointer ahead of the name's own, and the eighth would push that out.
+
+**The masked announcement** holds if no verdict of done was sent, and a mover that wakes after the call-off sends none. Two leaks remain (`tests/simulation/test_called_off_moves.py`).
+
+- A verdict of done that reaches one or two servers is called off, but they show its header, with the number, to whoever asks. With three, the move stood.
+  Any save that both decides and reveals can be left half made. Revealing in a later save would leave the caps unavailable after a kill between the two.
+- The destination's marked row has the moved file's caps, and the number. It could hold a hash of the number and a masked entry. But the search for rings follows
+  arriving rows, and a row whose verdict is lost is kept as a link. Both need the cap before there is a verdict, so this was not built.
+
+**The tests that replaced others** had the same assertions, but less reach. The rotation test stopped after one rename and three numbers, where the case ran a till through twenty.
+The tests of 0.5.0's rows had no file that a mount held, and no deeper directory. Nothing tested a record with another file's counts for precedence or room. Each now has a test.

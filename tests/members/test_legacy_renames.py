@@ -4,11 +4,12 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.entry import State
+from tenfold.client.directory.rows import HOLD_S
 from tenfold.client.directory.table import Table
 from tests.members.household import Household
 
 
-async def rename_and_die(grid, directory):
+async def rename_and_die(grid, directory, state=State.DISCARDED):
     """The one edit by which that release renamed `tmp` onto `note`, before it turned the pointers."""
 
     async def rename(rows):
@@ -18,7 +19,7 @@ async def rename_and_die(grid, directory):
         await rows.set("tmp", None)
         await rows.set("note", heir.but(replaced_at=(0, 0 if old.pointers else sequence)))
         if old.pointers:
-            await rows.hide(old.but(pointers=(), turning=True, replaced_at=(sequence,)), State.DISCARDED)
+            await rows.hide(old.but(pointers=(), turning=True, replaced_at=(sequence,)), state)
 
     await Table(grid, directory).edit(rename)
 
@@ -56,28 +57,31 @@ async def test_counts_that_it_has_passed_on_stand_beside_the_heirs_own_and_outla
         assert [(await file.append(b"c", once=edit)).repeated for edit in edits] == [True, True, False, False]
 
 
-async def died(*saves, text=b"+"):
-    home = await Household.make("mkdir d", "put d/note first", *saves, "put d/tmp third")
-    cap = (await home.entries())["d/note"].cap
-    await rename_and_die(home.session(), await home.cap("d"))
+async def died(*saves, text=b"+", state=State.DISCARDED):
+    home = await Household.make("mkdir top/d", "put top/d/note first", *saves, "put top/d/tmp third")
+    cap = (await home.entries())["top/d/note"].cap
+    await rename_and_die(home.session(), await home.cap("top/d"), state)
     await home.session().file(cap).edit(lambda draft: draft.write(0, text))
     return home, cap
 
 
-@pytest.mark.parametrize("command", ["save d/note fourth", "mv-f d/note d/other"])
+@pytest.mark.parametrize("command", ["save top/d/note fourth", "mv-f top/d/note top/d/other"])
 async def test_a_later_rename_finishes_it_first(command):
-    home, cap = await died("put d/other text")
+    home, cap = await died("put top/d/other text")
     await home.do(command)
     files = await home.files()
     assert "+irst" in files.values()
-    assert await home.shown(cap) == files.get("d/note", files["d/other"])
+    assert await home.shown(cap) == files.get("top/d/note", files["top/d/other"])
 
 
-async def test_a_session_ends_though_it_has_no_room_for_the_edits_of_a_replaced_file():
-    home, _ = await died("save d/note second", text=b"+" * 3_000_000)
+@pytest.mark.parametrize("state", [State.DISCARDED, State.HELD], ids=["closed", "open on a mount"])
+async def test_a_session_ends_though_it_has_no_room_for_the_edits_of_a_replaced_file(state):
+    home, _ = await died("save top/d/note second", text=b"+" * 3_000_000, state=state)
     home.world.quotas["ann"] = home.world.used_bytes("ann") + 1_000_000
+    if state is State.HELD:
+        home.world.now_s += 2 * HOLD_S[state]
     grid = home.session(steps=1000)
-    await home.path(grid, "d").entries()
+    await home.path(grid, "top/d").entries()
     await grid.chores.close()
     assert grid.steps > 0
     home.world.quotas["ann"] = 10**8
@@ -85,9 +89,10 @@ async def test_a_session_ends_though_it_has_no_room_for_the_edits_of_a_replaced_
     assert sorted(map(len, (await home.files()).values())) == [5, 3_000_000]
 
 
-@pytest.mark.parametrize("name", ["d", "d/note"])
-async def test_without_room_for_its_edits_it_stays_and_the_unsharing_fails(name):
-    home, cap = await died("save d/note second", text=b"+" * 3_000_000)
+@pytest.mark.parametrize("name", ["top", "top/d", "top/d/note"])
+@pytest.mark.parametrize("state", [State.DISCARDED, State.HELD], ids=["closed", "open on a mount"])
+async def test_without_room_for_its_edits_it_stays_and_the_unsharing_fails(name, state):
+    home, cap = await died("save top/d/note second", text=b"+" * 3_000_000, state=state)
     home.world.quotas["ann"] = home.world.used_bytes("ann") + 1_000_000
     assert await home.run(f"unshare {name}") and await home.shown(cap)
     home.world.quotas["ann"] = 10**8

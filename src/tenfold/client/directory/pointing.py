@@ -14,17 +14,18 @@ from tenfold.client.directory.asides import Aside
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.errors import HasCountsError, preparing
+from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
 from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.names import conflict_name, fold
-from tenfold.client.directory.pointers import CalledOffError, InUse, Moved, Plan, Terms, lasting_cap
+from tenfold.client.directory.pointers import CalledOffError, InUse, Kept, Moved, Plan, Terms, lasting_cap
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.rows import HOLD_S, Rows
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
+from tenfold.client.write.once import merge_counts
 from tenfold.errors import ConflictError, NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
@@ -87,8 +88,9 @@ async def end_save(
 
     What another device has saved to the file since it was moved is first copied to a conflict's name. A file with
     `once` counts cannot be replaced, so it gets the new content, and its name back. If there is no room for either, the
-    file itself gets a conflict's name, and keeps its caps.
+    file itself gets a conflict's name, and keeps its caps. Its counts are then copied to the one that has its name.
     """
+    copied = 0
 
     def check_known(aside: Aside, stat: Stat) -> None:
         if not stat.unchanged_since(max(copied, aside.file.own_through(aside.seen) if aside.seen else 0)):
@@ -110,21 +112,29 @@ async def end_save(
         await _mark(rows, plan, heir, keeps_name=True)
         return _Begun(Moved(heir, old), plan._replace(check=check))
 
-    async def save_in_place(aside: Aside, new: Snapshot) -> None:
+    async def save_in_place(aside: Aside, new: Snapshot) -> int:
+        """Returns the number of the new file's version."""
+
         async def fill(draft: Draft) -> None:
+            if not aside.heir or new.header.index != aside.heir.index:
+                raise ConflictError("the new file has been replaced")
             check_known(aside, draft.base)
             await copy_content(new, draft)
+            merge_counts(draft, new.header.section(Tag.ONCE), aside.heir.read_cap().read_key)
 
-        await aside.file.itself().commit(fill)
+        nonlocal copied
+        copied = (await aside.file.itself().commit(fill)).sequence
+        return new.stat.sequence
 
-    async def take_name_back(aside: Aside, rows: Rows) -> Entry:
+    async def take_name_back(aside: Aside, sequence: int, rows: Rows) -> _Begun:
+        """The new file ends, on the version that was copied. So no edit of it can be confirmed and left behind."""
         old = await rows.found(name, seen)
-        if not (heir := await rows.get(aside.name)) or heir.cap != aside.heir:
+        if not (new := await rows.get(aside.name)) or new.cap != aside.heir:
             raise ConflictError("its name has been changed again")
-        await rows.set(old.name, None)
-        await rows.set(heir.name, old.but(mode=heir.mode))
-        await rows.trash(heir)  # Someone may have saved to it since it was copied.
-        return old
+        if not (plan := await pointers.plan(rows, new, old, Terms(True, False, in_use, kept=Kept(new, sequence)))):
+            raise ConflictError("the new file has been linked or deleted")
+        await _mark(rows, plan, old.but(mode=new.mode), keeps_name=False)
+        return _Begun(Moved(old, new), plan)
 
     async def hand_over(aside: Aside, heir: Cap) -> Entry | None:
         try:
@@ -132,9 +142,21 @@ async def end_save(
         except HasCountsError:
             if not (old := await holder.get(name)) or await has_other_names(holder.session, old):
                 raise  # Those are to keep the old content.
-        with preparing():
-            await holder.session.file(heir).look(partial(save_in_place, aside))
-        return await holder.edit(partial(take_name_back, aside))
+        for _ in range(_ATTEMPTS):
+            with preparing():
+                sequence = await holder.session.file(heir).look(partial(save_in_place, aside))
+            with suppress(NotKeptError):
+                return (await _run(holder, partial(take_name_back, aside, sequence), freeing)).entry
+        raise NotKeptError(aside.name)
+
+    async def pass_on_counts(aside: Aside, heir: Cap) -> None:
+        async def merge(draft: Draft) -> None:
+            draft.stand_for_base()
+            merge_counts(draft, counts, aside.file.cap.read_cap().read_key)
+
+        if counts := (await aside.file.own_header()).section(Tag.ONCE):
+            with preparing(), suppress(RefusedError, NotFoundError):
+                await holder.session.file(heir).edit(merge)
 
     async def copy(aside: Aside, version: Snapshot) -> int:
         await copy_as_conflict(holder, aside.name, version)
@@ -146,7 +168,7 @@ async def end_save(
         await rows.put(old.but(name=conflict_name(aside.name, old.write_cap.index)), replace=False)
         return old
 
-    aside, copied = holder.session.chores.asides.get((program, fold(name), holder.cap)), 0
+    aside = holder.session.chores.asides.get((program, fold(name), holder.cap))
     if not (aside and aside.heir):
         return None
     try:
@@ -158,6 +180,7 @@ async def end_save(
     except _NoSave:
         return None
     except RefusedError as reason:
+        await pass_on_counts(aside, aside.heir)
         kept = await holder.edit(partial(keep, aside))
         log.warning("the former %r is kept, with its caps, as a conflict copy: %s", aside.name, reason)
         return kept

@@ -4,8 +4,9 @@ The program calls itself by a name, and numbers its edits of a file from 1. Each
 of every such name, so an edit and the record of it are saved together or not at all. Numbers have no gaps, so the
 last one vouches for all before it, and a file that has lost its record gives an error.
 
-Names are hashed with a salt that only readers know. The record never passes to another file, so a rename over a file
-that has one is refused. Older releases did pass it on, and a record may hold such counts under their own salts.
+Names are hashed with a salt that only readers know. A rename cannot pass the record on, so one over a file that has it
+is refused. An editor that sets a file aside has two files under one name in turn, and their records are then merged.
+So a record may hold another file's counts, under that file's salt.
 """
 
 import dataclasses
@@ -112,6 +113,21 @@ def rekeyed(section: bytes, old_key: bytes, new_key: bytes) -> bytes:
     for counts in record.own, *record.older.values():  # Its sequence numbers mean nothing there.
         counts.update({name: (last, max(place, -1)) for name, (last, place) in counts.items()})
     return section and record.section(new_key)
+
+
+def merge_counts(draft: Draft, section: bytes, read_key: bytes) -> None:
+    """The draft gets the higher counts of another file's record, whose sequence numbers mean nothing here."""
+    if not section:
+        return
+    former = Record.parse(section, read_key)
+    record = Record.parse(own, draft.spool.key) if (own := draft.sections.get(Tag.ONCE)) else Record(former.salt)
+    for salt, counts in (former.salt, former.own), *former.older.items():
+        unknown = record.own if salt == record.salt else record.older.setdefault(salt, {})
+        for name, (last, place) in counts.items():
+            names = next((known for known in (record.own, *record.older.values()) if name in known), unknown)
+            if last > names.get(name, (0, 0))[0] and (name in names or len(names) < MAX_NAMES):
+                names[name] = last, max(place, -1)
+    record.keep_in(draft)
 
 
 def only_once(edit_id: str, apply: Apply) -> Apply:

@@ -21,7 +21,7 @@ from tenfold.client.directory.removing import Before
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.once import MAX_NAMES, Record
+from tenfold.client.write.once import merge_counts
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
@@ -160,7 +160,7 @@ class Rescue:
 
     async def __call__(self, draft: Draft) -> None:
         async def take_counts(last: Header, heir: Entry, into: Draft) -> None:
-            _take_counts(into, Record.parse(last.section(Tag.ONCE), draft.spool.key))
+            merge_counts(into, last.section(Tag.ONCE), draft.spool.key)
 
         version, holder = draft.snapshot, self._holder
         if not (version and 0 < self._sequence < version.stat.sequence) or version.header.section(Tag.SUCCESSOR):
@@ -168,15 +168,3 @@ class Rescue:
         if version.header.section(Tag.ONCE):
             await self._edit_heir(version.header, partial(take_counts, version.header))
         self._copy = await copy_as_conflict(holder, self._name, version, self._copy)
-
-
-def _take_counts(draft: Draft, former: Record) -> None:
-    """The heir gets the higher counts of the file that it has replaced, whose sequence numbers mean nothing here."""
-    record = Record.parse(own, draft.spool.key) if (own := draft.sections.get(Tag.ONCE)) else Record(former.salt)
-    for salt, counts in (former.salt, former.own), *former.older.items():
-        unknown = record.own if salt == record.salt else record.older.setdefault(salt, {})
-        for name, (last, place) in counts.items():
-            names = next((known for known in (record.own, *record.older.values()) if name in known), unknown)
-            if last > names.get(name, (0, 0))[0] and (name in names or len(names) < MAX_NAMES):
-                names[name] = last, max(place, -1)
-    record.keep_in(draft)
