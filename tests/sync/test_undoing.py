@@ -521,9 +521,11 @@ async def test_a_log_that_was_once_empty_can_be_emptied_to_make_room(a, member_w
         a.write({"film": os.urandom(6_000_000)}), a.once()
 
 
-@pytest.mark.parametrize(
-    "script", ["DROP TABLE past", "DELETE FROM past; PRAGMA user_version = 1"], ids=["0.4.0", "0.5.0"]
-)
+AS_0_5_0 = "DROP TABLE unknown_past; PRAGMA user_version = 1;"
+SINCE_0_4_0 = f"{AS_0_5_0} DELETE FROM past; REPLACE INTO notes VALUES ('path', CAST('home' AS BLOB))"
+
+
+@pytest.mark.parametrize("script", ["DROP TABLE past", SINCE_0_4_0], ids=["0.4.0", "0.5.0"])
 def test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade_loses_nothing(
     a, root, tmp_path, script
 ):
@@ -541,10 +543,20 @@ def test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade
     assert b"newer" in a.files().values()
 
 
-def test_only_the_first_rewrite_since_the_upgrade_keeps_a_copy(a, root):
+def test_a_folder_that_0_5_0_began_knows_its_past_so_a_save_needs_no_room_for_a_copy(a, member_with_quota):
+    a.home, a.cap, image = member_with_quota.home, "work:", os.urandom(6_000_000)
+    a.write({"image": b"old" + image}), a.once()
+    with closing(sqlite3.connect(a / ".tenfold-sync/synced.db")) as record:
+        record.executescript(AS_0_5_0)
+    a.write({"image": b"new" + image}), a.once()
+    assert member_with_quota("get", "work:image").stdout == b"new" + image
+    assert "image" not in member_with_quota("trash", "list", "work:").text
+
+
+def test_in_one_that_0_4_0_began_only_the_first_rewrite_since_the_upgrade_keeps_a_copy(a, root):
     a.write({"plan": b"one"}), a.once()
     with closing(sqlite3.connect(a / ".tenfold-sync/synced.db")) as record:
-        record.executescript("DROP TABLE unknown_past; PRAGMA user_version = 1")
+        record.executescript(SINCE_0_4_0)
     for content, kept in (b"one, appended to", 0), (b"two", 1), (b"three", 1):
         a.write({"plan": content, "new": content}), a.once()
         assert len(root.trash()) == kept
