@@ -16,9 +16,26 @@ identities, than under the new one, it has not moved.
 
 **The first fix was too narrow.** It covered only an old directory that was still in sight. An independent tester got the same leak by `rm -r accounts; mv private accounts`, by moving
 the old one to a left-out name, and by moving it out of the folder. Those now vacate too, to a name like `accounts (replaced 3f9a)`, from which the ordinary rules remove
-them, or keep a colleague's edit. Taking every new identity for a new directory would end the sharing at each `git checkout` or restore, so a newly made one that has
-one of the old names counts as the same. So does any newly made one on a disk whose identities do not last.
+them, or keep a colleague's edit.
 
-**Cost:** A shared directory that is deleted, made anew and filled only seconds later is no longer shared. The folder warns of that.
+**So was the second.** To spare `git checkout` and restores, a newly made directory counted as the same if the old one was empty or they had a name in common. That was a guess: an emptied
+drop box, or a `README` in both, still gave the new files to the old readers, and only if no pass had come between.
+
+| Option | Verdict |
+|---|---|
+| Ask for more names in common, or equal contents | Still a guess. A private directory may begin as a copy of the shared one |
+| A new identity ends only directories whose cap was asked for | It would save uploads. But that mark is set on a best effort, a reader of the parent can pass on a cap without it, and a file's cap leaks in the same way |
+| A new identity is always a new directory (**chosen**) | The planner needs no names or marks, and the result is that of a pass in between |
+
+**What the guess had hidden.** Some disks change the identity of a directory that stays, and the names in common had covered for that. macOS moves a birth back when an earlier time is set, which the
+folder does itself after a fetch, so two Macs would have replaced each other's directories. Overlayfs and SMB renumber. `identities.py` has these rules, which were tested with imitated identities only.
+A copied folder has new identities throughout, so its record drops the old ones. Otherwise moving to a new laptop would upload everything and end all sharing.
+
+A scan of single names, and each step's last check, compared only the inodes of the directories above. ext4 gives a new directory the old one's inode at once, so they now compare the birth too.
+
+**Still open.** Where every directory may have a new identity, none stands out: on FAT, on disks without births, and in a folder that is copied or loses its record before the next pass. Taking them
+all for new would end all sharing at each mount or write. NTFS could tell, but the folder does not tell it from FAT, and no Windows machine was at hand. A strict expected failure stands for these.
+
+**Cost:** A directory that `git checkout` or a restore makes anew is uploaded again, and is no longer shared by its own cap. The folder warns of that. The old one is in the trash, with any newer work.
 
 **Test:** `tests/sync/test_reused_names.py`, with 300 random series of renames and kills.

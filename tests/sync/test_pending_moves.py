@@ -54,7 +54,7 @@ def test_an_unrecorded_save_does_not_bring_back_a_directory_whose_name_a_file_ha
 
 
 def test_a_directory_whose_identity_has_not_lasted_is_moved_whole():
-    pair = Pair("team/", "team/doc")
+    pair = Pair("team/", "team/doc", on_fat=True)
     pair.a.move("team", "moved")
     pair.world.settle([pair.a], random.Random(0))
     pair.b.add("team/new", pair.b.new(Kind.FILE, b"new"))

@@ -1,6 +1,7 @@
 """The planner alone: random histories of several devices, and what it chooses where more than one end would be safe."""
 
 import random
+from functools import partial
 
 import pytest
 
@@ -45,8 +46,8 @@ def test_the_histories_catch_a_planner_that_loses_content(wrong):
 class Pair:
     """Two devices that have synced these paths. One that ends in a slash is a directory."""
 
-    def __init__(self, *paths):
-        self.world = model.World(2)
+    def __init__(self, *paths, on_fat=False):
+        self.world = model.World(2, partial(plan, is_another=lambda was, now: False) if on_fat else plan)
         self.a, self.b = self.world.devices
         for path in paths:
             kind = Kind.DIRECTORY if path.endswith("/") else Kind.FILE

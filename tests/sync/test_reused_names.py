@@ -1,12 +1,16 @@
 """A directory keeps its cap through a rename, also if another has taken its old name before the next pass."""
 
 import random
-from functools import partial
+import shutil
+from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
 from tenfold import Kind
-from tenfold.frontends.sync.planner import plan
+from tenfold.frontends.sync import identities
+from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.scanning import LocalTree
 from tests.sync import model
 from tests.sync.test_planner import Pair
 
@@ -54,16 +58,97 @@ def test_nor_if_the_old_one_has_left_the_folder(a, root, on_grid, command, is_ed
     assert {path: content for path, content in on_grid().items() if "(replaced " not in path} == mine
 
 
-def test_one_that_is_made_anew_with_the_same_names_stays_shared(a, root):
+@pytest.mark.parametrize("old", [{}, {"site/index": b"old"}], ids=["empty", "same names"])
+def test_nor_whatever_the_old_one_held(a, b, root, on_grid, old):
+    a.shell("mkdir site"), a.write(old | {"other": b""}), a.once(), b.once()
+    shared = (root / "site").cap()
+    a.shell("rm -r site && mkdir site"), a.write({"site/index": b"private"})
+    assert "is not shared as the old one was" in a.once()
+    b.once()
+    assert (root / "site").cap() != shared
+    assert a.files() == b.files() == on_grid() == {"site/index": b"private", "other": b""}
+
+
+def test_a_directory_that_is_put_back_from_a_backup_loses_nothing_and_the_end_of_sharing_is_told(a, root, on_grid):
+    backed_up = {"site/deep/index": b"Monday's", "site/news": b"news", "other": b""}
+    a.write(backed_up), a.once(), a.shell("cp -a site ../backup")
+    a.write({"site/deep/index": b"Tuesday's"}), a.once()
+    shared = (root / "site/deep/index").cap()
+    (root / "site/news").put(b"a colleague's")
+    a.shell("rm -r site && cp -a ../backup site")
+    assert "is not shared as the old one was" in a.once()
+    for item in root.trash():
+        (root / item.path).restore()
+    assert backed_up.items() <= on_grid().items() and {b"Tuesday's", b"a colleague's"} <= {*on_grid().values()}
+    assert (root / "site/deep/index").cap() != shared
+
+
+def test_if_it_held_all_the_folders_files_they_are_fetched_again_beside_the_new_one(a, root):
+    a.write({"site/one": b"1", "site/two": b"2"}), a.once()
+    shared = (root / "site").cap()
+    a.shell("rm -r site"), a.write({"site/one": b"private"}), a.once()
+    assert (root / "site").cap() != shared and sorted(a.files().values()) == [b"1", b"2", b"private"]
+
+
+def test_a_scan_of_one_name_notices_a_new_directory_that_has_the_old_ones_inode(tmp_path):
+    (tmp_path / "site").mkdir()
+    with closing(Folder(tmp_path, None)) as folder:
+        (local := LocalTree(tmp_path, folder.record.synced)).scan([""])
+        new = local.nodes["site"]
+        local.nodes["site"] = replace(new, identity=f"{(tmp_path / 'site').stat().st_ino}:1")
+        (tmp_path / "site/salaries").touch()
+        assert local.replaced_above("site/salaries") == "site"
+        local.scan(["site/index"])
+        assert local.nodes["site"] == new
+
+
+def test_a_folder_that_is_copied_to_another_disk_keeps_every_cap(a, root, tmp_path):
+    a.write({"site/deep/index": b"index"}), a.shell("mkdir inbox"), a.once()
+    caps = {path: (root / path).cap() for path in ("site", "site/deep", "site/deep/index", "inbox")}
+    a.top = shutil.copytree(a.top, tmp_path / "copy")
+    a.once()
+    assert caps == {path: (root / path).cap() for path in caps} and not root.trash()
+
+
+@pytest.mark.parametrize(
+    ("disk", "was", "now", "is_another"),
+    [
+        ("ext4", "7:200", "7:300", True),
+        ("ext4", "7:200", "8:200", True),
+        ("ext4", "7:50", "7:300", True),
+        ("apfs", "7:200", "7:150", False),
+        ("apfs", "7:200", "8:150", True),
+        ("overlay", "7:50", "7:300", False),
+        ("overlay", "7:200", "8:200", False),
+        ("overlay", "7:200", "7:300", True),
+        ("overlay", "7:200", "", False),
+        ("cifs", "7:200", "8:200", False),
+        ("cifs", "7:50", "8:300", True),
+    ],
+)
+def test_an_identity_that_the_disk_itself_changes_ends_no_sharing(tmp_path, monkeypatch, disk, was, now, is_another):
+    monkeypatch.setattr(identities, "disks_of", lambda place: [[disk, "", ""]])
+    monkeypatch.setattr(identities, "mounted_since", lambda place: 100)
+    assert identities.Identities(tmp_path, keeps_ctime=True).is_another(was, now) == is_another
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every directory has a new identity, so none stands out")
+@pytest.mark.parametrize("how", ["as on FAT", "copied"])
+async def test_a_new_directory_is_not_shared_where_identities_do_not_last(a, root, tmp_path, monkeypatch, how):
     a.write({"site/index": b"old", "other": b""}), a.once()
     shared = (root / "site").cap()
-    a.shell("rm -r site && mkdir site && echo new > site/index"), a.once()
-    assert (root / "site").cap() == shared
+    a.shell("rm -r site"), a.write({"site/salaries": b"private"})
+    if how == "copied":
+        a.top = shutil.copytree(a.top, tmp_path / "copy")
+    else:
+        monkeypatch.setattr(identities, "keeps_births", lambda place: False)
+    await a.once_in_process()
+    assert (root / "site").cap() != shared
 
 
-def test_so_does_one_whose_files_have_all_changed_on_a_disk_where_that_changes_its_identity():
-    pair = Pair("inbox/", "inbox/old", "other")
-    pair.world.plan, shared = partial(plan, identities_last=False), pair.world.grid.all()["inbox"]
+def test_a_directory_stays_shared_on_a_disk_where_changing_its_files_changes_its_identity():
+    pair = Pair("inbox/", "inbox/old", "other", on_fat=True)
+    shared = pair.world.grid.all()["inbox"]
     pair.a.take("inbox/old"), pair.a.add("inbox/new", pair.a.new(Kind.FILE, b"new"))
     pair.a.all()["inbox"].identity = "as on FAT after a write"
     assert pair.settle().keys() == {"inbox/new", "other"} and pair.world.grid.all()["inbox"] is shared
@@ -94,7 +179,7 @@ def test_any_renames_between_two_passes_keep_every_cap_although_the_device_dies(
 
 
 def test_directories_whose_identities_a_new_mount_has_swapped_are_not_moved():
-    pair = Pair("team/", "team/doc", "own/", "own/doc")
+    pair = Pair("team/", "team/doc", "own/", "own/doc", on_fat=True)
     things = pair.a.all()
     things["team"].identity, things["own"].identity = things["own"].identity, things["team"].identity
     things["team/doc"].identity, things["own/doc"].identity = "renumbered 1", "renumbered 2"

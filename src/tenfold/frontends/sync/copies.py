@@ -19,6 +19,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from tenfold.base import system
 from tenfold.client.directory.entry import Kind
@@ -30,7 +31,7 @@ from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.recent import PAUSE_S, Recent
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.system import identity_of, write_in_place
-from tenfold.frontends.sync.trees import TOP, UNKNOWN, Local, Remote, Synced
+from tenfold.frontends.sync.trees import MOUNTED, TOP, UNKNOWN, Local, Remote, Synced
 from tenfold.frontends.sync.unfinished import Unfinished
 
 MISSING_S, OLDER_S = 10.0, 600.0
@@ -154,6 +155,7 @@ class Origin:
         synced, notes = self._record.synced, self._record.notes
         if self._last_sign_at is None or notes.get("folder") != self._notes["folder"]:
             self._record.put_times(dict.fromkeys(self._record.times))  # A copy, or FAT's next mount, may shift them.
+            self._adopt_directories(local)
         if self._may_be_copy:
             self._may_be_copy = False
             self._record.put({path: None for path in self._differing(local) if self._may_be_older(path, local[path])})
@@ -184,6 +186,20 @@ class Origin:
             self._record.flush()
             self._turn += 1
             self._show_turn()
+
+    def _adopt_directories(self, local: Mapping[str, Local]) -> None:
+        """In a copy each has a new identity, and is still the same. So the record drops those that mean nothing here.
+
+        The next plan then records whichever directory has the path. A mount's says more, and stays.
+        """
+        present, changes = {node.identity for node in local.values()}, {}
+        recorded = {was.local.identity for was in self._record.synced.values()} - {""}
+        for path, was in self._record.synced.items():
+            old, node = was.local, local.get(path)
+            has_moved = old.identity in present or (node and node.identity in recorded)
+            if old.kind is Kind.DIRECTORY and not has_moved and not old.identity.endswith(MOUNTED):
+                changes[path] = Synced(replace(old, identity=""), was.remote)
+        self._record.put(changes)
 
     def _restored_since(self, local: Mapping[str, Local], busy: Container[str], since_s: float) -> list[str]:
         """What a restore may have done after it put the record back.

@@ -23,10 +23,11 @@ from tenfold.errors import BadInputError
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import ChangedError, stamp_of
 from tenfold.frontends.sync.copies import MissingError, Origin, check_not_bare
+from tenfold.frontends.sync.identities import Identities
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.record import RECORD_FILE, Record
 from tenfold.frontends.sync.replaced import Replaced
-from tenfold.frontends.sync.system import exchange, holding_off_writers, is_open_for_writing, keeps_births, rename_new
+from tenfold.frontends.sync.system import exchange, holding_off_writers, is_open_for_writing, rename_new
 from tenfold.frontends.sync.trees import Local
 
 LOCK_FILE = "lock"
@@ -59,7 +60,7 @@ class Folder:
             # Network disks say of every file that it is open.
             self._tells_writers = is_open_for_writing(str(ignore)) is False
             self.keeps_ctime = _keeps_ctime(ignore)
-            self.identities_last = self.keeps_ctime and keeps_births(str(self.own))
+            self.identities = Identities(self.own, keeps_ctime=self.keeps_ctime)
             self.origin = Origin(top, self.own / LOCK_FILE, self.record, home, keeps_ctime=self.keeps_ctime)
             self.close = stack.pop_all().close
 

@@ -18,6 +18,7 @@ is. It leaves the grid whole if all that it holds is to go, and otherwise, as in
 
 A file whose old name is in use again has been saved, as editors do it. A directory has been moved or removed all the
 same, and *vacates* that name first. Otherwise the new one would take over its cap, and be shown to all who hold that.
+Only its identity says whether a directory is new, so the outcome is the same as if a pass had come in between.
 
 A change to the grid is noted as an *attempt* before it begins. If the grid shows an attempt's effect, the agreement
 that it would have recorded is recorded first. Otherwise it would pass for a colleague's change, and undo what the
@@ -31,8 +32,9 @@ checks that what it destroys is what the plan saw.
 
 import enum
 import itertools
+import operator
 import zlib
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -97,6 +99,8 @@ class Step(NamedTuple):
     """Where a move leads."""
     below: tuple[str, ...] = ()
     """What has left the folder with this directory."""
+    is_replaced: bool = False
+    """This directory has left the folder, and is moved only because another has its name."""
 
 
 def plan(
@@ -106,13 +110,13 @@ def plan(
     attempts: Attempts,
     arrivals: Container[str] = (),
     *,
-    identities_last: bool = True,
+    is_another: Callable[[str, str], bool] = operator.ne,
 ) -> list[Step]:
     """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied.
 
-    Unless `identities_last`, as they do not on FAT, a local directory may get a new one and still be the same.
+    `is_another` says, of the identity that a local directory had and the one it has, whether it must be a new one.
     """
-    planning = _Planning(local, remote, synced, attempts, identities_last)
+    planning = _Planning(local, remote, synced, attempts, is_another)
     if lost := planning.revived() + planning.unmounted():
         return [Step(Do.MERGE, path) for path in lost]
     if planning.is_emptied(arrivals):
@@ -250,19 +254,15 @@ class _Side:
         moved = {self._reused.get(node.identity, ""): path for path, node in found if node.kind is Kind.DIRECTORY}
         return {source: to for source, to in moved.items() if source and not self._is_renumbered(source, to)}
 
-    def replaced(self, identities_last: bool) -> set[str]:
-        """The directories whose names others have taken: synced ones, or new ones that have none of their names.
-
-        One that is made anew with some of the same names, as by `git checkout` or a restore, counts as the same.
-        """
+    def replaced(self, is_another: Callable[[str, str], bool]) -> set[str]:
+        """The directories whose names others have taken, whether those were synced or are new."""
         if not (paths := {path for path in self._reused.values() if self.is_directory(path)}):
             return set()
         places = {was.identity: path for path, was in self.was.items() if was.kind is Kind.DIRECTORY}
         moved_onto = {
             at for at in paths if (old := places.get(self.tree[at].identity)) and not self._is_renumbered(old, at)
         }
-        had, has = ({parent_of(at) for at in names} for names in (self.was, self.was.keys() - self.gone))
-        return moved_onto | (paths & had - has if identities_last else set())
+        return moved_onto | {at for at in paths if is_another(self.was[at].identity, self.tree[at].identity)}
 
     def _is_renumbered(self, source: str, to: str) -> bool:
         """Whether the files have stayed, with new identities. After a mount of FAT, two directories may swap theirs."""
@@ -282,9 +282,9 @@ class _Planning:
         remote: Mapping[str, Remote],
         synced: Mapping[str, Synced],
         attempts: Attempts,
-        identities_last: bool,
+        is_another: Callable[[str, str], bool],
     ) -> None:
-        self._identities_last = identities_last
+        self._is_another = is_another
         self._local, self._remote, self._synced, self._attempts = local, remote, synced, attempts
         self._here, self._there = _Side(local, synced, is_local=True), _Side(remote, synced, is_local=False)
         self._sides = (self._here, self._there), (self._there, self._here)
@@ -440,7 +440,7 @@ class _Planning:
         """
         steps, own = [], dict(self._own_moves())
         for side, other in self._sides:
-            gone = side.replaced(self._identities_last) if side is self._here else ()
+            gone = side.replaced(self._is_another) if side is self._here else ()
             vacated = dict.fromkeys(gone, "") | side.vacated()
             for source, to in sorted(vacated.items()):
                 is_gone = not to or to in self._left_out
@@ -452,7 +452,7 @@ class _Planning:
                         step = self._step(Do.MOVE_RECORD, source, own.get(source, spare))
                     elif is_gone:
                         below = tuple(at for at in sorted(side.gone) if source in above(at))
-                        step = self._step(side.move_there, source, spare)._replace(below=below)
+                        step = self._step(side.move_there, source, spare)._replace(below=below, is_replaced=True)
                     else:
                         is_ready = is_free and other.is_directory(parent_of(to))
                         step = self._step(side.move_there, source, to if is_ready else spare)

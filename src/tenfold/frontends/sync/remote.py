@@ -33,6 +33,7 @@ from tenfold.frontends.sync.trees import (
     Synced,
     above,
     child_of,
+    is_within,
     name_of,
     parent_of,
 )
@@ -171,6 +172,11 @@ class RemoteTree:
                 self._links_sought[register.file.cap] = seen.version
                 self._stale.update(self._listings)
                 raise OutdatedError
+
+    def has_shared_within(self, top: str) -> bool:
+        """Whether anything at or under this path is known to have had its cap asked for, or to have another name."""
+        marked = (path for path, entry in self.entries.items() if entry.given or entry.pointers or entry.register)
+        return any(is_within(path, [top]) for path in marked)
 
     def note_move(self, path: str, to: str, identity: str) -> None:
         source, target = ([*above(end)][::-1] for end in (path, to))

@@ -16,7 +16,7 @@ from tenfold.frontends.sync.content import digest_of, stamp_of
 from tenfold.frontends.sync.displaced import Displaced
 from tenfold.frontends.sync.exclusions import INNER, PRIVATE, Exclusions, Spare
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
-from tenfold.frontends.sync.system import identity_of, is_open_for_writing
+from tenfold.frontends.sync.system import identity_of, is_open_for_writing, keeps_births
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     OTHER_DISK,
@@ -107,7 +107,8 @@ class LocalTree:
                 break
             with suppress(OSError):
                 found = os.lstat(place := self.on_disk(at))
-                same = footing_of(identity_of(place, found)) == footing_of(node.identity)
+                now, was = identity_of(place, found), node.identity
+                same = now == was or (footing_of(now) == footing_of(was) and not keeps_births(place))
                 if same and stat.S_ISDIR(found.st_mode):
                     continue
             return at

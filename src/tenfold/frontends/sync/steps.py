@@ -327,14 +327,20 @@ class Steps:
             old, new = await asyncio.gather(source.get(entry.name), target.get(name))
             if not (old and old.names_same(entry)):
                 raise ChangedError
+            was_shared = step.is_replaced and (old.given or self._remote.has_shared_within(step.path))
             self._record.begin(step.path, Attempt(to=step.to))
             await self._flush()
             if not (new and new.names_same(entry) and await legacy.resume_move(source, old, target, new)):
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
-        if not step.below:
+        if not step.is_replaced:
             self._note_work(step)
-        elif entry.given:
-            log.warning("another directory has taken the name %r, and is not shared as the old one was", step.path)
+        elif was_shared:
+            log.warning(
+                "another directory has taken the name %r, and is not shared as the old one was."
+                " Caps that were handed out stay with the old one, which is now %r",
+                step.path,
+                step.to,
+            )
         self._remote.note_move(step.path, step.to, step.remote.identity)
         self._record.move(step.path, step.to)
 
