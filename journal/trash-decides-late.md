@@ -26,7 +26,9 @@ rename's deciding save reads the register again.
 The restore then fails and names the link. The old expected failure also wanted the file to outlive a colleague's `rm --final`. That is the counted name again, so the test now asserts the refusal there.
 
 A tester showed that plain use reaches this: `cp -al live snap; rm -r snap; sed -i … live/doc`, and `snap/doc` cannot be restored. It has an expected failure. The replaced file must become a pointer for its caps
-to follow the save, so keeping its content takes a copy. An editor's save would then upload the whole old file, or be refused for quota, on account of a name that may lie in a colleague's trash. That was not built.
+to follow the save, so keeping its content takes a copy. An editor's save would then upload the whole old file, or be refused for quota, on account of a name that may lie in a colleague's trash. That was not built at first.
+
+**Later.** [It now is](removed-hard-links-get-copies.md).
 
 ## Spent logs
 

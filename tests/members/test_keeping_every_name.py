@@ -41,17 +41,23 @@ class TestHardLinks:
         assert await home.files() == {removed: "edited"}
 
     @pytest.mark.parametrize("ending", ["final f", "unshare f", "save f newer"])
-    async def test_it_does_not_keep_its_file_from_ending_and_a_restore_says_so(self, ending):
+    async def test_it_does_not_keep_its_file_from_ending_and_comes_back_with_its_tree(self, ending):
         home = await Household.make(*TREE, "ln d/f f", *BOTTOM_UP)
         cap = await home.cap("f")
         await home.do(ending)
         assert await home.shown(cap) == ("newer" if "save" in ending else None)
+        await home.do("restore d")
+        assert (await home.files()).items() >= FILES.items()
+
+    async def test_a_restore_says_if_its_file_was_deleted_by_its_cap(self):
+        home = await Household.make(*TREE, "ln d/f f", *BOTTOM_UP)
+        await home.session().file(await home.cap("f")).delete()
+        await home.do("final f")
         error = await home.run("restore d")
         assert isinstance(error, OutcomeUnknownError) and "'d/f' cannot be restored" in str(error)
         assert {name for name in await home.files() if "/" in name} == {"d/sub/g"}
         assert "hard link" in str(await home.run("restore d/f"))
 
-    @pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the file becomes a pointer, for its caps' sake")
     async def test_it_outlasts_a_save_by_renaming_over_its_other_name(self):
         home = await Household.make("put f old", "ln f snapshot", "rm snapshot", "save f new", "restore snapshot")
         assert await home.files() == {"f": "new", "snapshot": "old"}
@@ -101,7 +107,7 @@ class TestHardLinks:
     async def test_a_restore_that_races_the_end_of_the_file_leaves_no_dead_name(self, commands):
         racing = at_each_step(["put f text", "ln f g", "rm g"], commands[0], lambda it: it.run(commands[1]))
         async for home, *errors in racing:
-            assert await home.files() == ({} if errors[commands.index("restore g")] else {"g": "text"})
+            assert await home.files() == {"g": "text"} and not any(errors)
 
     @pytest.mark.parametrize("source", ["new", "d/new"])
     @pytest.mark.parametrize("order", [1, -1])
@@ -110,13 +116,12 @@ class TestHardLinks:
         one, other = [f"mv-f {source} f", "restore e/g"][::order]
         async for home, *errors in at_each_step(first, one, lambda it: it.run(other)):
             await home.run("restore e/g")
-            assert await home.files() == {"f": "new"} | ({} if errors[::order][1] else {"e/g": "old"})
+            assert await home.files() == {"f": "new", "e/g": "old"} and not errors[::order][1]
 
     async def test_one_that_has_followed_a_pointer_does_not_become_a_name_of_the_heir(self):
         home = await Household.make("mkdir d", "put d/f old", "ln d/f d/g", "rm d/g", "save d/f new", "unshare d")
-        assert "hard link" in str(await home.run("restore d/g"))
-        await home.do("unshare d", "empty d")
-        assert await home.files() == {"d/f": "new"}
+        await home.do("restore d/g", "unshare d", "empty d")
+        assert await home.files() == {"d/f": "new", "d/g": "old"}
 
 
 class TestEmptiedDirectories:

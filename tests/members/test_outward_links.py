@@ -74,9 +74,15 @@ async def test_nor_can_the_writer_do_that_unnoticed_while_it_runs():
     assert steps > 10
 
 
-@pytest.mark.parametrize(
-    "planted", [["ln f: d/sub/f", "rm d/sub/f"], ["ln f d/sub/f", "rm d/sub/f"], ["ln f: d/sub/f", "rm-r d/sub"]]
-)
+async def test_a_hard_link_that_lay_in_the_trash_comes_back_as_a_file_of_its_own():
+    home = await Household.make("mkdir d/sub", "put f text", "ln f d/sub/f", "rm d/sub/f", "unshare d")
+    await home.do("restore d/sub/f")
+    assert await home.files() == {"f": "text", "d/sub/f": "text"}
+    await home.do("put d/sub/f secret")
+    assert await home.files() == {"f": "text", "d/sub/f": "secret"}
+
+
+@pytest.mark.parametrize("planted", [["ln f: d/sub/f", "rm d/sub/f"], ["ln f: d/sub/f", "rm-r d/sub"]])
 async def test_such_a_link_that_lay_in_the_trash_only_reads_afterwards(planted, caplog):
     home = await Household.make("mkdir d/sub", "put f text", "alias f f", *planted, "unshare d", "restore d/sub/f")
     assert "now only read: 'sub/f'" in caplog.text and await home.shown(await home.cap("d/sub/f")) == "text"

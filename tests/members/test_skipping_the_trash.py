@@ -216,12 +216,10 @@ async def test_a_name_goes_to_the_trash_though_a_colleague_has_linked_its_file()
         await home.do("rm team/f")
         assert await home.trash() == ["team/f"]
         await home.do(*then, member="sam")
-        if then == ["final sams/f"]:  # That ends the file for everyone, as deleting it by its cap would.
-            assert "hard link" in str(await home.run("restore team/f")) and await home.shown(cap) is None
-        else:
-            await home.do("restore team/f")
-            await home.do("final sams", member="sam")
-            assert await home.files() == {"team/f": "text"}
+        await home.do("restore team/f")
+        await home.do("final sams", member="sam")
+        assert await home.files() == {"team/f": "text"}
+        assert await home.shown(cap) == (None if then == ["final sams/f"] else "text")
 
 
 @pytest.mark.parametrize(("name", "other"), ["fg", "gf"])
@@ -231,4 +229,6 @@ async def test_a_colleague_who_links_and_unlinks_does_not_keep_the_caps_alive(na
     cap = await home.cap("f")
     await home.do("ln f g", f"rm {name}", member="sam")
     await home.do(f"{ending} {other}")
-    assert (await home.shown(cap), await home.trash()) == (None, [])
+    assert (await home.shown(cap), await home.trash()) == (None, [name])
+    await home.do(f"restore {name}")
+    assert (await home.shown(cap), (await home.files())[name]) == (None, "text")

@@ -147,6 +147,8 @@ class History:
         judge = Judge(before, commands, after, set(), self._is_due)
         removed = {(one.who, line) for one in before.found if one.is_removed for line in one.lines or ()}
         removed -= {(one.who, line) for one in before.named for line in one.lines or ()}
+        if not is_full:
+            self.faults += judge.removed_links()
         if self._is_due or is_full:
             judge.may_expire = removed - self._late
         if is_full:

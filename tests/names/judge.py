@@ -71,6 +71,13 @@ class Judge:
             if who not in ended:
                 yield "lost", f"{line} of {who}"
 
+    def removed_links(self):
+        """If there was room for copies, a hard link that is still in the trash still has its content."""
+        had = {one.entry.name for one in self.before.found if one.entry.copy_key and one.lines}
+        for one in self.after.found:
+            if one.entry.name in had and not one.lines:
+                yield "removed link lost", one
+
     def inventions(self):
         possible = {(one.landed_in or one.line, one.line) for one in self.commands if saves(one)}
         possible |= {(name, name) for one in self.of("restore") for name in " ".join(one.path[:-1]).split()}

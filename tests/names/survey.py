@@ -92,6 +92,10 @@ async def survey(top, caps, grid):
         if found and entry.former_register and isinstance(entry.cap, WriteCap):  # An unsharing may have relinked it.
             register = Register(grid, entry.but(register=entry.former_register))
             found = found if await presence(register.file) is Presence.EXISTS else None
+        if entry.link_copy:
+            found = await lines_of(grid, entry.link_copy.cap) or found
+        elif is_removed and entry.register and not found:  # Its row is not filed yet.
+            found = await lines_of(grid, Register(grid, entry).copy_cap(entry.token))
         result.found.append(Found(path, entry, is_removed, found))
         if entry.kind is Kind.DIRECTORY and entry.counted:
             await visit(entry.cap, path, is_removed)

@@ -102,6 +102,8 @@ async def _under(session: Session, part: Part) -> list[Part]:
     for entry in [side for row in rows for side in (row, row.move and row.move.heir) if side]:
         if part.role == TRASH and (split := Label.split(entry.name)):
             found.append(Part((*part.names, split[1]), entry, TRASH if split[0].closed else REMOVED))
+            if entry.link_copy:
+                found.append(Part((*part.names, split[1]), entry.link_copy, REMOVED))
         elif part.role == STRAYS:
             found.append(Part(part.names, entry, "an earlier file"))
         else:

@@ -34,7 +34,7 @@ async def discard(session: Session, items: list[Item], *, if_unchanged: bool = F
             if item.row:
                 await rows.swap(item.row.name, lambda now: given_up(now) if now and is_bound_for_trash(now) else now)
             elif (now := await rows.get(item.entry.name)) and now.names_same(item.entry):
-                if if_unchanged and now.counted and now.kind is Kind.FILE:
+                if if_unchanged and now.counted and now.kind is Kind.FILE and not now.copy_key:
                     row = now.hide(session.peers.host.random.randbytes(4).hex(), State.DISCARDED, 0)
                     await rows.set(now.name, None)
                     await rows.renew(row.but(mode=now.mode, fingerprint=now.fingerprint))
@@ -50,10 +50,12 @@ async def discard(session: Session, items: list[Item], *, if_unchanged: bool = F
             for error in filter(None, [await asyncio.shield(chore) for chore in freeing]):
                 raise error
 
-    groups: dict[WriteCap, list[Item]] = {}
-    for item in items:
-        groups.setdefault(item.edge.holder.write_cap(), []).append(item)
-    await each(groups, discard_in)
+    for are_links in True, False:  # A file that went before its hard links would be copied for them.
+        groups: dict[WriteCap, list[Item]] = {}
+        for item in items:
+            if bool(item.entry.copy_key) == are_links:
+                groups.setdefault(item.edge.holder.write_cap(), []).append(item)
+        await each(groups, discard_in)
 
 
 async def finish_freeing(session: Session, rows: list[Edge]) -> None:
@@ -72,7 +74,8 @@ def half_freed(walk: Walk) -> list[Edge]:
 async def empty(session: Session, directory: WriteCap) -> None:
     walk = await Walk(session).through([Place.of(directory)])
     with finishing("only some of the trash may be emptied"):
-        await discard(session, [item for item in walk.items if item.label and not item.place.removed_us])
+        removed = [item for item in walk.items if item.label]
+        await discard(session, [item for item in removed if item.entry.copy_key or not item.place.removed_us])
         await finish_freeing(session, [edge for edge in half_freed(walk) if _was_trash(edge, walk)])
 
 

@@ -4,7 +4,8 @@ The row is dropped only after that, so the key is always somewhere. A name is fi
 still there, and the row is dropped before the name is restored. So a late session cannot file what is in use again.
 
 A hard link whose file has another name in use is filed as a mere link, which remembers its register. If it stayed
-counted, it would keep that file from being unshared or deleted for 30 days. Restoring counts it again.
+counted, it would keep that file from being unshared or deleted for 30 days. Restoring counts it again, or takes
+the copy that it has got if the file has ended (`link_copies.py`).
 """
 
 import asyncio
@@ -21,7 +22,7 @@ from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import entry_for, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import as_removed_link, entry_for, is_bound_for_trash, trash_cap
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, vouched
 from tenfold.format.caps import WriteCap
 
@@ -37,7 +38,7 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
             for row in found:
                 if row and is_bound_for_trash(row):
                     entry = entry_for(row, directory, filed_us)
-                    await trash.admit(_uncounted(entry) if row.name in spare else entry)
+                    await trash.admit(_uncounted(session, entry) if row.name in spare else entry)
 
     async def add_all() -> None:
         for start in range(0, len(rows), ROWS_AT_ONCE):
@@ -93,14 +94,16 @@ async def _uncount_if_spare(session: Session, row: Entry) -> bool:
     """Returns whether so. A name that has pointers is never spare, since their caps are to work until it expires."""
     needed = legacy_marks.is_stamped(row) or row.pointers or (row.kind is Kind.DIRECTORY and row.owned)
     if row.register:
-        if not needed and await Register(session, row).remove_if_spare():
+        if not needed and await Register(session, row).remove_if_spare(wants_copy=row.kind is Kind.FILE):
             return True
         await Register(session, row).doubt()
     return False
 
 
-def _uncounted(entry: Entry) -> Entry:
-    return entry.without_caps().but(owned=False, register=0, token=0, former_register=entry.register)
+def _uncounted(session: Session, entry: Entry) -> Entry:
+    if entry.kind is Kind.FILE:
+        entry = entry.but(copy_key=Register(session, entry).copy_cap(entry.token).body)
+    return as_removed_link(entry)
 
 
 async def doubt_names_under(session: Session, top: Entry) -> None:

@@ -61,6 +61,8 @@ class GivingWay:
                     else:
                         freed_bytes, self._bytes[entry.cap] = freed_bytes + self._bytes[entry.cap], 0
                         earlier += waiting.pop(entry.cap, [])
+                if item.entry.copy_key and not freed_bytes:  # If its file went first, it would get a copy.
+                    waiting.setdefault(item.entry.cap, []).append(item)
                 for one in earlier:
                     yield one, 0
                 if freed_bytes:
@@ -70,6 +72,7 @@ class GivingWay:
         """The entries that go with it, or none if it is passed over."""
         items = self._walk.under(item) or []
         entries = [one.entry for one in items if one.entry.counted]
+        entries += filter(None, (one.entry.link_copy for one in items))
         with suppress(TenfoldError):
             if not any(cap.index in self._in_use for entry in entries for cap in entry.caps):
                 await each(entries, self._ask)

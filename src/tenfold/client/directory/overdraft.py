@@ -18,6 +18,9 @@ T = TypeVar("T")
 Sections = dict[int, bytes]
 May = Callable[[RefusedError], bool]
 
+_MOST_OWED_BYTES = 1 << 19
+"""On account of a copy for the trash. The rest of the overdraft is for pointers, moves and restores."""
+
 
 async def overdrawing(save: Callable[[Sections], Awaitable[T]], may: May | None = None) -> T:
     """`save` must put the sections that it is given into its version."""
@@ -37,3 +40,17 @@ async def making(create: Callable[[Sections], Awaitable[T]], may: May | None = N
             return await create(sections)
 
     return await overdrawing(attempt, may)
+
+
+def may_owe(refusal: RefusedError, freed_bytes: int = 0) -> bool:
+    """Whether a copy for the trash may pass the quota, if so much is about to be freed."""
+    return refusal.short_bytes - freed_bytes <= _MOST_OWED_BYTES
+
+
+async def finding_room(create: Callable[[Sections | None], Awaitable[None]], may_overdraw: May) -> None:
+    try:
+        return await making(create, may_overdraw)
+    except RefusedError as refusal:
+        if not refusal.short_bytes:
+            raise
+    await create(None)  # An ordinary save, for which the trash gives way.

@@ -32,6 +32,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
 from tenfold.client.directory.legacy import marks as legacy_marks
+from tenfold.client.directory.link_copies import LinkCopies
 from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.register import Register, doubt_name, has_other_names
 from tenfold.client.directory.renaming import Succession
@@ -195,12 +196,12 @@ async def decide(session: Session, plan: Plan) -> None:
     """Step 2. The rename has happened unless this raises, and has not unless that is `OutcomeUnknownError`."""
 
     async def section(draft: Draft) -> bytes:
-        await _check_open(session, plan, draft)
+        await _check_open(session, plan, copies, draft)
         return plan.section
 
     if plan.decider:  # The file lives on, and this name must not make its other one spare.
         await doubt_name(session, plan.old)
-    await _gather(session, plan)
+    copies = await _prepare(session, plan)
     try:
         await session.file(plan.cap).point(section)
     except GONE:
@@ -211,7 +212,7 @@ async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
     """Has the caps follow the verdict of a move. If the mover dies, whoever next edits the file calls it off."""
 
     async def add(draft: Draft) -> None:
-        await _check_open(session, plan, draft)
+        await _check_open(session, plan, copies, draft)
         assert draft.snapshot
         header = draft.snapshot.header
         if not pointer.announced(header, ticket.number) and await session.file(plan.cap).announced(header) != b"":
@@ -219,7 +220,7 @@ async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
         draft.stand_for_base()
         draft.sections[Tag.HEIR] = pointer.announcing(plan.cap, plan.section, ticket)
 
-    await _gather(session, plan)
+    copies = await _prepare(session, plan)
     try:
         with preparing():
             await session.file(plan.cap).edit(add, itself=True)
@@ -227,20 +228,26 @@ async def announce(session: Session, plan: Plan, ticket: Ticket) -> None:
         raise CalledOffError(plan.old.name) from None
 
 
-async def _check_open(session: Session, plan: Plan, draft: Draft) -> None:
+async def _check_open(session: Session, plan: Plan, copies: LinkCopies, draft: Draft) -> None:
     assert draft.snapshot
     if not renaming.is_open(draft.snapshot.header, plan.turn):
         raise CalledOffError(plan.old.name)
     if not plan.decider and await has_other_names(session, plan.old):  # See `Register.count_again`.
         raise CalledOffError(plan.old.name)
     plan.check(draft.snapshot.header, draft.base)
+    if not plan.decider:
+        await copies.make(draft.snapshot)
 
 
-async def _gather(session: Session, plan: Plan) -> None:
-    """If a pointer decides, the name's other pointers are first made to lead through it."""
+async def _prepare(session: Session, plan: Plan) -> LinkCopies:
+    """A file that is to end is copied for its removed names. If a pointer decides, the others are led through it."""
+    copies = LinkCopies(session, plan.old)
+    if not plan.decider:
+        await copies.make(make_room=True)
     for cap in plan.old.caps[plan.decider + 1 :] if plan.decider else ():
         with preparing(), suppress(*GONE):
             await _turn(session, cap, plan.cap, plan.turn - 1)
+    return copies
 
 
 async def _close(session: Session, cap: Cap, turn: int) -> bytes:

@@ -10,7 +10,7 @@ The token of a name that is being made is *pending*: it counts if the verdict of
 Whoever needs the count calls an open one off. So no token stands for a name that is not there.
 
 A name in the trash may still be counted. So a name is also listed as *in use* until it is about to go there, and only
-such a name makes another one spare.
+such a name makes another one spare. A spare name is then listed as *removed*, for `link_copies.py`.
 
 A group that has lost its disks cannot tell a register that was never made from one that was on them. There, a register
 is made before an entry names it, and lists just the first name.
@@ -24,7 +24,7 @@ from typing import Annotated, TypeVar
 import msgspec
 
 from tenfold.client.directory import tickets
-from tenfold.client.directory.asking import final_verdict_on
+from tenfold.client.directory.asking import Presence, final_verdict_on, presence
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError, preparing
 from tenfold.client.directory.legacy.registers import fields_of
@@ -46,7 +46,11 @@ FIRST = 0
 _UNKNOWN = 1 << 64
 """Stands for the names that a register may have listed, if it may have been on disks that are lost."""
 
-_Tokens = set[Annotated[int, msgspec.Meta(ge=0)]]
+_FEW_REMOVED = 8
+"""A list of removed names that is no longer than this is not worth pruning."""
+
+_Token = Annotated[int, msgspec.Meta(ge=0)]
+_Tokens = set[_Token]
 
 
 class _Names(msgspec.Struct, omit_defaults=True):
@@ -57,6 +61,8 @@ class _Names(msgspec.Struct, omit_defaults=True):
     """These names may have gone for good. See `stale_names.py`."""
     barred: _Tokens = msgspec.field(default_factory=set)
     """These are not added again, as by a session that wakes up late."""
+    removed: list[_Token] = msgspec.field(default_factory=list)
+    """Of names that have gone to a trash uncounted, oldest first."""
     old: bool = False
     """An older release has made the register. See `legacy/moves.py`."""
 
@@ -87,7 +93,14 @@ class Register:
     def ticket(self, token: int) -> Ticket:
         return tickets.for_link(self.file.cap.write_cap(), token)
 
+    def copy_cap(self, token: int) -> WriteCap:
+        return WriteCap(tagged_hash("link-copy", self.file.cap.body + token.to_bytes(8)))
+
     # ---- Reading ----
+
+    async def copies(self) -> list[WriteCap]:
+        """Those that the removed names are to get if the file ends."""
+        return [self.copy_cap(token) for token in (await self._read()).removed]
 
     async def tokens(self) -> list[int]:
         return sorted((await self._read()).counted)
@@ -205,18 +218,23 @@ class Register:
         with suppress(TenfoldError):
             await self._edit(lambda names: names.in_use.clear(), only_own=True)
 
-    async def remove_if_spare(self) -> bool:
+    async def remove_if_spare(self, *, wants_copy: bool = False) -> bool:
         """Stops counting this name, if the file has another in use. Returns whether so."""
 
         def remove(names: _Names) -> bool:
             if self._token in names.counted and names.in_use <= {self._token}:
                 raise _Unchanged
+            if wants_copy and self._token in names.counted:
+                names.removed.append(self._token)
             names.drop(self._token)
             return True
 
-        with suppress(_Unchanged, NotFoundError):
-            return await self._edit(remove)
-        return False
+        try:
+            return await self._edit(remove, prune=True)
+        except DeletedError:  # The file has ended since an earlier call.
+            return wants_copy
+        except (_Unchanged, NotFoundError):
+            return False
 
     async def remove(self) -> bool:
         """Stops counting this name. Returns whether the file is then to be deleted."""
@@ -271,17 +289,27 @@ class Register:
             return _Names() if isinstance(error, DeletedError) else _Names({FIRST})
         return await self._decided(names, names.pending)
 
-    async def _edit(self, change: Callable[[_Names], T], *, only_own: bool = False) -> T:
+    async def _edit(self, change: Callable[[_Names], T], *, only_own: bool = False, prune: bool = False) -> T:
         """With `only_own`, the change does not depend on the count, so other names that are being made are let be."""
 
         async def edit(draft: Draft) -> T:
             names = _parse(await draft.read(0, draft.size))
             result = change(await self._decided(names, {self._token} if only_own else names.pending))
+            if prune:
+                await self._prune(names.removed)
             await draft.truncate(0)
             await draft.write(0, names.pack())
             return result
 
         return await self.file.edit(edit)
+
+    async def _prune(self, removed: list[int]) -> None:
+        """Drops the oldest while they have left the trash, so that years of snapshots do not pile up."""
+        with suppress(TenfoldError):
+            for token in removed[:-_FEW_REMOVED]:
+                if await presence(self._session.file(self.copy_cap(token))) is not Presence.DELETED:
+                    break
+                removed.remove(token)
 
     async def _decided(self, names: _Names, tokens: set[int]) -> _Names:
         """A name whose verdict is lost may be there, so it counts."""

@@ -14,16 +14,17 @@ from functools import partial
 from tenfold.base.waiting import together
 from tenfold.client.directory.asking import Presence, is_closed, is_superseded, presence
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.errors import NotEmptyError
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy.finding_rings import leaves_a_ring
 from tenfold.client.directory.legacy.strays import keep_strays, strays_cap, strays_of
+from tenfold.client.directory.link_copies import LinkCopies
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import Label, is_bound_for_trash, trash_cap
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, ConflictError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
@@ -73,7 +74,10 @@ class Removal:
                 await self.delete_file(old.write_cap(), missing_ok=True)
         if is_closed := await is_superseded(self._session, row):
             await self._free_copy(row, above, rescuer)
+        if register and Label.split(row.name.partition(HIDDEN)[2]):  # It may be uncounted, though it was never filed.
+            await self._delete(register.copy_cap(row.token), missing_ok=True)
         if not register or await register.remove() or await leaves_a_ring(self._session, row):
+            await LinkCopies(self._session, row).make()
             if before and row.next_cap and not is_closed:  # Until it is deleted, an unsharing may yet close it.
                 try:
                     await self._delete(cap, missing_ok=True, before=partial(_unless_closed, before))

@@ -5,7 +5,6 @@ So the trash gets a copy first, and without one nothing is replaced. At a full q
 only if that is not enough does older trash give way.
 """
 
-from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager, aclosing, nullcontext, suppress
 from functools import partial
 from typing import IO
@@ -14,7 +13,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
 from tenfold.client.directory.moving import ATTEMPTS
-from tenfold.client.directory.overdraft import May, Sections, making
+from tenfold.client.directory.overdraft import Sections, finding_room, may_owe
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.pointers import Kept
 from tenfold.client.directory.rows import Rows, removal_time_us
@@ -28,8 +27,6 @@ from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
 
-_MOST_OWED_BYTES = 1 << 19
-"""After the move, which may also leave a pointer. The rest of the overdraft is for moves and restores."""
 _SMALL_BYTES = 1 << 17
 """Servers let each of several uploads have the same free room. The overdraft covers a few of this size."""
 
@@ -74,9 +71,6 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
 async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry, *, inherits: bool) -> int:
     """Returns the number of the version, or 0 if the file is gone."""
 
-    def may_overdraw(refusal: RefusedError) -> bool:
-        return refusal.short_bytes - freed_bytes <= _MOST_OWED_BYTES
-
     async def download(version: Snapshot) -> tuple[Stat, bytes]:
         if inherits and version.header.section(Tag.ONCE):
             raise HasCountsError(old.name)
@@ -96,21 +90,12 @@ async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry, *, inherits:
         except NotFoundError:
             return 0
         is_own = old.sole_name and owner == holder.session.peers.identity.admission.key
-        freed_bytes = stat.size if is_own else 0
+        may_overdraw = partial(may_owe, freed_bytes=stat.size if is_own else 0)
         if stat.size:
             is_harmless = is_own and stat.size <= _SMALL_BYTES
             async with nullcontext() if is_harmless else holder.session.chores.borrowing:  # Each must see what is owed.
-                await _finding_room(partial(_trash_content, holder, old, stat, content, at_us), may_overdraw)
+                await finding_room(partial(_trash_content, holder, old, stat, content, at_us), may_overdraw)
         return stat.sequence
-
-
-async def _finding_room(create: Callable[[Sections | None], Awaitable[None]], may_overdraw: May) -> None:
-    try:
-        return await making(create, may_overdraw)
-    except RefusedError as refusal:
-        if not refusal.short_bytes:
-            raise
-    await create(None)  # An ordinary save, for which the trash gives way.
 
 
 async def _trash_content(

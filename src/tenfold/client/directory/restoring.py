@@ -23,20 +23,25 @@ from tenfold.client.directory.emptying import discard
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
 from tenfold.client.directory.filing import dropped, file_rows
-from tenfold.client.directory.fingerprints import Stamp, fingerprint_of, stamps_under
+from tenfold.client.directory.fingerprints import UNKNOWN, Stamp, fingerprint_of, stamps_under
 from tenfold.client.directory.legacy.moves import mark_unfinished
+from tenfold.client.directory.link_copies import download, upload
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import Edge
+from tenfold.client.directory.overdraft import making, may_owe
 from tenfold.client.directory.register import Register, has_other_names
+from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import How, Label
 from tenfold.client.directory.unsharing import Name, call_off
 from tenfold.client.directory.walking import Item, Place, Walk, items_at
+from tenfold.client.local.scratch import scratch_file
 from tenfold.errors import (
     ConflictError,
     NotFoundError,
     OutcomeUnknownError,
+    RefusedError,
     TenfoldError,
     UnvouchedError,
 )
@@ -79,7 +84,7 @@ async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]
 
 async def is_gone(session: Session, item: Item) -> bool:
     """Whether its file has been deleted, as by its cap, or has ended under another name."""
-    if not item.entry.counted or item.how is How.CLOSED:
+    if not item.entry.counted or item.entry.copy_key or item.how is How.CLOSED:
         return False
     if item.entry.register and not await Register(session, item.entry).tokens():
         return True
@@ -124,7 +129,7 @@ class Restoring:
         if self._lost:
             problems.append(
                 f"{_listed(self._lost)} cannot be restored: it was a hard link, and its file has since been replaced,"
-                " unshared or deleted for good under another name"
+                " unshared or deleted for good, with no copy made"
             )
         if message := "; ".join(problems):
             if self.begun:
@@ -232,7 +237,11 @@ class Restoring:
 
     async def _move(self, item: Item, target: Directory, name: str) -> None:
         holder = Directory(self._session, item.holder)
-        if not await self._count_again(item):
+        if copy := item.entry.link_copy:
+            has_file = await self._link_again(item, copy) or await self._take_copy(holder, item, copy)
+        else:
+            has_file = await self._count_again(item)
+        if not has_file:
             return self._lost.append(item.path)
         if item.entry.next_cap:
             await call_off(Name(holder, item.entry))
@@ -327,6 +336,66 @@ class Restoring:
             raise NoSuchEntryError(f"{item.name!r} has just left the trash")
         return False
 
+    async def _link_again(self, item: Item, copy: Entry) -> bool:
+        """Returns False if the file has ended, or if the copy shows that someone has begun to end it.
+
+        An unsharing makes the copy and then reads the register, so one of the two sees the other.
+        """
+
+        async def is_copied() -> bool:
+            return await presence(file) is Presence.EXISTS
+
+        file = self._session.file(copy.write_cap)
+        if not isinstance(item.entry.cap, WriteCap):  # See `outward_links.py`.
+            return False
+        if await is_copied() or not await self._count_again(item) or await is_copied():
+            return False
+        with preparing():
+            await file.delete(missing_ok=True, itself=True)
+        return True
+
+    async def _take_copy(self, trash: Directory, item: Item, copy: Entry) -> bool:
+        """Gives a hard link's entry a file of its own. Returns False if its content is gone.
+
+        That gets a fresh key, since whoever could write beside the link's other name can work out the copy's.
+        """
+
+        async def fetch() -> int | None:
+            for source in copy, item.entry, copy:  # Whoever is ending the file may not have copied it yet.
+                if source is item.entry and await _has_lost_its_register(session, source):
+                    continue
+                with suppress(NotFoundError):
+                    assert source.cap
+                    return await session.file(source.cap).look(partial(download, source, content))
+            return None
+
+        async def give(new: Entry, rows: Rows) -> None:
+            old = await rows.found(copy.name, item.entry)
+            await rows.set(old.name, new.but(ctime_ns=old.ctime_ns, fingerprint=UNKNOWN))
+            await rows.discard(old.but(copy_key=b"") if new == copy else old)
+
+        async def receive(rows: Rows) -> None:
+            await give(await rows.receive(arrival), rows)
+
+        session = self._session
+        fresh = copy.but(cap=trash.new_entry("", Kind.FILE).cap)
+        with preparing(), scratch_file(session.folder) as content:
+            mtime_ns = await fetch()
+            if not ((now := await self._look(item)) and now.names_same(item.entry)):
+                return True  # Another restore has come first.
+            if mtime_ns is None:
+                return False
+            try:
+                async with trash.expecting(fresh) as arrival:
+                    await making(partial(upload, session, fresh.write_cap, content, mtime_ns), may_owe)
+                    await trash.edit(receive)
+            except RefusedError as refusal:
+                if not (refusal.short_bytes and await presence(session.file(copy.write_cap)) is Presence.EXISTS):
+                    raise
+                await trash.edit(partial(give, copy))
+                log.warning("%r had no room for a fresh key; if its other name was shared, unshare it", item.path)
+        return True
+
     async def _filed(self, item: Item) -> Item:
         """Only an entry of a trash can be moved, and only once its row is dropped. This raises what prevents that."""
         if not (item.label and (directory := item.place.directory)):
@@ -353,6 +422,14 @@ async def refill(session: Session, directory: WriteCap, name: str) -> None:
     """Restores all that has been removed from under a directory that is in use."""
     item = Item(Place.of(directory), directory, Entry.for_cap(name, directory, owned=True), name or ".")
     await Restoring(session, item, everything=True).refill()
+
+
+async def _has_lost_its_register(session: Session, link: Entry) -> bool:
+    """Then its file has ended. If it leads to one all the same, an unsharing has turned it to that file's heir."""
+    if not isinstance(link.cap, WriteCap):
+        return False
+    register = Register(session, link.but(register=link.register or link.former_register))
+    return await presence(register.file) is not Presence.EXISTS
 
 
 def _listed(paths: list[str]) -> str:

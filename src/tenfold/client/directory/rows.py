@@ -156,7 +156,8 @@ class Rows:
 
     async def discard(self, entry: Entry, *, hold: bool = False) -> Entry | None:
         """Has the file of an entry that lost its name freed, or with `hold` kept until `Chores.release`."""
-        return await self.hide(entry, State.HELD if hold else State.DISCARDED) if entry.counted else None
+        copy = await self.hide(entry.link_copy, State.DISCARDED) if entry.link_copy else None
+        return await self.hide(entry, State.HELD if hold else State.DISCARDED) if entry.counted else copy
 
     async def remove(self, entry: Entry, *, hold: bool = False) -> Entry | None:
         await self.set(entry.name, None)

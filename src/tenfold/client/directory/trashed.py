@@ -112,8 +112,13 @@ def entry_for(row: Entry, directory: WriteCap, filed_us: int = 0) -> Entry:
     return legacy_marks.unstamped(entry).but(name=label + name, state=State.NAMED, until_s=0, ctime_ns=ctime_ns)
 
 
+def as_removed_link(entry: Entry) -> Entry:
+    """A hard link that its register does not count."""
+    return entry.without_caps().but(owned=False, register=0, token=0, former_register=entry.register)
+
+
 def without_trash_notes(entry: Entry) -> Entry:
-    return entry.but(fingerprint=0, former_register=0, began_us=0)
+    return entry.but(fingerprint=0, former_register=0, copy_key=b"", began_us=0)
 
 
 def _label_of(closed: Entry, how: How) -> Label:

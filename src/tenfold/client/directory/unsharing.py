@@ -31,12 +31,12 @@ from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.emptying import discard
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
+from tenfold.client.directory.link_copies import LinkCopies
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
@@ -48,7 +48,7 @@ from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.sealing import Seal
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import Label, earlier_row, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import Label, as_removed_link, earlier_row, is_bound_for_trash, trash_cap
 from tenfold.client.directory.walking import Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
@@ -354,6 +354,7 @@ class _Copy:
         self._old = session.file(self._entry.write_cap)
         self._new = session.file(WriteCap(new.body))  # As a plain file, even a directory takes bytes.
         self._cap = new
+        self._link_copies = LinkCopies(session, self._entry)
         self._known = Stat(0, 0, "")
         self._copied: Stat | None = None
         """The version of the old file that is in the known version of the copy."""
@@ -362,6 +363,7 @@ class _Copy:
 
     async def take_over(self) -> tuple[Stat, Stat]:
         """Returns the old file's last version, and the copy's."""
+        await self._link_copies.make(make_room=True)
         await self._check_names()  # A name that lacks the fresh key could be the last to go, and leave the copy behind.
         with preparing():
             await self._new.create(b"", None, new_key=False)
@@ -382,6 +384,7 @@ class _Copy:
         assert draft.snapshot
         await self._copy(draft.snapshot, draft.displaced)
         await self._check_names()
+        await self._link_copies.make(draft.snapshot)
         if self._entry.register:
             confirmed = await Register(self._session, self._entry).confirmed()
             await Register(self._session, self._entry.superseded()).start(_tokens(self._names), confirmed)
@@ -428,11 +431,18 @@ class _Copy:
 
 
 async def _count_removed(session: Session, walk: Walk) -> None:
-    """A restore may have died between giving a hard link its token and counting that. It goes if its file has ended."""
+    """A restore may have died between giving a hard link its token and counting that.
+
+    If its file has ended, it becomes a link again, which may have a copy.
+    """
+
+    def uncounted(now: Entry | None) -> Entry | None:
+        return as_removed_link(now) if now and now.register else now
+
     for item in [item for item in walk.items if item.label and item.entry.register and not item.row]:
         register = Register(session, item.entry)
         if not (tokens := await register.tokens()):
-            await discard(session, [item])
+            await Table(session, item.holder).edit(partial(Rows.swap, key=item.entry.name, change=uncounted))
         elif item.entry.token not in tokens:
             await register.count_again()
 

@@ -1,0 +1,50 @@
+# Whoever ends a file copies it for its removed hard links
+
+## The problem
+
+A hard link [goes to the trash uncounted](trash-decides-late.md), so that it blocks nothing. A tester ran `cp -al live snap; rm -r snap; sed -i … live/doc` on a mount, and `snap/doc` could
+not be restored. `unshare`, emptying the other name's trash, and a colleague's `rm --final` of a private link lost it too.
+
+All four must end the file's key: its caps are to lead to the heir, or to stop working. Content is signed for one key. So any cure copies, and the only choice is when, and who.
+
+## Options
+
+Only the last was built in this release.
+
+| Option | What speaks against it |
+|---|---|
+| Keep the name counted | Tried for 0.5.0. `unshare` was refused for 30 days, and the cap did not follow a save |
+| Keep the replaced file if its cap was never given out | It mends only the rename. And `given` is set on one entry, while anyone who can read a directory has the caps of its files |
+| Copy at the removal | The simplest, and the remover pays. But dropping the oldest of some `cp -al` snapshots would download and upload the whole tree, every day, for files that never end. At a full quota it would need the uncounted link as well |
+| Copy at the end, and put the copy in the link's trash | The register would have to hold that trash's key, and so give it to everyone with another name |
+| Copy at the end, under a key that the entry has from the start (**chosen**) | The one who ends the file pays. It copies only where content would otherwise be lost |
+
+## What the rule needed
+
+`model/link_copies.py` has 70 states with all four of these, and finds a loss or a stray copy without any one.
+
+- The save that stops counting a name also lists it as removed.
+- The save that ends the file reads the register again. The link may have been restored and removed again, under a new token.
+- A restore saves the file after counting the name.
+- An entry that leaves the trash deletes its copy even if there is none. Servers remember that, so no later copy can be stranded, and the register need not be told.
+
+Two more are about space. Emptying, expiry and giving way take links before files, or they would copy what they are about to delete. And no trash gives way to a copy that a deletion makes,
+since that deletion may itself be making room.
+
+The copy's key follows from the register's, which someone whom `unshare` has shut out may know. They knew the content already, but must not see later edits, so a restore moves it to a fresh key.
+Until then a changed client of theirs could alter the copy, as it could the file before.
+
+## What the tests found
+
+- **A restore during an unsharing stranded that one's copy.** The restored name lacked the fresh key, and could be the last to go. An unsharing now makes the links' copies first, and a link that has one is not counted again. The model leaves this out.
+- **A link came back with the heir's content.** After a save by renaming, `unshare` had turned it to the new file, and the restore preferred a live file to the copy. It now prefers the copy, and trusts a file only while that has the link's register.
+
+On real processes, a `cp -al` snapshot of six files was removed on a mount. Their other names were then ended by `sed -i`, `mv -f`, `unshare`, `rm --final` and `trash empty`. It came back with the same bytes, modes and times.
+
+## What is left
+
+- Each removed name gets its own copy, so a file in 30 removed snapshots is copied 30 times when it ends. One shared copy would need a count of its own, and generations.
+- A copy without room is left out, with a warning. Refusing instead would let a name in a colleague's trash block a save or `rm --final` for 30 days. So a colleague's full quota can still cost the remover a file of over 0.5 MB. That has an expected failure.
+- `rm --final -r` of a tree may copy a file for a link in that tree's own trash, and then delete the copy.
+
+**Tests.** `tests/members/test_link_copies.py` cuts off the removal, seven ways of ending and the restore at each step, and races them.
