@@ -30,6 +30,7 @@ The wrong guess was that only housekeeping used this walk. Now the walk raises, 
 A final removal looks through the tree first. Having the freeing itself fail was weighed: a discarded row does not say whether its directory was ever made, so a dead `mkdir` would leave one for good.
 Looking every time took a deep tree past its limit of steps, so a device looks only if it has heard of a loss, as it has once it has met such a directory.
 That misses disks that go during the removal, and a directory in an inner trash whose group the device has not heard from. `revive -r` gives up such a directory in the trash, since no path leads there.
+`trash list` also left out a removed file on missing disks, as if it were deleted. It now lists it, with a size of 0.
 
 **Cost:** Such a file can be removed by the command, but no longer on a mount, and a detailed listing of its directory by fsspec or WebDAV fails, as with any unavailable file.
 

@@ -17,3 +17,12 @@ No edit is lost: it is under the other name. Such an append can land at any late
 those of the other name, and drop real edits of the new file as repeats.
 
 **Since 0.6.0** such a rename is refused. See [renaming-once.md](renaming-once.md).
+
+**A first count can still race it.** The file lives on, so the rename makes no save of it that would order the two. `tests/simulation/test_counts_and_renames.py` has three such races.
+
+| Cure | Outcome |
+|---|---|
+| The deciding save reads the file's counts again | Built. It ends one of the three, for one more read. An edit that is on its way still lands afterwards |
+| The rename also saves the old file | Not built. The edit would run again on that version, as one through the other name must |
+| The edit looks at its name afterwards | Not built. It is in the old file by then, and a name with no pointer gave it only that file's cap |
+| No `once` on hard links | Not built. A file does not know its names, and programs that work today would fail |

@@ -71,6 +71,14 @@ async def test_a_walk_does_not_pass_over_the_trashes_under_a_directory(command):
     assert await home.trash() == ["t/d/deep/f"]
 
 
+async def test_a_removed_file_is_still_listed():
+    home = await Household.make("put f text")
+    cap = await home.cap("f")
+    await home.do("rm f")
+    with missing(home.world, cap):
+        assert await home.trash() == ["f"]
+
+
 async def test_the_rest_of_the_trash_still_gives_way():
     home = await Household.make("mkdir d", "fill video 3000000", "rm video")
     home.world.quotas["ann"] = home.world.used_bytes("ann")

@@ -82,12 +82,6 @@ async def test_a_till_that_never_pauses_goes_on_through_twenty_attempts_at_rotat
     assert await ledger.texts() == [b"t" * number, b""]
 
 
-LIVES_ON = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a file that lives on gets no save that could order the two"
-)
-
-
-@LIVES_ON
 @simulated(converges=False)
 async def test_a_hard_links_first_count_stops_a_rename_whose_rows_are_marked(world):
     async def decide_late(session, plan):
@@ -101,7 +95,7 @@ async def test_a_hard_links_first_count_stops_a_rename_whose_rows_are_marked(wor
     assert await ledger.pay("till:1")
 
 
-@LIVES_ON
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that lives on gets no save to order the two")
 @pytest.mark.parametrize("saves", [0, 1])
 @simulated(converges=False)
 async def test_a_hard_links_first_count_that_a_rename_overtakes_stays_with_the_name(world, saves):

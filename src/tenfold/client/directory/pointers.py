@@ -237,6 +237,10 @@ async def _check_open(session: Session, plan: Plan, copies: LinkCopies, draft: D
     plan.check(draft.snapshot.header, draft.base)
     if not plan.decider:
         await copies.make(draft.snapshot)
+    elif plan.section != pointer.ENDED:
+        with suppress(*GONE):  # The file lives on, and may have got its first count since the plan was made.
+            if (await session.file(plan.old.write_cap).own_header()).section(Tag.ONCE):
+                raise HasCountsError(plan.old.name)
 
 
 async def _prepare(session: Session, plan: Plan) -> LinkCopies:

@@ -19,6 +19,7 @@ from tenfold.client.directory.walking import Item, Place, Walk, items_at, listin
 from tenfold.errors import (
     ConflictError,
     NotFoundError,
+    UnvouchedError,
 )
 from tenfold.format.caps import WriteCap
 from tenfold.format.statements import Header
@@ -33,7 +34,7 @@ class Trashed:
     kind: Kind
     removed_ns: int
     size: int
-    """Of a tree that was removed whole, that of all its files."""
+    """Of a tree that was removed whole, that of all its files. Those on missing disks count as 0."""
 
 
 # ---- Looking ----
@@ -64,7 +65,12 @@ async def contents(session: Session, directory: WriteCap) -> list[Trashed]:
         copied = await headers_of(session, item._replace(entry=entry.link_copy)) if entry.link_copy else []
         headers = copied or await headers_of(session, item._replace(entry=entry))
         if entry.counted and not headers and item.how is not How.CLOSED:
-            return None  # Someone has deleted it by its cap, or under another name.
+            try:
+                await session.file(entry.write_cap).own_header()
+            except UnvouchedError:
+                pass  # It may come back with its disks.
+            except NotFoundError:
+                return None  # Someone has deleted it by its cap, or under another name.
         size = sum(header.size for kind, header in headers if kind is Kind.FILE)
         return Trashed(item.path, entry.kind, item.removed_us * 1000, size)
 
