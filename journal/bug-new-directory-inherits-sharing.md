@@ -33,6 +33,10 @@ A copied folder has new identities throughout, so its record drops the old ones.
 
 A scan of single names, and each step's last check, compared only the inodes of the directories above. ext4 gives a new directory the old one's inode at once, so they now compare the birth too.
 
+**The rule at first lost data,** as an independent tester found. After `rm -r p; cp -a backup p`, with 6 MB of a 10 MB quota in use, the old tree went to the trash as one entry, and gave way
+to its own upload with the newer work in it. Moving equal files across would save the upload, but the old readers have their caps. So those now go to the trash singly and first, and
+the rest is spared like a kept version: until the member works on, or for an hour. After that it is ordinary trash, as it would be had a pass come between.
+
 **Still open.** Where every directory may have a new identity, none stands out: on FAT, on disks without births, and in a folder that is copied or loses its record before the next pass. Taking them
 all for new would end all sharing at each mount or write. NTFS could tell, but the folder does not tell it from FAT, and no Windows machine was at hand. A strict expected failure stands for these.
 

@@ -83,11 +83,13 @@ def test_a_directory_that_is_put_back_from_a_backup_loses_nothing_and_the_end_of
     assert (root / "site/deep/index").cap() != shared
 
 
-def test_if_it_held_all_the_folders_files_they_are_fetched_again_beside_the_new_one(a, root):
-    a.write({"site/one": b"1", "site/two": b"2"}), a.once()
-    shared = (root / "site").cap()
-    a.shell("rm -r site"), a.write({"site/one": b"private"}), a.once()
-    assert (root / "site").cap() != shared and sorted(a.files().values()) == [b"1", b"2", b"private"]
+def test_a_folder_whose_only_directory_is_made_anew_has_not_been_emptied(a, root, on_grid):
+    a.write({"site/one": b"1", "site/two": b"2", "site/three": b"3"}), a.once()
+    shared, files = (root / "site").cap(), {"site/one": b"private", "site/two": b"2"}
+    a.shell("rm -r site"), a.write(files), a.once()
+    assert (root / "site").cap() != shared and a.files() == on_grid() == files
+    (old := root / min(item.path for item in root.trash())).restore()
+    assert old.cap() == shared and len(old.entries()) == 3
 
 
 def test_a_scan_of_one_name_notices_a_new_directory_that_has_the_old_ones_inode(tmp_path):

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import shutil
 import signal
 import sqlite3
@@ -541,6 +542,25 @@ def test_a_slow_restore_that_gives_new_times_to_contents_from_before_the_upgrade
     restore(tmp_path / "backup", a.top, "by renaming")
     a.once()
     assert b"newer" in a.files().values()
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_newer_work_does_not_give_way_to_the_upload_of_a_directory_that_is_restored_whole(
+    a, member_with_quota, is_edited
+):
+    """The quota has room for only one film. If the two differ, the backup's waits."""
+    a.home, a.cap, film = member_with_quota.home, "work:", os.urandom(6_000_000)
+    a.write({"site/film": film, "site/plan": b"Monday's", "other": b""}), a.once(), a.shell("cp -a site ../backup")
+    newer = {"site/plan": b"Tuesday's", "site/new": b"new"} | ({"site/film": b"cut" + film} if is_edited else {})
+    a.write(newer), a.once()
+    a.shell("rm -r site && cp -a ../backup site")
+    a.once(code=None)  # The upload may begin before the old film is in the trash.
+    a.once(code=4 if is_edited else 0)
+    if is_edited:
+        a.shell("rm site/film")
+    (name,) = set(re.findall(r"site \(replaced \w+\)", member_with_quota("trash", "list", "work:").text))
+    member_with_quota("trash", "restore", f"work:{name}"), a.once()
+    assert {*newer.values(), b"Monday's"} <= {*a.files().values()}
 
 
 def test_a_folder_that_0_5_0_began_knows_its_past_so_a_save_needs_no_room_for_a_copy(a, member_with_quota):

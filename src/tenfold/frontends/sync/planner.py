@@ -33,6 +33,7 @@ checks that what it destroys is what the plan saw.
 import enum
 import itertools
 import operator
+import re
 import zlib
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from functools import cached_property
@@ -62,6 +63,7 @@ from tenfold.frontends.sync.trees import (
 Attempts = Mapping[str, Sequence[Attempt]]
 _SPARE_NAME_START = 50
 """So many characters of any name leave room for an ending."""
+_REPLACED = re.compile(r" \(replaced [0-9a-f]{4,}\)(/|$)")
 
 
 class Do(enum.Enum):
@@ -140,6 +142,11 @@ def has_changed(node: Local | Remote, was: Local | Remote | None) -> bool:
     if was is None or (node.kind, node.content) != (was.kind, was.content):
         return True
     return isinstance(node, Remote) and node.kind is Kind.FILE and (node.identity != was.identity or not node.content)
+
+
+def lies_in_replaced(path: str) -> bool:
+    """Whether it is, or is under, a directory that has given up its name to a new one."""
+    return bool(_REPLACED.search(path))
 
 
 def is_revived(node: Remote, was: Remote) -> bool:
@@ -325,16 +332,20 @@ class _Planning:
         replacing = (path for path in self._attempts if path not in here.was and path in here.tree)
         if any(path not in arrivals and any(one.agreed for one in self._attempts[path]) for path in replacing):
             return False
-        had = 0
+        had, has_any = 0, any(shown(here.tree))
         for path in shown(here.was):
             if is_within(path, moved):
                 return False
-            if is_within(path, unseen) or path in arrivals:
+            if (
+                is_within(path, unseen)
+                or path in arrivals
+                or (has_any and path in here.gone and lies_in_replaced(path))
+            ):
                 continue
             if path in here.tree:
                 return False
             had += 1
-        return had > 1 or (had == 1 and not any(shown(here.tree)) and not any(is_within(at, unseen) for at in here.was))
+        return had > 1 or (had == 1 and not has_any and not any(is_within(at, unseen) for at in here.was))
 
     def hopeless(self, steps: list[Step]) -> set[str]:
         """The sources of the moves that wait for a directory which none of these steps will lead to."""
@@ -387,8 +398,18 @@ class _Planning:
         steps = [step for step in steps if not is_within(step.path, trees)]
         for top, below in trees.items():
             removals = [self._step(Do.REMOVE_REMOTE, path) for path in (top, *below)]
-            steps += [step for step in removals if step.do is Do.RECORD] or [removals[0]._replace(below=tuple(below))]
+            first = [step for step in removals if step.do is Do.RECORD]
+            first = first or (self._of_duplicates(removals) if lies_in_replaced(top) else [])
+            steps += first or [removals[0]._replace(below=tuple(below))]
         return steps
+
+    def _of_duplicates(self, removals: list[Step]) -> list[Step]:
+        """Those of files whose contents the folder still has, as when a directory was put back from a backup.
+
+        They go singly and first. The trash then gives them up for the new directory's upload, and not the whole tree.
+        """
+        held = {DELETED + node.content for node in self._local.values() if node.kind is Kind.FILE and not node.skip}
+        return [step for step in removals if step.synced and step.synced.local.content in held]
 
     def _confirmations(self, held: set[str]) -> list[Step]:
         """Adds their paths to `held`, and the new names of what was sent, which will then be moves."""

@@ -40,7 +40,7 @@ class Note(msgspec.Struct, array_like=True):
     """The folder had this change by then."""
     is_before_work: bool = False
     copy: str = ""
-    """The identity of the file in the trash that has the version."""
+    """The identity of the file in the trash that has the version, or of a directory that a new one has replaced."""
 
 
 def key_of(path: str, node: Remote) -> str:

@@ -39,7 +39,15 @@ from tenfold.frontends.sync.checks import Checks, MountsDatabaseError
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.ignoring import BY_RSYNC, is_list
-from tenfold.frontends.sync.planner import Do, Step, after_comparing, has_changed, is_recreated, is_revived
+from tenfold.frontends.sync.planner import (
+    Do,
+    Step,
+    after_comparing,
+    has_changed,
+    is_recreated,
+    is_revived,
+    lies_in_replaced,
+)
 from tenfold.frontends.sync.recent import key_of
 from tenfold.frontends.sync.remote import OutdatedError, RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
@@ -302,7 +310,9 @@ class Steps:
             self._check.place(step)
             self._trashing.note_removal(step.path, gone_s := self._local.gone_by_s(step.path))
             if not BY_RSYNC.fullmatch(entry.name):  # A restore's own scratch file is not to come back.
-                self._folder.origin.note_trashing(key_of(step.path, step.remote), gone_s)
+                # A replaced tree may hold work that is newer than the backup which has taken its name.
+                kept = step.remote.identity if step.below and lies_in_replaced(step.path) else ""
+                self._folder.origin.note_trashing(key_of(step.path, step.remote), gone_s, copy=kept)
             with suppress(FileNotFoundError):  # Another device has removed it too.
                 if step.below:
                     self._record.begin(step.path, Attempt(trashed=True))
