@@ -18,7 +18,8 @@ from tests.audit.outside import HUNG_S, TENFOLD, wait_until
 from tests.audit.scripting import MIB, on_a_device, script
 
 NOT_APPLIED = (2, 3, 4)
-EMPTY_LIST_BYTES = 5700
+EMPTY_LIST_BYTES = 5700 + 4096
+"""One file of one page: a directory that has been emptied keeps its root. Any two files cost more."""
 SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _CAP = re.compile(r"^tf1[fd]w-\S+", re.MULTILINE)
 _DELETE_AND_DIE = """
@@ -37,6 +38,15 @@ with tenfold.connect_blocking(sys.argv[1]) as grid:
     (folder / "draft").remove()
     (folder / os.urandom(4).hex()).symlink("nowhere")
     os._exit(0)
+"""
+_CHECK_LIST_OF_TRASHES = """
+import asyncio, sys, tenfold
+from tenfold.client.directory.pages import Page
+async def main():
+    async with tenfold.connect(sys.argv[1]) as grid:
+        stored = await grid.file(grid.trash.lists[0]).read()
+        assert stored == Page(0, [], [], []).pack(), f"the list of trashes still has {Page.parse(stored).keys}"
+asyncio.run(main())
 """
 _PROGRAMS = """
 import itertools, os, shutil, sqlite3, sys
@@ -82,6 +92,7 @@ def get_everything_back(grid, roots, caps):
     while (used := used_bytes(grid)) > EMPTY_LIST_BYTES and time.monotonic() < deadline:
         time.sleep(1)
     assert used <= EMPTY_LIST_BYTES, f"{used} bytes are still charged"
+    on_a_device(grid, _CHECK_LIST_OF_TRASHES, "")  # A page costs the same with rows in it.
 
 
 class Member:
