@@ -51,9 +51,7 @@ def check(operations, skew_s=0.0):
 
 def _endings(operations):
     for operation in operations:
-        # Only the earlier release of a mixed run can say so, and it should.
-        is_too_old = "this directory has format 3; it needs a newer release" in operation.note
-        if (operation.outcome in ("wrong", "refused") and not is_too_old) or "tf1" in operation.note:
+        if operation.outcome in ("wrong", "refused") or "tf1" in operation.note:
             yield Violation("ending", operation.name, operation.note)
 
 

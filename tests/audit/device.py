@@ -19,6 +19,7 @@ SHARED = ("ledger-0", "sheet-0", "sheet-1", "page-0")
 """All sharers keep these open."""
 TASKS = 4
 LIFE_S = 3600
+_TOO_OLD = "this directory has format 3; it needs a newer release"
 
 
 class Device:
@@ -35,6 +36,8 @@ class Device:
                 fields = {"outcome": "done", "settled": True, **await getattr(self.way, action)(file, *arguments)}
         except Exception as error:
             fields = {"outcome": "unknown", "note": "cancelled"} if patience.expired() else ways.ending_of(error)
+            if outside.IS_OLDER and kind_of(file) == "folder" and _TOO_OLD in fields["note"]:
+                fields["outcome"] = "unavailable"  # The earlier release should refuse, and must then apply nothing.
         ended = time.time()
         if "data" in fields:
             fields |= self._names(file, cell, fields.pop("data"))

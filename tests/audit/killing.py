@@ -114,7 +114,7 @@ class Member:
         return {line.rstrip("/") for line in insist(self.grid, "ls", "-r", self.view).splitlines()}
 
     def has(self, name):
-        """`ls -r` shows what is in a directory under only one of its names, and a move that is cut off leaves two."""
+        """`ls -r` reads directories at different moments, and a killed move's last save may land between them."""
         parent, _, last = f"{self.view}/{name}".rpartition("/")
         result = self.grid.run("ls", parent)
         return result.returncode == 0 and last in {line.rstrip("/") for line in result.stdout.decode().splitlines()}
@@ -163,6 +163,8 @@ class Member:
             self.unsure.update(touched)
         if words[0] == "mv" and touched[0] in names and not self.unsure.isdisjoint(touched):
             assert {*touched} & after or any(map(self.has, touched)), f"a move of {touched} left neither name"
+            if "-f" not in words:  # The new name is looked for first, so a move that lands meanwhile shows only one.
+                assert not all(map(self.has, reversed(touched))), f"a move of {touched} left both names"
         return after
 
     def work(self, deadline):

@@ -1,6 +1,6 @@
 """The product's server, with what it says about files falsified: python -m tests.audit.liar FOLDER OFTEN SEED LIE...
 
-This is the only part of the audit that imports the product's insides. It prints a line once it listens.
+It prints a line once it listens.
 """
 
 import asyncio

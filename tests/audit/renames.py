@@ -40,9 +40,9 @@ def _append_on_mount(path, data):
 
 
 def _contents_under(grid, root):
-    """A move that was cut off may have left two names for one file."""
+    """Once for each name, so the edits of a file that a move has left with two names count twice."""
     with tenfold.connect_blocking(grid.new_home()) as device:
-        caps = {str(path.cap()) for path, _ in device.path(root).walk()}
+        caps = [str(path.cap()) for path, _ in device.path(root).walk()]
         return [device.open(cap).read() for cap in caps if cap.startswith("tf1f")]
 
 
