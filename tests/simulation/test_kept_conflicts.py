@@ -8,9 +8,10 @@ from tenfold.client.directory.directory import Directory
 from tenfold.errors import DeletedError, NotFoundError, RefusedError
 from tenfold.format.caps import ReadCap
 from tenfold.format.sections import Tag
-from tenfold.format.statements import Header
-from tenfold.protocol.wire.messages import Propose, Write
+from tenfold.format.statements import Header, Notice
+from tenfold.protocol.wire.messages import Announce, Propose, Write
 from tests.operations.test_quotas import set_quota
+from tests.repair.scripts import offers
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
@@ -144,3 +145,35 @@ async def test_a_revived_file_keeps_its_conflicts(world):
     other = await opened(world, file.cap)
     assert await other.revive()
     assert [await (await opened(world, cap)).read() for cap in await other.conflicts()] == [b"lost"]
+
+
+@pytest.mark.parametrize(
+    "dies",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no version lists the copy")
+        ),
+    ],
+)
+@simulated(converges=False)
+async def test_a_copy_is_freed_with_its_file_although_a_late_notice_made_it_needless(world, dies):
+    file = await created(world, b"_")
+    await split(world, file, b"lost", b"won")
+    hand, other = Hand(world, file), await opened(world, file.cap)
+    winner = (await hand.look(hand.holders[1])).head
+    held = world.hold(Write, sources=[other.device], where=lambda one: Header.parse(one.header).index == winner.index)
+    saving = other.append(b"!")
+    await world.until(lambda: held.caught)
+    while len(await offers(world, file, winner.version)) < 7:
+        await asyncio.sleep(0.1)
+    for server in hand.holders:
+        await hand.ask(server, Announce(Notice.sign(hand.cap.signer, winner.version).raw))
+    if dies:
+        other.device.kill()
+    await (await opened(world, file.cap)).append(b"?")
+    held.release()
+    await outcome(saving)
+    await file.delete()
+    await asyncio.sleep(60)
+    assert (await file.device.run(file.device.grid.usage())).used_bytes == 0
