@@ -28,8 +28,7 @@ Only the last was built in this release.
 - A restore saves the file after counting the name.
 - An entry that leaves the trash deletes its copy even if there is none. Servers remember that, so no later copy can be stranded, and the register need not be told.
 
-Two more are about space. Emptying, expiry and giving way take links before files, or they would copy what they are about to delete. And no trash gives way to a copy that a deletion makes,
-since that deletion may itself be making room.
+Two more are about space. Emptying, expiry and giving way take links before files, or they would copy what they are about to delete. And no trash gives way to a copy.
 
 The copy's key follows from the register's, which someone whom `unshare` has shut out may know. They knew the content already, but must not see later edits, so a restore moves it to a fresh key.
 Until then a changed client of theirs could alter the copy, as it could the file before.
@@ -41,10 +40,22 @@ Until then a changed client of theirs could alter the copy, as it could the file
 
 On real processes, a `cp -al` snapshot of six files was removed on a mount. Their other names were then ended by `sed -i`, `mv -f`, `unshare`, `rm --final` and `trash empty`. It came back with the same bytes, modes and times.
 
+## Where the first version was worse than 0.5.0
+
+Both releases ran the same commands on real processes, with two members and quotas of 10 MB.
+
+| Seen | Now |
+|---|---|
+| `unshare` of a 4 MB file made the link's copy, and its own copy then pushed out that and unrelated trash | No trash gives way to a link's copy. That alone would not have helped, so an unsharing asks how much is free. If not all fit, its own copy comes first, at the risk of the stranded copy above |
+| After `unshare` or `rm --final`, a writer of the link's directory restored text that was saved after the link's removal. Nothing had warned of it | Both say that a copy stays, and how to erase it. Making none would bring the loss back |
+| A colleague who removed a 6 MB file was charged for its copy, and could not free it. By the code, a small one could even leave them over quota | Only a copy that takes the place of one's own file may pass the quota. Within it the charge stays, since the alternative is to lose the content |
+
 ## What is left
 
 - Each removed name gets its own copy, so a file in 30 removed snapshots is copied 30 times when it ends. One shared copy would need a count of its own, and generations.
-- A copy without room is left out, with a warning. Refusing instead would let a name in a colleague's trash block a save or `rm --final` for 30 days. So a colleague's full quota can still cost the remover a file of over 0.5 MB. That has an expected failure.
+- A copy without room is left out, with a warning. Refusing instead would let a name in a colleague's trash block a save or `rm --final` for 30 days. So a colleague's full quota can still cost the remover the file. That has an expected failure.
+- A colleague who has room is still charged for a copy in a trash that they may not reach.
+- Room is judged file by file. In a tree that is unshared, the copies for earlier files can use up what a later file needs, and trash then gives way to that one.
 - `rm --final -r` of a tree may copy a file for a link in that tree's own trash, and then delete the copy.
 
 **Tests.** `tests/members/test_link_copies.py` cuts off the removal, seven ways of ending and the restore at each step, and races them.

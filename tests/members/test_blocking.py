@@ -14,7 +14,7 @@ from tenfold.client.api import blocking
 @pytest.mark.parametrize(
     ("name", "internal"),
     [
-        ("Grid", set()),
+        ("Grid", {"free_bytes"}),
         ("File", {"announced", "create", "decide", "own_header", "point", "verdict"}),
         ("GridPath", {"file", "holder", "known_trail"}),
     ],

@@ -117,6 +117,12 @@ async def test_no_copy_stays_if_it_is_emptied_while_its_file_ends():
         assert not holding(home)
 
 
+@each_ending
+async def test_whoever_takes_caps_back_is_told_that_a_copy_stays(ending, caplog):
+    await Household.make(*REMOVED, *ending)
+    assert ("a copy of 'f' stays" in caplog.text) == ("mv-f" not in ending[-1])
+
+
 async def test_each_of_several_has_its_own_copy():
     home = await Household.make(*REMOVED, "ln d/f d/h", "rm d/h", "save d/f new", "empty d")
     await check_restored(home)
@@ -180,9 +186,27 @@ class TestAFullQuota:
         await home.do("rm e/g", "final d/f")
         await check_restored(home)
 
-    async def test_older_trash_gives_way_to_a_copy_which_can_then_be_restored(self, caplog):
+    @pytest.mark.parametrize(("ending", "room"), [("mv-f new d/f", 100_000), ("unshare d/f", 4_000_000)])
+    async def test_no_trash_gives_way_because_of_a_copy(self, ending, room, caplog):
         home = await self.full("fill junk 3500000", "rm junk", *LARGE, "rm e/g", "put new new")
-        await home.do("mv-f new d/f", "fill more 3000000", "restore e/g", "empty .")
+        home.world.quotas["ann"] += room
+        await home.do(ending)
+        assert "junk" in await home.trash() and "gets no copy" in caplog.text
+
+    async def test_a_colleague_is_not_left_over_theirs(self):
+        home = await Household.make(*LARGE[:2], "fill d/f 300000", "ln d/f e/g", "rm e/g")
+        home.world.quotas["sam"] = 100_000
+        await home.do("final d/f", member="sam")
+        assert home.world.used_bytes("sam") <= 100_000
+
+    async def test_nor_is_the_owner_by_several_copies(self):
+        home = await self.full(*LARGE[:2], "fill d/f 100000", *["ln d/f e/g", "rm e/g"] * 3)
+        await home.do("final d/f")
+        assert home.world.used_bytes("ann") <= home.world.quotas["ann"]
+
+    async def test_a_copy_can_be_restored_without_room_for_another(self, caplog):
+        home = await self.full(*LARGE, "rm e/g", "put new new", "mv-f new d/f")
+        await home.do("restore e/g", "empty .")
         assert len((await home.files())["e/g"]) == 3_000_000 and "unshare" in caplog.text
 
     @pytest.mark.parametrize("then", ["final d/f", "rm d/f"])

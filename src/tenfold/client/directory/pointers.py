@@ -32,7 +32,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
 from tenfold.client.directory.legacy import marks as legacy_marks
-from tenfold.client.directory.link_copies import LinkCopies
+from tenfold.client.directory.link_copies import Ending, LinkCopies
 from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.register import Register, doubt_name, has_other_names
 from tenfold.client.directory.renaming import Succession
@@ -245,9 +245,9 @@ async def _check_open(session: Session, plan: Plan, copies: LinkCopies, draft: D
 
 async def _prepare(session: Session, plan: Plan) -> LinkCopies:
     """A file that is to end is copied for its removed names. If a pointer decides, the others are led through it."""
-    copies = LinkCopies(session, plan.old)
+    copies = LinkCopies(session, plan.old, Ending.REPLACED)
     if not plan.decider:
-        await copies.make(make_room=True)
+        await copies.make()
     for cap in plan.old.caps[plan.decider + 1 :] if plan.decider else ():
         with preparing(), suppress(*GONE):
             await _turn(session, cap, plan.cap, plan.turn - 1)

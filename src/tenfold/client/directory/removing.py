@@ -19,7 +19,7 @@ from tenfold.client.directory.errors import NotEmptyError
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy.finding_rings import leaves_a_ring
 from tenfold.client.directory.legacy.strays import keep_strays, strays_cap, strays_of
-from tenfold.client.directory.link_copies import LinkCopies
+from tenfold.client.directory.link_copies import Ending, LinkCopies
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
@@ -77,7 +77,7 @@ class Removal:
         if register and Label.split(row.name.partition(HIDDEN)[2]):  # It may be uncounted, though it was never filed.
             await self._delete(register.copy_cap(row.token), missing_ok=True)
         if not register or await register.remove() or await leaves_a_ring(self._session, row):
-            await LinkCopies(self._session, row).make()
+            await LinkCopies(self._session, row, Ending.DELETED).make()
             if before and row.next_cap and not is_closed:  # Until it is deleted, an unsharing may yet close it.
                 try:
                     await self._delete(cap, missing_ok=True, before=partial(_unless_closed, before))

@@ -36,7 +36,7 @@ from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishi
 from tenfold.client.directory.filing import file_and_drop, file_rows
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
-from tenfold.client.directory.link_copies import LinkCopies
+from tenfold.client.directory.link_copies import Ending, LinkCopies
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
@@ -354,7 +354,7 @@ class _Copy:
         self._old = session.file(self._entry.write_cap)
         self._new = session.file(WriteCap(new.body))  # As a plain file, even a directory takes bytes.
         self._cap = new
-        self._link_copies = LinkCopies(session, self._entry)
+        self._link_copies = LinkCopies(session, self._entry, Ending.UNSHARED)
         self._known = Stat(0, 0, "")
         self._copied: Stat | None = None
         """The version of the old file that is in the known version of the copy."""
@@ -363,7 +363,7 @@ class _Copy:
 
     async def take_over(self) -> tuple[Stat, Stat]:
         """Returns the old file's last version, and the copy's."""
-        await self._link_copies.make(make_room=True)
+        await self._link_copies.make()
         await self._check_names()  # A name that lacks the fresh key could be the last to go, and leave the copy behind.
         with preparing():
             await self._new.create(b"", None, new_key=False)
