@@ -1,6 +1,7 @@
 """A file of which no server has a trace may be on disks that come back. It never passes for deleted or for empty."""
 
-from contextlib import contextmanager
+import itertools
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from http import HTTPStatus
 from types import SimpleNamespace
@@ -61,6 +62,19 @@ async def test_nor_is_one_by_its_cap():
     with missing(home.world, await home.cap("d")), pytest.raises(UnavailableError):
         await home.session().path(home.top).remove(recursive=True)
     assert await home.files() == {"d/f": "text"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tree is checked once, and then taken apart")
+async def test_nor_is_one_whose_disks_go_while_the_command_runs():
+    for steps in itertools.count():
+        home = await Household.make("mkdir t/d", "put t/d/f text", seed=steps)
+        cap, directory = await home.cap("t/d/f"), await home.cap("t/d")
+        with ExitStack() as disks:
+            async with home.asleep("final t", steps) as removal:
+                if await home.shown(cap) is None:
+                    return
+                disks.enter_context(missing(home.world, directory))
+        assert removal.error or await home.shown(cap) is None
 
 
 @pytest.mark.parametrize("command", ["list .", "empty .", "unshare t"])
