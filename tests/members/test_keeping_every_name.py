@@ -47,7 +47,9 @@ class TestHardLinks:
         await home.do(ending)
         assert await home.shown(cap) == ("newer" if "save" in ending else None)
         await home.do("restore d")
-        assert (await home.files()).items() >= FILES.items()
+        other = {"final f": {}, "unshare f": {"f": "one"}, "save f newer": {"f": "newer"}}[ending]
+        assert await home.files() == FILES | other
+        assert await home.shown(cap) == ("newer" if "save" in ending else None)
 
     async def test_a_restore_says_if_its_file_was_deleted_by_its_cap(self):
         home = await Household.make(*TREE, "ln d/f f", *BOTTOM_UP)

@@ -9,15 +9,15 @@ from tenfold.client.directory.table import Table
 from tests.members.household import Household
 
 
-async def rename_and_die(grid, directory, state=State.DISCARDED):
-    """The one edit by which that release renamed `tmp` onto `note`, before it turned the pointers."""
+async def rename_and_die(grid, directory, state=State.DISCARDED, *, name="note"):
+    """The one edit by which that release renamed `tmp` onto `name`, before it turned the pointers."""
 
     async def rename(rows):
-        old, heir = await rows.found("note"), await rows.found("tmp")
+        old, heir = await rows.found(name), await rows.found("tmp")
         sequence = (await grid.file(old.cap).stat()).sequence
         heir = heir.but(pointers=old.pointers or (old.cap,), turn=old.turn + 1, turning=True)
         await rows.set("tmp", None)
-        await rows.set("note", heir.but(replaced_at=(0, 0 if old.pointers else sequence)))
+        await rows.set(name, heir.but(replaced_at=(0, 0 if old.pointers else sequence)))
         if old.pointers:
             await rows.hide(old.but(pointers=(), turning=True, replaced_at=(sequence,)), state)
 
@@ -28,17 +28,17 @@ async def rename_and_die(grid, directory, state=State.DISCARDED):
 async def test_a_line_that_was_appended_since_is_kept_and_so_is_its_count(shared_grid, saves):
     async with tenfold.connect(shared_grid.home) as grid:
         root = grid.path((await grid.create(directory=True)).cap)
-        note = await (root / "note").create(b"old\n")
+        note = await (root / "note.txt").create(b"old\n")
         for _ in range(saves):
             await (root / "tmp").create(b"old\n")
-            await (root / "tmp").rename(root / "note")
+            await (root / "tmp").rename(root / "note.txt")
         await (root / "tmp").create(b"new\n")
         await grid.chores.finished()
-        await rename_and_die(grid, root.root)
+        await rename_and_die(grid, root.root, name="note.txt")
         await note.append(b"line\n", once="till:1")
         await grid.directory(root.root).tidy()
-        heir, copy = await root.entries()
-        assert copy.name.startswith("note (conflict ")
+        copy, heir = await root.entries()
+        assert copy.name.startswith("note (conflict ") and copy.name.endswith(").txt")
         texts = [await grid.file(cap).read() for cap in (copy.cap, heir.cap, note.cap)]
         assert texts == [b"old\nline\n", b"new\n", b"new\n"]
         assert (await note.append(b"line\n", once="till:1")).repeated

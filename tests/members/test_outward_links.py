@@ -58,7 +58,7 @@ async def test_unsharing_takes_back_the_cap_of_a_file_whose_entry_a_writer_has_c
     await unshare(home, "copy")
     assert await home.files() == {"d/f": "text"}
     await home.do("put d/f private")
-    assert await home.shown(cap) != "private"
+    assert await home.shown(cap) == "text"
 
 
 async def test_nor_can_the_writer_do_that_unnoticed_while_it_runs():

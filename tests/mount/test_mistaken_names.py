@@ -138,7 +138,7 @@ def is_whole(directory):
 @needs_fuse
 def test_a_copy_includes_a_directory_that_an_older_release_gave_a_second_name(here, second_name, tmp_path):
     sh(f"cp -a live {tmp_path}/copy", here.path)
-    assert (tmp_path / "copy/photos/picture").read_bytes() == b"x"
+    assert not (copy := tmp_path / "copy/photos").is_symlink() and sh("cat picture sub/deep", copy) == "xy"
 
 
 @needs_fuse

@@ -203,7 +203,7 @@ def test_a_tree_that_is_moved_off_the_mount_includes_a_directory_with_another_na
     make_tree(root)
     (root / "other").link(root / "tree/sub")
     sh(f"mv tree '{tmp_path}'", here.path)
-    assert (tmp_path / "tree/sub/b").exists()
+    assert (tmp_path / "tree/sub/b").read_bytes() == b"tree/sub/b"
 
 
 def test_a_file_can_be_written_in_the_room_of_one_that_was_just_removed(shared_grid, start_mount):

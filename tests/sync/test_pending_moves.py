@@ -62,6 +62,17 @@ def test_a_directory_whose_identity_has_not_lasted_is_moved_whole():
     assert pair.settle() == {"moved/doc": b"team/doc", "moved/new": b"new"}
 
 
+def test_where_identities_last_it_is_a_new_directory_and_nothing_in_it_is_moved_or_lost():
+    pair = Pair("team/", "team/doc")
+    pair.a.move("team", "moved")
+    pair.world.settle([pair.a], random.Random(0))
+    pair.b.add("team/new", pair.b.new(Kind.FILE, b"new"))
+    pair.b.all()["team"].identity = "made anew"
+    files = pair.settle()
+    assert (files.pop("moved/doc"), files.pop("team/new")) == (b"team/doc", b"new")
+    assert all(path.startswith("team/doc") and content == b"team/doc" for path, content in files.items())
+
+
 def test_a_file_that_has_taken_the_old_name_is_not_moved_once_the_new_directory_is_there(a, root, on_grid):
     a.write({"own/draft": b"for the team", "other": b"other"})
     a.once()
