@@ -175,6 +175,24 @@ def test_the_model_needs_each_rule_and_no_more(without):
     assert bool(model.exhaust(without)[1]) == bool(without)
 
 
+@pytest.mark.parametrize(
+    "reach",
+    [
+        ".",
+        pytest.param(
+            "d", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is charged to whoever makes it")
+        ),
+    ],
+)
+async def test_a_colleague_who_ends_the_file_is_not_charged_for_a_copy_that_they_cannot_free(reach):
+    home = await Household.make(*LARGE, "rm e/g")
+    sam = home.session(member="sam", secret=b"sam's")
+    await (sam.path(await home.cap("d")) / "f").remove(final=True)
+    await sam.path(await home.cap(reach)).empty_trash()
+    await sam.chores.close()
+    assert home.world.used_bytes("sam") < 100_000
+
+
 class TestAFullQuota:
     async def full(self, *commands):
         home = await Household.make(*commands)
@@ -190,8 +208,15 @@ class TestAFullQuota:
     async def test_no_trash_gives_way_because_of_a_copy(self, ending, room, caplog):
         home = await self.full("fill junk 3500000", "rm junk", *LARGE, "rm e/g", "put new new")
         home.world.quotas["ann"] += room
+        cap = await home.cap("d/f")
         await home.do(ending)
         assert "junk" in await home.trash() and "gets no copy" in caplog.text
+        is_replaced = "mv-f" in ending
+        assert await home.shown(cap) == ("new" if is_replaced else None)
+        assert "hard link" in str(await home.run("restore e/g"))
+        await home.do("restore junk")
+        sizes = {name: len(text) for name, text in (await home.files()).items()}
+        assert sizes == {"junk": 3_500_000} | ({"d/f": 3} if is_replaced else {"d/f": 3_000_000, "new": 3})
 
     async def test_a_colleague_is_not_left_over_theirs(self):
         home = await Household.make(*LARGE[:2], "fill d/f 300000", "ln d/f e/g", "rm e/g")
