@@ -23,3 +23,18 @@ A server whose port fails for four peers, three times running, says so and asks 
   The test now expects "unavailable" in that case, and runs once more with all ten shares in place.
 
 **Tests.** `test_a_holder_that_can_only_call_out_is_replaced_and_returns_with_its_port`, and `protocol/test_port_check.py`.
+
+## What waking the save gains
+
+`bench.field peak` as in the manual, `b4b3e7b8` and `6fff565e` in turn on 32 cores. The second has all the fixes up to then, of which only this one was aimed at a save's wait; it was not timed alone. No operation failed.
+The host withheld about 80 s of processor time from each first run.
+
+| Three runs | 0.5.0 | `6fff565e` |
+|---|---|---|
+| A small save's median, ms | 360, 352, 347 | 329, 301, 314 |
+| Its p99 | 763, 757, 716 | 648, 717, 763 |
+| The floor's p99 | 122, 124, 118 | 120, 120, 121 |
+| `bench/bulk.py --size 1G`: upload, MB/s | 109, 139, 116 | 119, 123, 108 |
+| Replacing, which now reads its source twice | 227, 199, 252 | 171, 191, 180 |
+
+So the median falls by a tenth, and the p99 does not move.
