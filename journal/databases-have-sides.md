@@ -27,6 +27,11 @@ The log moves along, so nothing is lost, but SQLite skips its checkpoint. Refusi
 which has the same race. What was wrong was the folder's "all synced", and it said that also while a program simply had the database open, or had crashed. A folder
 now watches each `-wal` on the grid, and lists the database as waiting while that holds anything.
 
+**Side files beside a folder's database.** SQLite makes a `-wal` and a `-shm` even to read, and a reader cannot remove them. Once the database is renamed, folders
+fetch the empty log as an ordinary file. That is harmless, and stays. Leaving out every empty `*-wal` would hide members' files. Having the folder remove both first was tried: with a reader
+still open it worked for a deletion, but after a rename they were there all the same, for a reason that was not found. A log with commits gets there only if the directory is swapped under a program that has another database open. No mount can
+play it in, so the status no longer says to wait for that, but how to save it.
+
 **Where the system cannot tell.** `Folder.is_being_written` answered "no" on disks that do not tell, so a replaced file was deleted while a program
 still wrote to it. The first trial changed that one line, and the tests passed. That was not enough: they imitate macOS by setting the folder's flag, but on
 real macOS `is_open_for_writing` answered "no" for the probe file too, so the flag said that it does tell. It now answers "unknown" there. Only

@@ -231,6 +231,19 @@ async def test_a_killed_rename_of_their_directory_undoes_no_deletion(a, b, on_gr
     assert on_grid().keys() == b.files().keys() == {"other", "e/kept"}
 
 
+def test_the_advice_for_a_log_beside_a_folders_database_brings_back_its_commits(a, root, on_grid, tmp_path):
+    """No program on a mount can ever play it in, since the database is read-only there."""
+    make(a, "WAL")
+    with connect(shutil.copyfile(a / "db", tmp_path / "theirs"), "WAL") as bob:
+        bob.execute("INSERT INTO t VALUES ('bob')")
+        (root / "db-wal").create((tmp_path / "theirs-wal").read_bytes())
+    assert "'tenfold get' it to beside a copy of that database" in a.once(code=1)
+    for name, content in on_grid().items():
+        (tmp_path / name).write_bytes(content)
+    assert rows(tmp_path / "db") == ["first", "bob"]
+    (root / "db-wal").remove(), a.once()
+
+
 @needs_fuse
 class TestWithAMount:
     @pytest.fixture

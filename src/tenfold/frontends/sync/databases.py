@@ -29,6 +29,10 @@ IN_USE = "it is an SQLite database in use, and waits until the program has finis
 IN_USE_ELSEWHERE = f"{IN_USE}, on another device"
 IN_LOG = "it is an SQLite database in use, or left open: its last commits wait in its -wal until a program closes it"
 IN_LOG_ELSEWHERE = f"{IN_LOG} on a mount"
+STRAY_LOG = (
+    "its -wal on the grid has commits that a mount made to another SQLite database. To keep them, close that program"
+    " and 'tenfold get' it to beside a copy of that database. Then remove it with 'tenfold rm'"
+)
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
 

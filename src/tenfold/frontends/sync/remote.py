@@ -20,6 +20,8 @@ from tenfold.client.read.snapshot import Stat
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+from tenfold.frontends.sides import Side, side_of
 from tenfold.frontends.sync.changes import HINT_DIGITS, ChangeLogs, log_of
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
@@ -197,10 +199,12 @@ class RemoteTree:
         self._outdated = True
 
     @property
-    def lacking_commits(self) -> list[str]:
-        """The databases whose last commits are still in their logs on the grid."""
+    def lacking_commits(self) -> dict[str, Side | None]:
+        """The databases whose logs on the grid hold commits, and the side to which each is known to belong."""
         filled = (path for one, path in self._wals.items() if one in self.stats and self.stats[one].size)
-        return [database for path in filled if (database := path.removesuffix("-wal")) in self.entries]
+        databases = (database for path in filled if (database := path.removesuffix("-wal")) in self.entries)
+        stats = {path: self.stats.get(self.nodes[path].identity) for path in databases}
+        return {at: side_of(Header.parse(stat.header)) if stat and stat.header else None for at, stat in stats.items()}
 
     def holder(self, path: str) -> Directory:
         """The directory that has, or is to have, this path's name."""
