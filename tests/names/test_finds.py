@@ -32,6 +32,20 @@ async def test_a_hard_link_that_a_killed_command_has_ended_does_not_count(first,
     assert ended > 2
 
 
+@pytest.mark.parametrize(("then", "shown"), [("final a/f", None), ("unshare a/f", None), ("save a/f new", "new")])
+async def test_a_hard_link_that_a_killed_rm_has_removed_does_not_count(then, shown):
+    removed = 0
+    async for home in cut_off(LINKED, "rm b/l"):
+        reader = home.session().path(home.top.read_cap())
+        cap = (await (reader / "a/f").entry()).cap
+        if not await (reader / "b/l").find():
+            removed += 1
+            assert (await home.run(then), await home.shown(cap)) == (None, shown)
+            await home.do("restore b/l")
+            assert (await home.files())["b/l"] == "old"
+    assert removed > 2
+
+
 async def test_a_killed_restore_of_a_hard_link_does_not_block_unsharing():
     async for home in cut_off(["mkdir t", "put t/f text", "ln t/f t/l", "rm t/l", "list t"], "restore t/l"):
         cap = await home.cap("t/f")
@@ -47,6 +61,23 @@ async def test_a_removed_hard_link_whose_file_has_been_replaced_expires(past, ki
         await home.do("save a/f newer", "list b")
         await a_month_later(home)
         assert not (await listing(home.session(), trash_cap(await home.cap("b")))).entries
+
+
+@pytest.mark.parametrize("then", ["final a/f", "save a/f new"])
+async def test_an_expired_hard_link_is_not_filed_again_from_the_row_of_a_killed_rm(then):
+    expired = 0
+    async for home in cut_off(LINKED, "rm b/l"):
+        # `listing` starts no chore, so a row that is left in `b` stays there for the month.
+        (b,) = [entry.cap for entry in (await listing(home.session(), home.top)).entries if entry.name == "b"]
+        was_filed = (await listing(home.session(), trash_cap(b))).entries
+        await home.do(then)
+        await a_month_later(home)
+        if was_filed and not (await listing(home.session(), trash_cap(b))).entries:
+            expired += bool((await listing(home.session(), b)).hidden)
+            assert await home.trash() == []
+            assert not (await listing(home.session(), trash_cap(b))).entries
+            assert not (await listing(home.session(), b)).hidden
+    assert expired
 
 
 async def save_through(home, cap):

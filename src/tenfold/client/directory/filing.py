@@ -13,6 +13,7 @@ from contextlib import suppress
 from functools import partial
 
 from tenfold.base.waiting import together
+from tenfold.client.directory.asking import Presence, presence
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
@@ -23,7 +24,7 @@ from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import as_removed_link, entry_for, is_bound_for_trash, trash_cap
-from tenfold.errors import NotFoundError, RefusedError, TenfoldError, vouched
+from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError, vouched
 from tenfold.format.caps import WriteCap
 
 ROWS_AT_ONCE = 256
@@ -54,7 +55,9 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
 
     are_spare = await each(rows, partial(_uncount_if_spare, session))
     spare = {row.name for row, is_spare in zip(rows, are_spare, strict=True) if is_spare}
-    if rows:
+    have_left = await each(links := [row for row in rows if row.name in spare], partial(_has_left_trash, session))
+    left = {row.name for row, has_left in zip(links, have_left, strict=True) if has_left}
+    if rows := [row for row in rows if row.name not in left]:
         filed_us = await session.servers_clock.now_us(directory.index)
         await together([add_all(), session.trash.note(directory)], 2)
 
@@ -97,6 +100,13 @@ async def _uncount_if_spare(session: Session, row: Entry) -> bool:
         if not needed and await Register(session, row).remove_if_spare(wants_copy=row.kind is Kind.FILE):
             return True
         await Register(session, row).doubt()
+    return False
+
+
+async def _has_left_trash(session: Session, link: Entry) -> bool:
+    """A row outlives its entry if its filer dies. That entry deleted the link's copy when it left the trash."""
+    with suppress(BygoneError):
+        return await presence(session.file(Register(session, link).copy_cap(link.token))) is Presence.DELETED
     return False
 
 

@@ -58,7 +58,7 @@ class _Names(msgspec.Struct, omit_defaults=True):
     in_use: _Tokens = msgspec.field(default_factory=set)
     pending: _Tokens = msgspec.field(default_factory=set)
     ending: _Tokens = msgspec.field(default_factory=set)
-    """These names may have gone for good. See `stale_names.py`."""
+    """These names may have gone, and still be counted. See `stale_names.py`."""
     barred: _Tokens = msgspec.field(default_factory=set)
     """These are not added again, as by a session that wakes up late."""
     removed: list[_Token] = msgspec.field(default_factory=list)
@@ -212,6 +212,17 @@ class Register:
 
         with suppress(_Unchanged, NotFoundError):
             await self._edit(doubt, only_own=True)
+
+    async def mark_ending(self) -> None:
+        """This name is about to go to the trash. It stays in use, since that may not happen."""
+
+        def mark(names: _Names) -> None:
+            if self._token in names.ending or not {self._token} < names.counted:
+                raise _Unchanged
+            names.ending.add(self._token)
+
+        with suppress(_Unchanged, NotFoundError, BygoneError, RefusedError, MalformedDirectoryError), preparing():
+            await self._edit(mark, only_own=True)
 
     async def doubt_all(self) -> None:
         """Any of the names may lie in a removed tree. Each then keeps the file alive while it is in the trash."""

@@ -4,9 +4,9 @@ A name goes by one save, and its token leaves the register only when its row is 
 the file's last name would seem to have company: its final removal would not end the caps, a rename over it would not
 pass them on, and it could not be unshared.
 
-So a token is listed as *ending* before its name goes for good. A register does not say where its names are, so whoever
-meets such a token looks for its row in all that the member can reach, and frees that. This is rare: it takes a kill
-or a race.
+So a token is listed as *ending* before its name goes. A register does not say where its names are, so whoever meets
+such a token looks for its row in all that the member can reach, and frees that or files it in its trash. This is rare:
+it takes a kill, a race, or a name that stays counted in the trash.
 """
 
 import asyncio
