@@ -46,6 +46,14 @@ async def test_a_hard_link_that_a_killed_rm_has_removed_does_not_count(then, sho
     assert removed > 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed link that has pointers stays counted")
+async def test_nor_does_a_removed_one_that_had_been_saved_by_renaming():
+    async for home in cut_off([*LINKED_WITH_POINTER, "rm b/l", "list b"], "put other text"):
+        cap = (await (home.session().path(home.top.read_cap()) / "a/f").entry()).cap
+        await home.do("final a/f")
+        assert await home.shown(cap) is None
+
+
 async def test_a_killed_restore_of_a_hard_link_does_not_block_unsharing():
     async for home in cut_off(["mkdir t", "put t/f text", "ln t/f t/l", "rm t/l", "list t"], "restore t/l"):
         cap = await home.cap("t/f")
