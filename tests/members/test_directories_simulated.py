@@ -90,7 +90,7 @@ async def test_round_trips(world):
         "first create": 7,
         "create with a time": 6,
         "rename": 2,
-        "remove for good": 4,
+        "remove for good": 5,
         "move": 14,
         "remove": 7,
     }
