@@ -23,6 +23,7 @@ import pytest
 
 from tenfold.client.directory.table import Table
 from tenfold.errors import NotFoundError
+from tenfold.frontends.webdav.listener import Listener
 from tenfold.frontends.webdav.serve import read_password
 from tests.live_grid import wait_for
 from tests.mount.counted import COUNTED
@@ -88,6 +89,17 @@ def dav(start_dav, shared_grid, root):
 def test_a_new_password_is_never_taken_for_an_option(tmp_path):
     passwords = {read_password(tmp_path / str(number), make=True) for number in range(100)}
     assert len(passwords) == 100 and all(map(str.isalnum, passwords))
+
+
+def test_an_answer_that_nobody_waited_for_is_not_sent_again_when_its_connection_is_freed():
+    listener, (near, far) = Listener(("127.0.0.1", 0), None, None), socket.socketpair()
+    connection = listener.ConnectionClass(listener, near)
+    far.close()
+    with pytest.raises(BrokenPipeError):
+        connection.wfile.write(b"an answer")
+    connection.close()
+    connection.wfile.close()  # As its finalizer does. From Python 3.13 on, an error there prints a traceback.
+    assert connection.wfile.closed
 
 
 def test_litmus(dav, tmp_path):

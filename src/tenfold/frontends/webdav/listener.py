@@ -47,6 +47,10 @@ class _Connection(HTTPConnection):
                 return False
         return bool(super().communicate())  # type: ignore[no-untyped-call]
 
+    def close(self) -> None:
+        self.wfile.raw.close()  # Or what a client did not wait for is written again when it is freed, with a traceback.
+        super().close()
+
 
 class _Gateway(wsgi.Gateway_10):
     def get_environ(self) -> Any:
