@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.client.directory.errors import IntoItselfError
 from tenfold.client.directory.table import Table
 from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
@@ -93,3 +94,20 @@ async def test_the_destinations_readers_learn_nothing(world, name):
     (row,), _ = await reader.run(Table(reader.grid, move.shared.read_cap()).stored_each([name]))
     await move.call_off()
     await move.check_hidden([entry.cap for entry in (row, row.move.heir) if entry])
+
+
+@simulated()
+async def test_a_move_into_a_shared_part_of_itself_writes_nothing_there(world):
+    """The shared part is reached by its own cap, so the path does not show where it lies."""
+
+    async def by_mistake(grid):
+        home = grid.path((await grid.create(directory=True)).cap)
+        await (home / "private").mkdir()
+        shared = await (home / "private/shared").mkdir()
+        before = (await grid.file(shared).stat()).sequence
+        with pytest.raises(IntoItselfError):
+            await (home / "private").rename(grid.path(shared) / "private")
+        assert (await grid.file(shared).stat()).sequence == before
+
+    mover = world.device()
+    await mover.run(by_mistake(mover.grid))

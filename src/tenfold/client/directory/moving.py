@@ -11,7 +11,7 @@ Whoever reads a marked row asks for the verdict, so the file has exactly one nam
 dies. Whoever changes a marked row first saves the verdict "called off", unless one comes soon. That takes only the
 write cap of one of the directories, so a dead mover blocks nobody. A live one starts again.
 
-A directory must not end up under itself, which is ruled out between steps 2 and 3 (`nesting.py`). The caps of a
+A directory must not end up under itself, which is ruled out before step 2 and after (`nesting.py`). The caps of a
 replaced file follow the same verdict (`pointers.py`). Any number of rows could share one ticket.
 `model/moves.py` checks these rules.
 """
@@ -103,8 +103,8 @@ async def rename(
             raise NoSuchEntryError(f"{name!r} does not exist") from None
         if moved.names_same(displaced) and not moved.counted:
             raise IntoItselfError(name) from None  # A link must not take the place of what it leads to.
-        if target.cap != source.cap and await nesting.lies_in(source.session, [Entry.for_cap("", target.cap)], moved):
-            raise IntoItselfError(name) from None
+        if target.cap != source.cap:
+            await _check_outside(target, moved)
         await unlinking.remove(target, new_name, seen=displaced, final=await has_nothing_to_restore(source, displaced))
         with finishing(f"the empty directory {new_name!r} is removed, but {name!r} may not have taken its place"):
             await move()
@@ -227,6 +227,8 @@ async def _move(
             raise CalledOffError(name)
         if entry.kind is Kind.DIRECTORY and trail:
             await _clear_the_way(trail, target, entry)
+        if entry.kind is Kind.DIRECTORY:  # The mark would give its cap to those who have only the inner directory's.
+            await _check_outside(target, entry)
         plan = await target.edit(
             partial(arrive, change, as_open(without_trash_notes(entry)).but(name=new_name), ticket)
         )
@@ -248,6 +250,11 @@ async def _move(
 def as_open(entry: Entry) -> Entry:
     """The removal of an empty directory concerns only the name that it began with."""
     return entry.but(state=State.NAMED, until_s=0) if entry.state is State.CLOSING else entry
+
+
+async def _check_outside(destination: Upkeep, directory: Entry) -> None:
+    if await nesting.lies_in(destination.session, [Entry.for_cap("", destination.cap)], directory):
+        raise IntoItselfError(directory.name) from None
 
 
 async def _rule_out_a_ring(directory: Entry, destination: Upkeep) -> None:
