@@ -1,0 +1,39 @@
+"""Some servers cannot call a holder that can call them, as when they lack IPv6 or its router filters them."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.network import Machine
+from tests.simulation.world import simulated
+
+
+def lose_calls(caller, target, nowhere):
+    dial = caller.host.dial
+    caller.host.dial = lambda entry, link: dial(
+        replace(entry, address=nowhere.address) if entry.key == target.key else entry, link
+    )
+
+
+_FLAPS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="four replace it, and the others bring it back")
+
+
+@pytest.mark.parametrize("cut_off", [3, pytest.param(5, marks=_FLAPS)])
+@simulated(servers=13, group_bits=0, converges=False)
+async def test_its_slot_comes_to_rest(world, cut_off):
+    file = await world.device().create(b"text")
+    *fellows, holder = world.holders(file)
+    nowhere = Machine(world.network, "nowhere")
+    nowhere.powered = False
+    for fellow in fellows[-cut_off:]:  # The first, which leads, still gets through.
+        lose_calls(fellow, holder, nowhere)
+    world.network.resets = 1.0
+    await asyncio.sleep(4.5)
+    world.network.resets = 0.0
+    moves, holds = 0, True
+    for _ in range(300):
+        await asyncio.sleep(1)
+        held, holds = holds, holder in world.holders(file)
+        moves += held != holds
+    assert moves <= 2
