@@ -177,3 +177,20 @@ async def test_a_copy_is_freed_with_its_file_although_a_late_notice_made_it_need
     await file.delete()
     await asyncio.sleep(60)
     assert (await file.device.run(file.device.grid.usage())).used_bytes == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later attempt lists the deleted copy")
+@simulated(converges=False)
+async def test_a_save_that_is_overtaken_does_not_list_a_cleared_conflict_again(world):
+    file = await created(world, b"_")
+    await split(world, file, b"lost", b"won")
+    other, index = await opened(world, file.cap), file.cap.index
+    held = world.hold(Write, sources=[other.device], where=lambda one: Header.parse(one.header).index == index)
+    saving = other.append(b"!")
+    await world.until(lambda: held.caught)
+    third = await opened(world, file.cap)
+    await third.append(b"?")
+    await third.clear_conflicts()
+    held.release()
+    await saving
+    assert ((await third.stat()).conflicts, await third.conflicts()) == (0, [])
