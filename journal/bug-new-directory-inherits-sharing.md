@@ -37,8 +37,19 @@ A scan of single names, and each step's last check, compared only the inodes of 
 to its own upload with the newer work in it. Moving equal files across would save the upload, but the old readers have their caps. So those now go to the trash singly and first, and
 the rest is spared like a kept version: until the member works on, or for an hour. After that it is ordinary trash, as it would be had a pass come between.
 
-**Still open.** Where every directory may have a new identity, none stands out: on FAT, on disks without births, and in a folder that is copied or loses its record before the next pass. Taking them
-all for new would end all sharing at each mount or write. NTFS could tell, but the folder does not tell it from FAT, and no Windows machine was at hand. A strict expected failure stands for these.
+**The third answer.** Where every directory may have a new identity, none stands out: on FAT, on disks without births, and in a folder that is copied or loses its record before the next pass.
+There "not known to be another" had counted as "the same", and the leak stayed.
+
+| Option | Verdict |
+|---|---|
+| Take them all for new | Ends all sharing at each mount or write |
+| A marker file in each shared directory | Litters the member's tree, makes `rmdir` fail, and `cp -a` hands it to a private copy |
+| Hold every directory in doubt | A move to a new laptop would ask about thousands that nobody else can read |
+| Hold those that are shared, and ask (**chosen**) | The mark is enough here: whoever passes on a cap without it can read the parent, and so the new directory too |
+
+Deletions are held as well as additions. Otherwise a new directory with one file in common would soon hold "exactly what was synced", and be taken for the old one. An empty one proves nothing, so its doubt
+is kept in the record, and comes up with its first file. An exact copy under the same name is accepted, since in a copied folder every directory is one. On a disk without births, a shared
+directory with no untouched file of its own needs a release after each new name. Windows was not at hand, so its rule (a birth shows nothing) is untried.
 
 **Cost:** A directory that `git checkout` or a restore makes anew is uploaded again, and is no longer shared by its own cap. The folder warns of that. The old one is in the trash, with any newer work.
 

@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold import Kind
-from tenfold.frontends.sync import identities
+from tenfold.cli.main import main
+from tenfold.frontends.sync import identities, system
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.scanning import LocalTree
 from tests.sync import model
@@ -134,18 +135,59 @@ def test_an_identity_that_the_disk_itself_changes_ends_no_sharing(tmp_path, monk
     assert identities.Identities(tmp_path, keeps_ctime=True).is_another(was, now) == is_another
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every directory has a new identity, so none stands out")
-@pytest.mark.parametrize("how", ["as on FAT", "copied"])
-async def test_a_new_directory_is_not_shared_where_identities_do_not_last(a, root, tmp_path, monkeypatch, how):
-    a.write({"site/index": b"old", "other": b""}), a.once()
+@pytest.fixture(params=["no births", "copied", "record deleted", "record restored"])
+def blur(request, a, tmp_path, monkeypatch):
+    """`blur()` leaves the folder unable to tell a new directory by its identity."""
+
+    def blur():
+        if request.param == "copied":
+            a.top = shutil.copytree(a.top, tmp_path / "copy")
+        elif request.param == "record deleted":
+            a.shell("rm -r .tenfold-sync")
+        elif request.param == "record restored":
+            a.shell("mv .tenfold-sync ../old && cp -a ../old .tenfold-sync")
+
+    if request.param == "no births":
+        monkeypatch.setattr(system, "_birth", lambda path, found: (None, 0))
+    return blur
+
+
+@pytest.mark.parametrize("is_same", [False, True])
+async def test_a_new_directory_is_not_shared_where_identities_do_not_last(a, root, on_grid, blur, is_same):
+    a.write(old := {"site/index": b"old", "other": b"", "mine": b"private"}), await a.once_in_process()
     shared = (root / "site").cap()
-    a.shell("rm -r site"), a.write({"site/salaries": b"private"})
-    if how == "copied":
-        a.top = shutil.copytree(a.top, tmp_path / "copy")
-    else:
-        monkeypatch.setattr(identities, "keeps_births", lambda place: False)
-    await a.once_in_process()
-    assert (root / "site").cap() != shared
+    a.shell("rm -r site"), a.write({"site/salaries": b"private", "site/index": b"private"}), a.shell("mv mine site")
+    blur(), a.write(elsewhere := {"elsewhere": b"goes on"})
+    for _ in range(2):
+        assert f"tenfold sync --release {a / 'site'}" in (await a.once_in_process()).problems["site"]
+        assert on_grid() == old | elsewhere
+    main(["sync", "--release", str(a / "site")]) if is_same else a.shell("mv site own")
+    assert not (await a.once_in_process()).problems
+    assert on_grid() == a.files() and ((root / ("site" if is_same else "own")).cap() == shared) == is_same
+
+
+async def test_nor_if_both_were_empty_at_the_next_pass(a, root, on_grid, blur):
+    a.shell("mkdir inbox"), a.write({"other": b""}), await a.once_in_process()
+    (root / "inbox").cap()
+    a.shell("rmdir inbox && mkdir inbox"), blur()
+    assert not (await a.once_in_process()).problems
+    a.write({"inbox/salaries": b"private"})
+    assert "inbox" in (await a.once_in_process()).problems and on_grid() == {"other": b""}
+
+
+async def test_nor_is_a_file_in_it_that_has_a_shared_ones_name(a, root, on_grid, blur):
+    a.write(old := {"site/index": b"old", "other": b""}), await a.once_in_process()
+    (root / "site/index").cap()
+    a.shell("rm -r site"), a.write({"site/index": b"private"}), blur()
+    assert "site" in (await a.once_in_process()).problems and on_grid() == old
+
+
+async def test_a_shared_directory_that_is_as_it_was_synced_needs_no_release(a, root, on_grid, blur):
+    a.write({"site/index": b"old", "other": b""}), await a.once_in_process()
+    shared = (root / "site").cap()
+    blur(), await a.once_in_process(), a.write({"site/news": b"for all"})
+    assert not (await a.once_in_process()).problems
+    assert on_grid() == a.files() and (root / "site").cap() == shared
 
 
 def test_a_directory_stays_shared_on_a_disk_where_changing_its_files_changes_its_identity():

@@ -17,11 +17,13 @@ from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.names import fold
 from tenfold.errors import BadInputError
+from tenfold.frontends.sync.choices import changing_choices
 from tenfold.frontends.sync.exclusions import ask_to_release
 from tenfold.frontends.sync.health import LOST_S, State
 from tenfold.frontends.sync.ignoring import OWN_FOLDER, Rules, read_lists
 from tenfold.frontends.sync.running import sync, sync_once
-from tenfold.frontends.sync.status import Status, read_status
+from tenfold.frontends.sync.status import IN_DOUBT, Status, read_status
+from tenfold.frontends.sync.system import identity_at
 from tenfold.frontends.sync.trees import TOP, above
 
 MOST_LINES = 20
@@ -44,7 +46,7 @@ def add_sync(parser: argparse.ArgumentParser) -> None:
         nargs="+",
         type=_folder,
         metavar="FILE",
-        help="sync these local files or folders, which were kept out",
+        help="sync these local files or folders, which were kept out or are in doubt",
     )
     parser.add_argument("--json", action="store_true", help="with --status or --once, print that as JSON")
     on_grid(parser, _sync)
@@ -96,15 +98,21 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
 def _release(places: list[Path]) -> None:
     """All of them or none. It waits for a running folder, which keeps out what is made before it has ended a line."""
     releases = sorted(map(_releasable, places), key=lambda one: not one[2])  # Directories first, as the folder does.
-    requests = {ask_to_release(top, path, is_directory=is_directory): top for top, path, is_directory in releases}
+    requests = {}
+    for top, path, is_directory, place in releases:
+        if read_status(top).problems.get(path, "").startswith(IN_DOUBT):
+            with changing_choices(top) as choices:
+                choices.vouched[path] = identity_at(str(place))
+        else:
+            requests[ask_to_release(top, path, is_directory=is_directory)] = top
     running = {top for top in set(requests.values()) if read_status(top).running}
     deadline = system.now() + RELEASE_S
     while any(top in running and request.exists() for request, top in requests.items()) and system.now() < deadline:
         time.sleep(0.05)
 
 
-def _releasable(given: Path) -> tuple[Path, str, bool]:
-    """Its folder, its path there, and whether it is a directory. The status comes first: the member went by that."""
+def _releasable(given: Path) -> tuple[Path, str, bool, Path]:
+    """Its folder, its path there, whether it is a directory, and its place. It goes by the status, like the member."""
     place = Path(os.path.abspath(given))
     place = place.parent.resolve() / place.name
     if not (top := next((at for at in place.parents if (at / OWN_FOLDER).is_dir()), None)):
@@ -120,7 +128,7 @@ def _releasable(given: Path) -> tuple[Path, str, bool]:
             raise BadInputError(f"{given} is still left out by {shown(rule)}")
         if at != path and at in kept:
             raise BadInputError(f"{given} is inside {shown(at)}, which is kept out; release that")
-    return top, path, is_directory
+    return top, path, is_directory, place
 
 
 def _rules_above(top: Path, place: Path) -> Rules:

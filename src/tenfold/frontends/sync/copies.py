@@ -26,6 +26,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.content import modified_ns
 from tenfold.frontends.sync.exclusions import Spare
+from tenfold.frontends.sync.identities import have_one_birth
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.recent import PAUSE_S, Recent
@@ -188,9 +189,9 @@ class Origin:
             self._show_turn()
 
     def _adopt_directories(self, local: Mapping[str, Local]) -> None:
-        """In a copy each has a new identity, and is still the same. So the record drops those that mean nothing here.
+        """In a copy each has a new identity, and may still be the same. So the record drops those that mean nothing.
 
-        The next plan then records whichever directory has the path. A mount's says more, and stays.
+        The next plan then judges whichever directory has the path. A mount's says more, and stays.
         """
         present, changes = {node.identity for node in local.values()}, {}
         recorded = {was.local.identity for was in self._record.synced.values()} - {""}
@@ -198,7 +199,8 @@ class Origin:
             old, node = was.local, local.get(path)
             has_moved = old.identity in present or (node and node.identity in recorded)
             if old.kind is Kind.DIRECTORY and not has_moved and not old.identity.endswith(MOUNTED):
-                changes[path] = Synced(replace(old, identity=""), was.remote)
+                identity = node.identity if node and have_one_birth(old.identity, node.identity) else ""
+                changes[path] = Synced(replace(old, identity=identity), was.remote)
         self._record.put(changes)
 
     def _restored_since(self, local: Mapping[str, Local], busy: Container[str], since_s: float) -> list[str]:

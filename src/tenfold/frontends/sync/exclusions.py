@@ -26,14 +26,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenfold.base import system
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.displaced import Hideout
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Lists, Rules, is_list, read_lists
 from tenfold.frontends.sync.likeness import Likeness, marks_of
 from tenfold.frontends.sync.record import UnwritableError
-from tenfold.frontends.sync.system import keeps_births, mount_of, mounted_since
+from tenfold.frontends.sync.system import keeps_births, mount_of, mounted_since, write_durably
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     Local,
@@ -98,7 +97,7 @@ class _Request(NamedTuple):
 def ask_to_release(top: Path, path: str, *, is_directory: bool = False) -> Path:
     """Returns a file that lasts until the process that syncs the folder has taken this up, now or when it starts."""
     name = f"{time.time_ns()}-{os.urandom(8).hex()}-{'directory' if is_directory else 'file'}"
-    _write(request := top / OWN_FOLDER / _RELEASES.replace("*", name), os.fsencode(path))
+    write_durably(request := top / OWN_FOLDER / _RELEASES.replace("*", name), os.fsencode(path))
     return request
 
 
@@ -112,16 +111,6 @@ def _read_requests(top: Path) -> list[_Request]:
                 is_directory = stat.S_ISDIR(os.lstat(top / path).st_mode)
         requests.append(_Request(file, path, is_directory))
     return sorted(requests, key=lambda one: not one.is_directory)
-
-
-def _write(file: Path, data: bytes) -> None:
-    """In one step, and durably. It sets no mode, which some disks refuse."""
-    with open(new := file.with_name(f"new-{file.name}"), "wb") as out:
-        out.write(data)
-        out.flush()
-        os.fsync(out.fileno())
-    system.replace(new, file)
-    system.sync_folder(file.parent)
 
 
 class Exclusions:
@@ -366,12 +355,12 @@ class Exclusions:
                 noted = {os.fsencode(path): one for path, one in self._noted.items()}
                 stored = _Stored(lists, noted, self._strays, self.hideouts, self._inode, self._mount)
                 stored.earlier_lists = self._withdrawn.lists
-                _write(self._file, msgspec.msgpack.encode(stored))
+                write_durably(self._file, msgspec.msgpack.encode(stored))
                 if self._spare:
                     # Marks would let a reader of the device's folder test guesses at a secret.
                     stored.exclusions = {path: msgspec.structs.replace(one, marks=()) for path, one in noted.items()}
                     with suppress(OSError):  # A device's folder may be read-only.
-                        _write(self._spare.file, msgspec.msgpack.encode(stored))
+                        write_durably(self._spare.file, msgspec.msgpack.encode(stored))
                 self._unsaved = False
             while self._requests:
                 self._requests.pop().unlink(missing_ok=True)

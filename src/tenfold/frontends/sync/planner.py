@@ -20,6 +20,10 @@ A file whose old name is in use again has been saved, as editors do it. A direct
 same, and *vacates* that name first. Otherwise the new one would take over its cap, and be shown to all who hold that.
 Only its identity says whether a directory is new, so the outcome is the same as if a pass had come in between.
 
+Where identities do not last, or the record has none, a directory may be either. If the grid's is shared, the folder's
+is then *in doubt*, and changes nothing there until the member vouches for it. It is not in doubt if it holds just what
+was synced, or has its old inode and a file that has not been touched since.
+
 A change to the grid is noted as an *attempt* before it begins. If the grid shows an attempt's effect, the agreement
 that it would have recorded is recorded first. Otherwise it would pass for a colleague's change, and undo what the
 member has done since. A fetch notes both files that the folder may be left with, so that neither passes for the
@@ -54,6 +58,7 @@ from tenfold.frontends.sync.trees import (
     Synced,
     above,
     child_of,
+    footing_of,
     is_unknown,
     is_within,
     name_of,
@@ -89,6 +94,10 @@ class Do(enum.Enum):
     TIME_REMOTE = "set the time on the grid"
     TIME_LOCAL = "set the time in the folder"
     SET_ASIDE = "give it a conflict name"
+    ASK = "ask whether it is the directory that was shared"
+
+
+_TO_GRID = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE
 
 
 class Step(NamedTuple):
@@ -113,10 +122,14 @@ def plan(
     arrivals: Container[str] = (),
     *,
     is_another: Callable[[str, str], bool] = operator.ne,
+    is_same: Callable[[str, str], bool] = operator.eq,
+    shared: Container[str] = (),
 ) -> list[Step]:
     """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied.
 
     `is_another` says, of the identity that a local directory had and the one it has, whether it must be a new one.
+    `is_same` says whether it must be the old one. `shared` are the grid's directories for which, or for one of whose
+    files, someone may have been given a cap.
     """
     planning = _Planning(local, remote, synced, attempts, is_another)
     if lost := planning.revived() + planning.unmounted():
@@ -125,7 +138,8 @@ def plan(
         return [Step(Do.REFILL, TOP)]
     # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
     steps = planning.steps(hopeless=())
-    return planning.steps(hopeless) if (hopeless := planning.hopeless(steps)) else steps
+    steps = planning.steps(hopeless) if (hopeless := planning.hopeless(steps)) else steps
+    return planning.sparing(doubted, steps) if (doubted := planning.in_doubt(shared, is_same)) else steps
 
 
 class _Held(NamedTuple):
@@ -346,6 +360,37 @@ class _Planning:
                 return False
             had += 1
         return had > 1 or (had == 1 and not has_any and not any(is_within(at, unseen) for at in here.was))
+
+    def in_doubt(self, shared: Container[str], is_same: Callable[[str, str], bool]) -> set[str]:
+        here, doubted = self._here, set()
+        for path in (at for at in here.unlike if at and at in shared and here.is_directory(at)):
+            was, now = here.was[path].identity if path in here.was else "", here.tree[path].identity
+            if was == now or is_same(was, now):
+                continue
+            files = [at for at in here.was if at.startswith(f"{path}/") and here.was[at].kind is Kind.FILE]
+            is_as_synced = files and path not in here.kept and not any(path in above(at) for at in here.gone)
+            witnesses = (at for at in files if parent_of(at) == path and self._is_untouched(at))
+            if not (is_as_synced or (footing_of(was) == footing_of(now) and any(witnesses))):
+                doubted.add(path)
+        return doubted
+
+    def _is_untouched(self, path: str) -> bool:
+        """A move changes a file's stamp, if the disk keeps a time for that."""
+        return path in self._local and self._local[path].stamp == self._synced[path].local.stamp != ""
+
+    def sparing(self, doubted: set[str], steps: list[Step]) -> list[Step]:
+        """Such a directory is recorded with no identity, so the doubt lasts. One question stands for all that waits."""
+        left, asked = [], set()
+        for step in steps:
+            if step.do is Do.RECORD and step.path in doubted and step.local is (node := self._local[step.path]):
+                unknown = replace(node, identity="")
+                if step.path in self._attempts or step.synced != Synced(unknown, self._remote[step.path]):
+                    left.append(step._replace(local=unknown))
+            elif step.do in _TO_GRID and (reached := doubted & {*above(step.path), *above(step.to)}):
+                asked |= reached
+            else:
+                left.append(step)
+        return left + [self._step(Do.ASK, path) for path in sorted(asked)]
 
     def hopeless(self, steps: list[Step]) -> set[str]:
         """The sources of the moves that wait for a directory which none of these steps will lead to."""

@@ -88,6 +88,8 @@ class RemoteTree:
         self._revivals: dict[str, bytes] = {}
         self.nodes: dict[str, Remote] = {}
         self.entries: dict[str, Entry] = {}
+        self.shared: set[str] = set()
+        """The directories that, or one of whose files, have had their caps asked for, or may have other names."""
         self.caps: dict[str, Cap] = {}
         """By identity, as are the next two."""
         self.stats = dict.fromkeys(self._above, Stat(0, 0, ""))
@@ -176,9 +178,7 @@ class RemoteTree:
                 raise OutdatedError
 
     def has_shared_within(self, top: str) -> bool:
-        """Whether anything at or under this path is known to have had its cap asked for, or to have another name."""
-        marked = (path for path, entry in self.entries.items() if entry.given or entry.pointers or entry.register)
-        return any(is_within(path, [top]) for path in marked)
+        return any(is_within(path, [top]) for path in self.shared)
 
     def note_move(self, path: str, to: str, identity: str) -> None:
         source, target = ([*above(end)][::-1] for end in (path, to))
@@ -390,6 +390,8 @@ class RemoteTree:
             self.nodes, self.entries, self.caps, self._outdated = nodes, entries, caps, False
             self._paths = {node.identity: path for path, node in nodes.items() if node.skip != LEFT_OUT} | logs
             self._wals = logs
+            marked = (path for path, entry in entries.items() if entry.given or entry.pointers or entry.register)
+            self.shared = {path if entries[path].kind is Kind.DIRECTORY else parent_of(path) for path in marked}
             self._deleted.clear()
             for table in self._listings, self.stats, self.failures, self._revivals:
                 for identity in table.keys() - caps.keys():

@@ -1,6 +1,7 @@
 """What a member sees of a synced folder. The process that syncs it keeps this in a file there."""
 
 import os
+import shlex
 import time
 from collections.abc import Mapping
 from contextlib import suppress
@@ -24,6 +25,7 @@ from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_withi
 CHECKING = "check both sides"
 UNSEEN = "the folder has changed since it was last scanned"
 PUT_OFF = "a release waits until the list and every directory can be read, and no name has a Unicode twin"
+IN_DOUBT = "this may not be the directory that was shared under its name, so no change in it is sent"
 _FILE = "status.json"
 _NO_RULE = "it is a socket, a pipe, a database's side file, or this device's own folder"
 
@@ -160,6 +162,10 @@ def describe(
         sorted(printable(path) for path in kept if out[path] is Kind.DIRECTORY),
         fingerprint=0 if waits or problems else fingerprint.of_scan(local),
     )
+
+
+def in_doubt(place: str) -> str:
+    return f"{IN_DOUBT}. If it is another, rename it. Otherwise run: tenfold sync --release {shlex.quote(place)}"
 
 
 def _lacks_commits(tree: LocalTree, database: str) -> bool:

@@ -168,6 +168,16 @@ def make_durable(places: Iterable[str]) -> None:
             system.sync_folder(directory)
 
 
+def write_durably(file: Path, data: bytes) -> None:
+    """In one step, and durably. It sets no mode, which some disks refuse."""
+    with open(new := file.with_name(f"new-{file.name}"), "wb") as out:
+        out.write(data)
+        out.flush()
+        os.fsync(out.fileno())
+    system.replace(new, file)
+    system.sync_folder(file.parent)
+
+
 def write_in_place(file: Path, data: bytes) -> None:
     """If it has that length already, this needs no room on the disk, and the file is never seen empty."""
     with open(os.open(file, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as out:
