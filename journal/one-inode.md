@@ -48,7 +48,7 @@ cost an idle SQLite connection its locks.
 **A lock covered another program's mapping.** One program uses a file, another device saves it, and a second program here locks and maps it.
 The first then writes to its mapping without a lock. We ran four orders with real processes:
 
-| The first program's write | Local disk | 0.5.0 | One inode, at first | Now |
+| The first program's write | Local disk | 0.5.0 | One inode, at first | Next |
 |---|---|---|---|---|
 | It had mapped the file and never locked; the holder opens after the save | lands | `ESTALE` | lands | `ESTALE` |
 | The holder had opened before the save | lands | lands | lands | lands |
@@ -60,6 +60,7 @@ but would fail programs that lock correctly and take turns. So a mapping now kee
 FUSE does not tell of mappings; `/proc/PID/maps` of the opener does, and if that cannot be read, the outcome is a local disk's. The cost is that such a program's first lock
 is refused while another writes to the newer version. A reader that does not lock a file which others lock got parts of two versions on the disk too,
 and in 0.5.0 after a lock. Now an open is enough. It drops no save, so we left it.
+The writes that land now keep what they overwrite: see `bug-lock-covers-anothers-mapping.md`.
 
 **Followers.** `tail -f` beside a local appender used to get the two devices' appends in an order of its own. Moving the inode under it would have repeated
 or skipped bytes. Now its read saves the local appends first, so there is one order, and `following.py` is gone. That read waits for a save, and fails in an outage.

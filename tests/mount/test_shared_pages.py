@@ -251,32 +251,6 @@ def test_a_mapping_from_before_another_devices_save_does_not_pass_for_a_later_ho
     assert stored.read() == b"theirS"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for a write by the lock's holder")
-@pytest.mark.parametrize("writer", ["has once locked it", "maps it after the holder's open"])
-def test_nor_does_any_other_write_to_an_outdated_descriptors_mapping(here, root, opened, writer):  # noqa: F811
-    stored = (root / "file").create(b"old...")
-    early = opened(here / "file")
-    assert early.read() == b"old..."
-    with contextlib.ExitStack() as maps:
-        if writer == "has once locked it":
-            outdated = maps.enter_context(mmap.mmap(early.fileno(), 0))
-            fcntl.flock(early, fcntl.LOCK_EX)
-            fcntl.flock(early, fcntl.LOCK_UN)
-        stored.replace(b"theirs")
-        holder = opened(here / "file")
-        if writer == "maps it after the holder's open":
-            outdated = maps.enter_context(mmap.mmap(early.fileno(), 0))
-        fcntl.flock(holder, fcntl.LOCK_EX)
-        memory = maps.enter_context(mmap.mmap(holder.fileno(), 0))
-        outdated[0] = ord("O")
-        with pytest.raises(OSError, match=STALE):
-            outdated.flush()
-        memory[5] = ord("S")
-        memory.flush()
-    here.stop()
-    assert stored.read() == b"theirS"
-
-
 def test_a_refused_write_is_not_saved_with_a_page_that_a_mapping_has_changed(overtaken, here):
     stored, early, late = overtaken
     locker = subprocess.Popen(["flock", here / "file", "cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)

@@ -1,4 +1,4 @@
-"""`tenfold conflicts`: the versions that were kept when two copies of a device saved a file at once."""
+"""`tenfold conflicts`: the versions that were kept because a save may have displaced them unseen."""
 
 import argparse
 

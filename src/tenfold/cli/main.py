@@ -33,7 +33,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "check": ("health", "show which servers hold a file, or how healthy a tree is"),
     "repair": ("health", "have the servers restore a file's or a tree's shares now"),
     "revive": ("reviving", "save anew a file or tree that lost disks have left unavailable"),
-    "conflicts": ("conflicts", "list or clear the versions that were kept when copies of a device saved at once"),
+    "conflicts": ("conflicts", "list or clear the versions that were kept because a save displaced them"),
     "cap": ("files", "weaken a cap, or show the cap of a path"),
     "mkdir": ("dirs", "make a directory"),
     "ls": ("dirs", "list a directory"),

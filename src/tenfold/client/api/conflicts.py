@@ -49,6 +49,11 @@ class Conflicts:
             await self._add(twin.header.id[:NAME_BYTES], twin, draft)
             log.warning("two copies of a device saved this file at once; 'tenfold conflicts' lists the other version")
 
+    async def keep_base(self, draft: Draft) -> None:
+        """For a save whose writer may never have seen the version that it changes."""
+        if base := draft.snapshot:
+            await self._add(base.header.id[:NAME_BYTES], base, draft)
+
     async def take_over(self, old: Cap, last: Header, displaced: Iterable[Snapshot], draft: Draft) -> None:
         """From a file whose place this one takes: those that it lists, and the twins that its last save displaces."""
         names, _ = await Conflicts(old, self._open).unfolded(names_in(last.section(Tag.CONFLICTS)))
@@ -107,4 +112,4 @@ class Conflicts:
                     await file.create(b"", None, new_key=False)
                     await file.commit(partial(fill_once, {}))
         except RefusedError as refusal:
-            raise RefusedError(f"a conflicting version must be kept first, and was refused: {refusal}") from None
+            raise RefusedError(f"a conflicting version must be kept first, and was refused: {refusal}") from refusal

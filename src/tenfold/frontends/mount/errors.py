@@ -23,10 +23,10 @@ def errno_of(error: Exception) -> int:
         return error.errno or errno.EIO
     if isinstance(error, ConflictError | NotFoundError):
         return errno.ESTALE
-    if isinstance(error, OutcomeUnknownError) and isinstance(error.__cause__, RefusedError):
-        return errno_of(error.__cause__)
     if isinstance(error, HasCountsError):
         return errno.EPERM
+    if isinstance(error, OutcomeUnknownError | RefusedError) and isinstance(error.__cause__, RefusedError):
+        return errno_of(error.__cause__)
     if isinstance(error, RefusedError):
         return _REFUSALS.get(error.reason, errno.EACCES)
     return errno.EIO

@@ -21,6 +21,7 @@ from tenfold.client.api.file import File
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.frontends.lease import Lease
+from tenfold.frontends.mount.bystanders import Bystanders
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.ranges import Lock, Ranges
 from tenfold.frontends.mount.view import Make, Stamp, View, current
@@ -52,6 +53,9 @@ class OpenFile:
     lease: Lease | None = None
     lease_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     timer: asyncio.TimerHandle | None = None
+    bystanders: dict[View, Bystanders] = field(default_factory=dict)
+    """For each view that has moved to another device's version, until that is kept as a conflict."""
+    has_mapped_writes: bool = False
     _doubts: int = 0
 
     async def current(self, size: int = 0) -> Snapshot:
@@ -100,7 +104,9 @@ class OpenFile:
         """A program reads a file again once it has locked it, but not when it only changes a lock that it has."""
         if not any(held.owner == lock.owner for held in self.ranges.locks):
             for one in self.handles_on(handle.view):
-                one.is_outdated &= not (one is handle or 0 != one.process == lock.process)
+                one.is_outdated &= not one.is_covered_by(lock)
+            if bystanders := self.bystanders.get(handle.view):
+                bystanders.note_lock(lock.process)
         handle.read_before = None
         self.ranges.set(lock)
 
@@ -122,17 +128,23 @@ class OpenFile:
         finally:
             self._doubts -= 1
 
-    def refuses_mapped(self, handle: "Handle") -> bool:
-        """Whether a page that the kernel sends through this handle may hold an outdated write.
-
-        The kernel names just one of the handles that have a mapping. Under a lock, the page is taken for its holder's.
-        """
-        is_outdated = handle.is_outdated and not handle.locks
-        return bool(self._doubts) or is_outdated or self.may_have_outdated_pages(handle.view)
+    def refuses_mapped(self, view: View) -> bool:
+        """Whether a page may hold an outdated write, and no lock speaks for it. Otherwise, see `bystanders.py`."""
+        return bool(self._doubts) or self.may_have_outdated_pages(view)
 
     def may_have_outdated_pages(self, view: View) -> bool:
         is_locked = self.ranges.locks or (self.lease and self.lease.held)
-        return not is_locked and any(one.is_outdated and one.may_map for one in self.handles_on(view))
+        return not is_locked and bool(self.outdated_mappers(view))
+
+    def outdated_mappers(self, view: View) -> list["Handle"]:
+        return [one for one in self.handles_on(view) if one.is_outdated and one.may_map]
+
+    def note_mapped_write(self, view: View) -> None:
+        """If it may be a bystander's, the view's next save keeps the version that it overwrites."""
+        self.has_mapped_writes = True
+        if (bystanders := self.bystanders.get(view)) and self.outdated_mappers(view) and bystanders.may_have_written():
+            view.keeps_base = True
+            del self.bystanders[view]
 
     def is_followed(self, view: View) -> bool:
         """Whether a program only reads the view, and all who write to it append. Under a lock it must stay as it is."""
@@ -172,6 +184,9 @@ class Handle:
     def is_changeable(self) -> bool:
         """Whether programs here could write to its file, so that its locks need the lease."""
         return self.node.writable and self.view.side is not Side.FOLDERS
+
+    def is_covered_by(self, lock: Lock) -> bool:
+        return self.id == lock.handle or 0 != self.process == lock.process
 
     def lies_in(self, *folders: Node | None) -> bool:
         return self.node.lies_in(*folders) or self.named.lies_in(*folders)

@@ -6,6 +6,7 @@ that, and waits for the answers. So the file's turn must be free meanwhile.
 
 import asyncio
 import contextlib
+import os
 import subprocess
 from pathlib import Path
 
@@ -31,7 +32,7 @@ async def is_mapped(node: Node, processes: set[int]) -> bool:
 
     The list of a process's mappings may wait for a page that it is sending back, so the file's turn must be free.
     """
-    return bool(processes) and await asyncio.to_thread(any, (_maps(process, node) for process in processes))
+    return bool(processes) and await asyncio.to_thread(any, (mapped_devices(one, node) for one in processes))
 
 
 async def tell_size(node: Node, process: int) -> None:
@@ -41,23 +42,30 @@ async def tell_size(node: Node, process: int) -> None:
     Another process asks, because a mount that was killed while it waited for itself could never end.
     """
     with contextlib.suppress(OSError):
-        links = [
-            f"/proc/{process}/fd/{info.name}"
-            for info in Path(f"/proc/{process}/fdinfo").iterdir()
-            if _is_on(info, node)
-        ]
+        links = [f"/proc/{process}/fd/{number}" for number in descriptors_on(process, node)]
         await asyncio.to_thread(subprocess.run, ["stat", "-L", *links], capture_output=True)
 
 
-def _maps(process: int, node: Node) -> bool:
+def mapped_devices(process: int, node: Node) -> set[int]:
+    """Those on which the process has a shared mapping of the node's inode number."""
     with contextlib.suppress(OSError):
-        mappings = (line.split() for line in Path(f"/proc/{process}/maps").read_bytes().split(b"\n")[:-1])
-        return any(access.endswith(b"s") and int(inode) == node.inode for _, access, _, _, inode, *_ in mappings)
-    return False
+        inode, text = b"%d" % node.inode, Path(f"/proc/{process}/maps").read_bytes()
+        lines = text.split(b"\n")[:-1] if inode in text else []
+        return {
+            os.makedev(*(int(part, 16) for part in device.split(b":")))
+            for _, access, _, device, number, *_ in map(bytes.split, lines)
+            if access.endswith(b"s") and number == inode
+        }
+    return set()
 
 
-def _is_on(descriptor_info: Path, node: Node) -> bool:
-    with contextlib.suppress(OSError):  # It has just been closed.
-        text = descriptor_info.read_text()
-        return f"\nino:\t{node.inode}\n" in text or "\nino:" not in text  # Linux tells it from 5.14 on.
-    return False
+def descriptors_on(process: int, node: Node) -> dict[str, dict[str, str]]:
+    """By number, what Linux tells of those that may be the node's. It tells the inode number from 5.14 on."""
+    found = {}
+    for number in os.listdir(f"/proc/{process}/fd"):
+        with contextlib.suppress(OSError):  # It has just been closed.
+            lines = Path(f"/proc/{process}/fdinfo/{number}").read_bytes().decode(errors="replace").split("\n")[:4]
+            fields = dict(line.partition(":\t")[::2] for line in lines)
+            if int(fields.get("ino", node.inode)) == node.inode:
+                found[number] = fields
+    return found
