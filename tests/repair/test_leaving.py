@@ -135,3 +135,24 @@ async def test_leavers_wait_to_be_retired_if_their_council_would_be_at_risk(worl
         server.kill()
         server.start()
         await world.until(lambda server=server: server.server and server.server.membership.ready)
+
+
+@simulated(servers=12, group_bits=0)
+async def test_a_leaver_hurries_the_stand_in_whose_shares_its_successor_still_keeps(world):
+    file = await stored(world)
+    gone, leaver, *_ = founders = world.holders(file)
+
+    async def stand_in_for(server):
+        server.kill()
+        await world.until(lambda: server not in world.holders(file), 300)
+        await asyncio.sleep(5)
+        return world.holders(file)[0]
+
+    first = await stand_in_for(gone)
+    await file.write(0, b"an edit")
+    assert await stand_in_for(first) not in founders
+    first.start()
+    await asyncio.sleep(20)
+    await leave(leaver)
+    await until_left(leaver)
+    assert world.holders(file)[1] is first

@@ -231,7 +231,7 @@ class Surplus:
 
     async def _hand_over(self, mark: Mark, view: View, index: bytes, covered: list[Copy]) -> bool:
         """Whether nobody can need a file's copies here. Seven witnesses deny a version that was never saved."""
-        (group, share), state, inquiry = mark, self._store.head(index), Inquiry(self._peers, index)
+        share, state, inquiry = mark[1], self._store.head(index), Inquiry(self._peers, index)
         for copy in () if state.final_deletion() else state.copies:
             if copy.share != share or copy in covered:
                 continue
@@ -239,11 +239,19 @@ class Surplus:
                 await inquiry.take(view.servers)
                 if await inquiry.is_denied(copy.header, WRITE_QUORUM, False):
                     continue
-            if view.servers[share] not in self._membership.roster.placement.councillors(group)[:TOTAL_SHARES]:
-                # A stand-in would otherwise wait for this server to return.
-                await self._peers.ask(view.servers[share], Mend(index, share, awaited=False), LATE_S)
+            await self._hurry_stand_ins(mark, view, inquiry)
             return False
         return True
+
+    async def _hurry_stand_ins(self, mark: Mark, view: View, inquiry: Inquiry) -> None:
+        """All those on whom `_is_covered` depends. They would otherwise wait for absent servers to return."""
+        preferred, shares = self._membership.roster.placement.councillors(mark[0])[:TOTAL_SHARES], [mark[1]]
+        for share in shares:
+            if (holder := view.servers[share]) not in preferred:
+                await self._peers.ask(holder, Mend(inquiry.index, share, awaited=False), LATE_S)
+            await inquiry.take([holder])
+            if answer := inquiry.answers.get(holder):
+                shares += sorted({other for _, other in answer.copies}.difference(shares))
 
     async def _is_covered(self, inquiry: Inquiry, view: View, surplus: Copy) -> bool:
         """Whether the slot's holder has this copy, and each other share that it has is covered in the same way."""
