@@ -130,6 +130,8 @@ def _serve(serve: Serve, folder: Path, number: int, reporter: int, barrier: tupl
             log_to_stderr()
             logging.getLogger(__name__).error("stopped", extra={"cause": str(error)})
             report(str(error))
+        finally:
+            logging.shutdown()  # A forked process ends without Python's own clearing up.
 
 
 def _exit_after(work: Callable[[], None]) -> NoReturn:
