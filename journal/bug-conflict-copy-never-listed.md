@@ -7,6 +7,11 @@ The simulator shows the mechanism, also with 0.5.0.
 
 **Fix.** A save's later attempts list whatever its earlier ones copied.
 
+**What that broke.** If another device cleared the conflict between two attempts, the later one listed the deleted copy. `stat` then counted a conflict that `conflicts` did not show.
+A deleted copy is now never listed: `test_a_save_that_is_overtaken_does_not_list_a_cleared_conflict_again`.
+
+**Cost.** Each later attempt looks at the copy again. If the copy's holders are out of reach by then, the save fails as "unavailable", where it used to succeed.
+
 **Still open.** A writer that dies or gives up at that point leaves the copy. Listing a copy before making it would cure that, but the save that lists it frees the twin.
 
 **Test.** `test_a_copy_is_freed_with_its_file_although_a_late_notice_made_it_needless`.

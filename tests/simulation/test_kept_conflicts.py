@@ -179,7 +179,6 @@ async def test_a_copy_is_freed_with_its_file_although_a_late_notice_made_it_need
     assert (await file.device.run(file.device.grid.usage())).used_bytes == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later attempt lists the deleted copy")
 @simulated(converges=False)
 async def test_a_save_that_is_overtaken_does_not_list_a_cleared_conflict_again(world):
     file = await created(world, b"_")

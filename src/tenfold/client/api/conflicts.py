@@ -45,8 +45,8 @@ class Conflicts:
 
     async def keep(self, twin: Snapshot, draft: Draft) -> None:
         """A deletion or a pointer has no content to keep."""
-        if not (twin.header.deleted or twin.header.section(Tag.SUCCESSOR)):
-            await self._add(twin.header.id[:NAME_BYTES], twin, draft)
+        has_content = not (twin.header.deleted or twin.header.section(Tag.SUCCESSOR))
+        if has_content and await self._add(twin.header.id[:NAME_BYTES], twin, draft):
             log.warning("two copies of a device saved this file at once; 'tenfold conflicts' lists the other version")
 
     async def keep_base(self, draft: Draft) -> None:
@@ -83,18 +83,24 @@ class Conflicts:
     def _file(self, name: bytes) -> "File":
         return self._open(cap_of(self._cap, name))
 
-    async def _add(self, name: bytes, content: Snapshot, draft: Draft) -> None:
+    async def _add(self, name: bytes, content: Snapshot, draft: Draft) -> bool:
+        """Returns whether the draft lists it. One that has been cleared is not listed again."""
         listed = draft.sections.get(Tag.CONFLICTS, b"")
         if name in names_in(listed):
-            return
+            return True
         with self._file(name).pinned(content):
-            await self._make(name, partial(copy_content, content))
+            if not await self._make(name, partial(copy_content, content)):
+                return False
         if len(full := listed) >= MAX_CONFLICTS * NAME_BYTES:
             await self._make(listed := name_of_list(full), lambda empty: empty.write(0, full))
         draft.sections[Tag.CONFLICTS] = listed + name
+        return True
 
-    async def _make(self, name: bytes, fill: Callable[[Draft], Awaitable[None]]) -> None:
-        """A directory's conflict gets the overdraft, as its edits do. Making room for it would wait for this save."""
+    async def _make(self, name: bytes, fill: Callable[[Draft], Awaitable[None]]) -> bool:
+        """Returns False if it has been deleted.
+
+        A directory's conflict gets the overdraft, as its edits do. Making room for it would wait for this save.
+        """
 
         async def fill_once(sections: Sections, copy: Draft) -> None:
             if copy.size:
@@ -104,12 +110,15 @@ class Conflicts:
 
         file = self._open(WriteCap(cap_of(self._cap, name).body, directory=self._cap.directory))
         try:
-            with preparing(), suppress(FileExistsError, DeletedError):
+            with preparing(), suppress(FileExistsError):
                 if self._cap.directory:
                     await making(lambda sections: file.create(b"", None, new_key=False, sections=sections))
                     await overdrawing(lambda sections: file.edit(partial(fill_once, sections)))
                 else:
                     await file.create(b"", None, new_key=False)
                     await file.commit(partial(fill_once, {}))
+        except DeletedError:
+            return False
         except RefusedError as refusal:
             raise RefusedError(f"a conflicting version must be kept first, and was refused: {refusal}") from refusal
+        return True
