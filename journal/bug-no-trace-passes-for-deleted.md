@@ -32,6 +32,11 @@ Looking every time took a deep tree past its limit of steps, so a device looks o
 That misses disks that go during the removal, and a directory in an inner trash whose group the device has not heard from. `revive -r` gives up such a directory in the trash, since no path leads there.
 `trash list` also left out a removed file on missing disks, as if it were deleted. It now lists it, with a size of 0.
 
+**Later, the freeing itself was made to fail,** since no look beforehand can cover disks that go afterwards. Its rows stay, so the removal is finished when the disks are back, or after `revive -r`.
+The dead `mkdir` needed only a flag: a directory's row that goes from expected to discarded says that it never had a name. A trash that its directory's header vouches for had been passed over too, and now stops the freeing alike.
+The look beforehand stays, so that the usual case changes nothing, and no longer depends on what the device has heard. It shares its reads with the search for hard links,
+and a trash that was never made is not looked for a second time, so the deep tree is within its limit.
+
 **Cost:** Such a file can be removed by the command, but no longer on a mount, and a detailed listing of its directory by fsspec or WebDAV fails, as with any unavailable file.
 
 **Tests:** `tests/members/test_missing_disks.py`, and `test_a_successor_that_may_be_on_missing_disks_is_not_called_deleted` in `tests/simulation/test_replaced_files.py`.

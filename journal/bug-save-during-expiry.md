@@ -11,6 +11,6 @@
 | Keep the fingerprint in the discarded row, and compare it in the save that deletes | Chosen. A file that has changed goes back to the trash, and gets its name back. It costs no request |
 
 **Left.** A tree has one fingerprint for all its files, so the gap stays for trees. Closing it takes a version for each file, and somewhere to put a survivor whose directory is gone.
-A surviving file has lost its pointers, which are deleted first.
+[That came later](expiring-trees.md). A surviving file has lost its pointers, which are deleted first.
 
-**Test.** `tests/names/test_finds.py`: `test_a_save_that_is_confirmed_while_its_file_expires_or_gives_way_is_kept`, with expected failures for trees.
+**Test.** `tests/names/test_finds.py`: `test_a_save_that_is_confirmed_while_its_file_expires_or_gives_way_is_kept`.

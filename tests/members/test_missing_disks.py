@@ -11,12 +11,15 @@ import pytest
 
 from tenfold import connect_blocking
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.trashed import trash_cap
 from tenfold.client.read.finder import Finder
 from tenfold.errors import RefusedError, UnavailableError, UnvouchedError
 from tenfold.format.caps import parse_cap
+from tenfold.format.sections import Tag
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.webdav.errors import _status
 from tests.live_grid import wait_for
+from tests.members import memory
 from tests.members.household import Household
 from tests.members.test_fsspec import filesystem, top  # noqa: F401
 
@@ -64,7 +67,6 @@ async def test_nor_is_one_by_its_cap():
     assert await home.files() == {"d/f": "text"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tree is checked once, and then taken apart")
 async def test_nor_is_one_whose_disks_go_while_the_command_runs():
     for steps in itertools.count():
         home = await Household.make("mkdir t/d", "put t/d/f text", seed=steps)
@@ -75,6 +77,29 @@ async def test_nor_is_one_whose_disks_go_while_the_command_runs():
                     return
                 disks.enter_context(missing(home.world, directory))
         assert removal.error or await home.shown(cap) is None
+        await home.run("final t")
+        assert await home.shown(cap) is None
+
+
+async def test_nor_is_one_whose_inner_trash_is_missing(monkeypatch):
+    monkeypatch.setattr(memory, "KEPT_TAGS", (*memory.KEPT_TAGS, Tag.TRASH))
+    home = await Household.make("mkdir t/d", "put t/d/f text")
+    cap, directory = await home.cap("t/d/f"), await home.cap("t/d")
+    await home.do("rm t/d/f")
+    with missing(home.world, trash_cap(directory)):
+        assert "is unavailable" in str(await home.run("final t"))
+    await home.run("final t")
+    assert await home.shown(cap) is None
+
+
+async def test_the_directory_of_a_dead_mkdir_does_not_pass_for_a_missing_one():
+    for steps in itertools.count():
+        home = await Household.make("mkdir t", seed=steps)
+        home.world.era = 1
+        if not await home.run("mkdir t/d", steps=steps):
+            break
+        await home.do("final t")
+        assert home.world.stored == {home.top.index}
 
 
 @pytest.mark.parametrize("command", ["list .", "empty .", "unshare t"])

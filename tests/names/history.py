@@ -155,11 +155,13 @@ class History:
             leaving = judge.reached_by("rm", "rm-r", "rmdir") | judge.replaced
             lines = before.lines | {(one.landed_in or one.line, one.line) for one in commands}
             judge.may_expire |= {line for line in lines if line[0] in leaving}
+        judge.may_expire |= before.expiring - before.lines - self._late
         self.faults += judge.faults(self._handed)
         self.done.update(command.verb for command in commands if command.is_done)
-        self._late |= after.lines - before.lines
+        self._late |= after.lines - before.lines - before.expiring
         in_use = judge.reached_by("rm", "rm-r", "rm-aside") | {one.who for one in before.named + after.named}
         self._late = {line for line in self._late if line[0] not in in_use | judge.replaced}
+        self._late |= after.expiring - after.lines - judge.may_expire
         return after
 
     async def _tidy(self):

@@ -67,7 +67,8 @@ class Judge:
         confirmed = {(one.landed_in or one.line, one.line) for one in self.commands if one.is_done and saves(one)}
         ended = self.reached_by("final", "rm-aside") | self.under(*(one.target_place for one in self.of("mv-onto")))
         ended |= {one.who for one in self.before.found} - self.alive
-        for who, line in (self.before.lines | confirmed) - self.after.lines - self.may_expire:
+        had = self.before.lines | self.before.expiring | confirmed
+        for who, line in had - self.after.lines - self.after.expiring - self.may_expire:
             if who not in ended:
                 yield "lost", f"{line} of {who}"
 
@@ -81,7 +82,7 @@ class Judge:
     def inventions(self):
         possible = {(one.landed_in or one.line, one.line) for one in self.commands if saves(one)}
         possible |= {(name, name) for one in self.of("restore") for name in " ".join(one.path[:-1]).split()}
-        for who, line in self.after.lines - self.before.lines - possible:
+        for who, line in self.after.lines - self.before.lines - self.before.expiring - possible:
             yield "appeared", f"{line} in {who}"
         for one in self.after.found:
             if one.lines and len({*one.lines}) < len(one.lines):

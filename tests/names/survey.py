@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from tenfold.client.directory.asking import Presence, is_closed, presence
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.trashed import EARLIER, Label, emptied_row, entry_for, is_bound_for_trash, trash_cap
 from tenfold.errors import NotFoundError
@@ -42,6 +42,8 @@ class Survey:
     found: list[Found] = field(default_factory=list)
     hidden: list[Entry] = field(default_factory=list)
     """The rows that may keep a key without a name."""
+    expiring: set = field(default_factory=set)
+    """The lines under the rows of an unfinished expiry. Those that were saved too late for it must come back."""
     shown: dict = field(default_factory=dict)
     """What each of the caps that were asked about shows."""
     read_only: dict = field(default_factory=dict)
@@ -116,6 +118,11 @@ async def survey(top, caps, grid):
 
     result = Survey()
     await visit(top, (), False)
+    found, hidden, result = result.found, result.hidden, Survey(hidden=[*result.hidden])
+    for row in result.hidden:
+        if row.fingerprint:
+            await note(row, (Label.split(name := row.name.partition(HIDDEN)[0]) or ("", name))[1:], True)
+    result = Survey(found, hidden, result.lines)
     result.shown = {cap: await lines_of(grid, cap) for cap in caps}
     async for path, entry in grid.path(top.read_cap()).walk(lambda *_: None):
         if path.names:

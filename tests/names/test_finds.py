@@ -96,12 +96,7 @@ async def save_through(home, cap):
     return True
 
 
-TREES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tree is checked once, and then taken apart")
-
-
-@pytest.mark.parametrize(
-    "removal", [["rm d/f"], ["ln d/f l", "final l", "rm d/f"], pytest.param(["rm-r d"], marks=TREES)], ids=" ".join
-)
+@pytest.mark.parametrize("removal", [["rm d/f"], ["ln d/f l", "final l", "rm d/f"], ["rm-r d"]], ids=" ".join)
 @pytest.mark.parametrize("command", ["list .", "fill big 4000"])
 async def test_a_save_that_is_confirmed_while_its_file_expires_or_gives_way_is_kept(removal, command):
     for steps in itertools.count():

@@ -17,15 +17,17 @@ async def look(home, name):
     return await (home.session().path(home.top.read_cap()) / name).find()
 
 
-@known("the link is still counted")
+COUNTED = known("the link is still counted")
+
+
 @pytest.mark.parametrize(
     ("first", "killed", "then"),
     [
         (LINKED, "rm b/l", ["final a"]),
         (LINKED, "final b/l", ["final a"]),
-        (LINKED, "rm b/l", ["rm a/f", "empty a"]),
-        (LINKED, "final b/l", ["rm a/f", "empty a"]),
-        (REMOVED, "restore b/l", ["final a/f"]),
+        pytest.param(LINKED, "rm b/l", ["rm a/f", "empty a"], marks=COUNTED),
+        pytest.param(LINKED, "final b/l", ["rm a/f", "empty a"], marks=COUNTED),
+        pytest.param(REMOVED, "restore b/l", ["final a/f"], marks=COUNTED),
     ],
 )
 async def test_its_caps_end_or_the_member_is_told_that_they_work(first, killed, then, caplog):

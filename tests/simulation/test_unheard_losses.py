@@ -16,10 +16,7 @@ class LeakError(AssertionError):
     """A cap still works after a final removal that succeeded."""
 
 
-UNREAD = pytest.mark.xfail(strict=True, raises=LeakError, reason="trashes are checked only once a loss is known")
-
-
-@pytest.mark.parametrize("has_heard", [True, pytest.param(False, marks=UNREAD)])
+@pytest.mark.parametrize("has_heard", [True, False])
 @simulated(servers=40, converges=False)
 async def test_a_final_removal_does_not_pass_over_a_lost_directory_in_an_inner_trash(world, has_heard):
     def is_lost(cap):

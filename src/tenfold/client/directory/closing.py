@@ -5,15 +5,17 @@ takes its name. That save sets `Tag.EMPTIED`, with which the directory refuses n
 trash. The directory keeps its key, so its caps work again once it is restored. A final removal deletes it instead.
 """
 
+import logging
 from contextlib import suppress
 from functools import partial
 
 from tenfold.client.directory.asking import is_closed
 from tenfold.client.directory.births import how_if_young, young_row
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NoSuchEntryError, NotEmptyError, preparing
+from tenfold.client.directory.filing import doubt_names_under
 from tenfold.client.directory.fingerprints import fingerprint_of, stamp_of
-from tenfold.client.directory.lost_disks import knows_of_loss
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import has_other_names
@@ -37,6 +39,8 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.sections import Tag
 
+log = logging.getLogger(__name__)
+
 
 async def has_nothing_to_restore(holder: Upkeep, directory: Entry) -> bool:
     """Whether it is empty, and nothing is in its trash or on the way there."""
@@ -53,14 +57,15 @@ async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, fin
     label, above = f"the directory {entry.name!r}", frozenset([holder.cap])
     with suppress(NotFoundError), vouched():
         if entry.cap == holder.cap or await has_other_names(holder.session, entry):
-            if not recursive and await Upkeep(holder.session, entry.cap).entries():
+            if recursive:
+                await doubt_names_under(holder.session, entry)
+            elif await Upkeep(holder.session, entry.cap).entries():
                 raise NotEmptyError(f"{label} is not empty")
             return False
         await _take_holds(holder, entry.cap)
         await holder.session.chores.finished(entry.cap)
         if recursive:
-            if knows_of_loss(holder.session, entry.cap):  # The caller has read the tree, and heard from its groups.
-                await check_none_missing(holder.session, entry.write_cap)
+            await prepare_to_delete(holder.session, entry.write_cap)
             return False
         for _ in range(PASSES):
             with preparing():
@@ -74,6 +79,18 @@ async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, fin
                 raise ConflictError(f"{entry.name!r} was moved or linked by someone else meanwhile")
         raise NotEmptyError(f"{label} is not empty")
     return False
+
+
+async def prepare_to_delete(session: Session, directory: WriteCap, *, recursive: bool = True) -> None:
+    """For a whole tree. A name that a killed command has removed elsewhere must not keep its hard links alive."""
+    under = (await check_none_missing(session, directory)).items
+    linked = [item for item in under if item.entry.register and (recursive or item.removed_us)]
+    are_settled = False
+    with suppress(TenfoldError):
+        are_settled = await session.trash.settle_names(*(item.entry for item in linked))
+    if not are_settled:
+        log.warning("the caps of a hard link in this tree may go on working: it may have a name out of your reach")
+    await each([item.entry for item in linked if not item.removed_us], partial(doubt_names_under, session))
 
 
 async def _close(holder: Upkeep, entry: Entry, version: str, began_us: int, *, final: bool) -> bool:

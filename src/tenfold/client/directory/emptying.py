@@ -7,39 +7,44 @@ from functools import partial
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import HIDDEN, Kind, State
+from tenfold.client.directory.entry import HIDDEN, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import ROWS_AT_ONCE
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.nesting import Edge
-from tenfold.client.directory.removing import given_up
+from tenfold.client.directory.removing import for_good
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import Label, is_bound_for_trash
+from tenfold.client.directory.unchanged import discard_judged, judge
 from tenfold.client.directory.walking import Item, Place, Walk
 from tenfold.errors import (
+    ConflictError,
     NotFoundError,
 )
 from tenfold.format.caps import WriteCap
 
 
-async def discard(session: Session, items: list[Item], *, if_unchanged: bool = False) -> None:
+async def discard(session: Session, items: list[Item], *, judged_by: Walk | None = None) -> None:
     """Removes them for good, and returns once they are freed. One that is restored meanwhile is left alone.
 
-    With `if_unchanged`, a file's row keeps its fingerprint, and only a version that has it is deleted.
+    If they were `judged_by` a walk, what has been saved to them since their removal stays. See `unchanged.py`.
     """
 
     async def remove(batch: list[Item], rows: Rows) -> None:
         for item in batch:
-            if item.row:
-                await rows.swap(item.row.name, lambda now: given_up(now) if now and is_bound_for_trash(now) else now)
-            elif (now := await rows.get(item.entry.name)) and now.names_same(item.entry):
-                if if_unchanged and now.counted and now.kind is Kind.FILE and not now.copy_key:
-                    row = now.hide(session.peers.host.random.randbytes(4).hex(), State.DISCARDED, 0)
-                    await rows.set(now.name, None)
-                    await rows.renew(row.but(mode=now.mode, fingerprint=now.fingerprint))
-                else:
-                    await rows.remove(now)
+            now = await (rows.row(item.row.name) if item.row else rows.get(item.entry.name))
+            if not (now and (is_bound_for_trash(now) if item.row else now.names_same(item.entry))):
+                continue
+            if fingerprint := fingerprints.get(item):
+                assert judged_by
+                inner = [one.label.removed_us for one in (judged_by.under(item) or [])[1:] if one.label]
+                await discard_judged(rows, now, fingerprint, max(inner, default=0))
+            else:
+                await (rows.set(now.name, for_good(now)) if item.row else rows.remove(now))
+
+    async def judged(item: Item) -> int | None:
+        return await judge(session, item.entry)
 
     async def discard_in(holder: WriteCap) -> None:
         for start in range(0, len(groups[holder]), ROWS_AT_ONCE):
@@ -50,6 +55,8 @@ async def discard(session: Session, items: list[Item], *, if_unchanged: bool = F
             for error in filter(None, [await asyncio.shield(chore) for chore in freeing]):
                 raise error
 
+    fingerprints = dict(zip(items, await each(items, judged), strict=True)) if judged_by else {}
+    items = [item for item in items if fingerprints.get(item, 0) is not None]
     for are_links in True, False:  # A file that went before its hard links would be copied for them.
         groups: dict[WriteCap, list[Item]] = {}
         for item in items:
@@ -76,7 +83,20 @@ async def empty(session: Session, directory: WriteCap) -> None:
     with finishing("only some of the trash may be emptied"):
         removed = [item for item in walk.items if item.label]
         await discard(session, [item for item in removed if item.entry.copy_key or not item.place.removed_us])
-        await finish_freeing(session, [edge for edge in half_freed(walk) if _was_trash(edge, walk)])
+        await each([edge for edge in half_freed(walk) if _was_trash(edge, walk)], partial(_free_for_good, session))
+
+
+async def _free_for_good(session: Session, edge: Edge) -> None:
+    holder, row = Directory(session, edge.holder), for_good(edge.entry)
+
+    async def insist(rows: Rows) -> None:
+        if (now := await rows.row(row.name)) and now.state is State.DISCARDED:
+            return await rows.set(row.name, row)
+        raise ConflictError("an entry has just expired; repeat the command")
+
+    if row != edge.entry:
+        await holder.table.edit(insist)
+    await holder.free(row)
 
 
 def _was_trash(edge: Edge, walk: Walk) -> bool:

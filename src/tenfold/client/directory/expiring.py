@@ -71,7 +71,7 @@ async def expire(session: Session, walk: Walk) -> set[Item]:
     await each({cap: None for item in gone for cap in lists_under(item)}, check_version)
     gone = [item for item in gone if still.issuperset(lists_under(item))]
     with suppress(TenfoldError):
-        await discard(session, gone, if_unchanged=True)
+        await discard(session, gone, judged_by=walk)
     for item in due:
         if item.place.directory and item.how is not How.CLOSED and wanted.intersection(walk.under(item) or [item]):
             with suppress(TenfoldError):

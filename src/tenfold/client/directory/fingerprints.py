@@ -27,7 +27,7 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import LATE_US
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import NotFoundError, TenfoldError, UnvouchedError
+from tenfold.errors import NotFoundError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.sections import Tag
@@ -48,6 +48,10 @@ class Stamp(NamedTuple):
     saved_ns: int = 0
 
 
+Seen = dict[Cap | None, Stat | list[Entry] | None]
+"""What has been read of each file and directory. None stands for one that is not there."""
+
+
 def stamp_of(entry: Entry, above: Stamp | None = None) -> Stamp:
     """Without what only its file can say."""
     if not above:
@@ -55,12 +59,12 @@ def stamp_of(entry: Entry, above: Stamp | None = None) -> Stamp:
     return Stamp((*above.names, entry.name), above.is_linked or bool(entry.register), entry.target)
 
 
-async def stamps_under(session: Session, top: Entry) -> dict[Stamp, Entry]:
+async def stamps_under(session: Session, top: Entry, seen: Seen | None = None) -> dict[Stamp, Entry]:
     """Of the entry and all that lives under it. Raises if any of that is out of reach."""
     found: dict[Stamp, Entry] = {}
-    level, entered = [(stamp_of(top), top)], set[Cap]()
+    level, visit = [(stamp_of(top), top)], partial(_visit, session, set(), {} if seen is None else seen)
     while level:
-        visits = await each(level, partial(_visit, session, entered), _AT_ONCE)
+        visits = await each(level, visit, _AT_ONCE)
         found |= {stamp: entry for (_, entry), (stamp, _) in zip(level, visits, strict=True)}
         level = [one for _, below in visits for one in below]
     return found
@@ -82,14 +86,14 @@ async def take_fingerprint(session: Session, entry: Entry) -> int:
     return UNKNOWN
 
 
-async def has_new_work(session: Session, entry: Entry, since_us: int) -> bool:
+async def has_new_work(session: Session, entry: Entry, since_us: int, seen: Seen | None = None) -> bool:
     """Whether deleting an entry of the trash would lose a change that was made after its removal.
 
     An entry without a fingerprint, as from an earlier release, is judged by the dates of its files.
     """
     if not entry.counted or await _is_in_use_elsewhere(session, [entry]):
         return False
-    stamps = await stamps_under(session, entry)
+    stamps = await stamps_under(session, entry, seen)
     if entry.fingerprint and not legacy_marks.is_stamped(entry):
         own, linked = divmod(fingerprint_of(stamps) ^ entry.fingerprint, 1 << _HALF_BITS)
     else:
@@ -102,11 +106,35 @@ async def has_new_work(session: Session, entry: Entry, since_us: int) -> bool:
     return bool(own) or not all(await each(by_file.values(), partial(_is_in_use_elsewhere, session)))
 
 
+async def fingerprint_if_unchanged(session: Session, entry: Entry, since_us: int) -> int | None:
+    """That of the very versions in which no new work was found."""
+    seen: Seen = {}
+    fingerprint = fingerprint_of(await stamps_under(session, entry, seen))
+    has_ended = seen.get(entry.cap) is None or (entry.register and not await Register(session, entry).tokens())
+    return None if not has_ended and await has_new_work(session, entry, since_us, seen) else fingerprint
+
+
+async def fingerprints_inside(
+    session: Session, directory: Cap, fingerprint: int, seen: Seen
+) -> dict[tuple[Cap | None, str], int]:
+    """One for each entry, by its cap and target. There are none if the tree has changed."""
+    top = Entry.for_cap("", directory, owned=True).but(fingerprint=fingerprint)
+    if await has_new_work(session, top, 0, seen) or not isinstance(entries := seen.get(directory), list):
+        return {}
+    return {
+        (entry.cap, entry.target): fingerprint_of(await stamps_under(session, entry, seen)) if entry.counted else 0
+        for entry in entries
+    }
+
+
 async def unless_changed(row: Entry, draft: Draft) -> None:
     """For the save that deletes a file which expires or gives way. Its caps have worked until this very moment."""
-    if not draft.snapshot or draft.snapshot.header.section(Tag.SUCCESSOR):
-        return
-    if fingerprint_of([_saved(stamp_of(row), draft.snapshot.stat)]) != row.fingerprint:
+    if not draft.snapshot:
+        if fingerprint_of([stamp_of(row)]) != row.fingerprint:
+            raise UnavailableError("a removed file cannot be read, and may have been saved to")
+    elif not draft.snapshot.header.section(Tag.SUCCESSOR) and (
+        fingerprint_of([_saved(stamp_of(row), draft.snapshot.stat)]) != row.fingerprint
+    ):
         raise SavedSince
 
 
@@ -119,19 +147,26 @@ async def _is_in_use_elsewhere(session: Session, names: list[Entry]) -> bool:
 
 
 async def _visit(
-    session: Session, entered: set[Cap], one: tuple[Stamp, Entry]
+    session: Session, entered: set[Cap | None], seen: Seen, one: tuple[Stamp, Entry]
 ) -> tuple[Stamp, list[tuple[Stamp, Entry]]]:
     """A file that is not made yet has the stamp of an empty one, since anyone who sees its name may make it so."""
     stamp, entry = one
-    below: list[Entry] = []
+    if not entry.counted or entry.cap in entered:
+        return stamp, []
+    if entry.kind is Kind.DIRECTORY:
+        entered.add(entry.cap)
+    found = seen[entry.cap] if entry.cap in seen else seen.setdefault(entry.cap, await _read(session, entry))
+    if isinstance(found, Stat):
+        return _saved(stamp, found), []
+    return stamp, [(stamp_of(child, stamp), child) for child in found or ()]
+
+
+async def _read(session: Session, entry: Entry) -> Stat | list[Entry] | None:
     try:
-        if entry.counted and entry.kind is Kind.FILE:
-            stamp = _saved(stamp, await session.file(entry.write_cap).stat())
-        elif entry.counted and entry.cap not in entered:
-            entered.add(entry.write_cap)
-            below = (await Table(session, entry.write_cap).listing()).entries
+        if entry.kind is Kind.FILE:
+            return await session.file(entry.write_cap).stat()
+        return (await Table(session, entry.write_cap).listing()).entries
     except UnvouchedError:
         raise
     except NotFoundError:
-        pass
-    return stamp, [(stamp_of(child, stamp), child) for child in below]
+        return None

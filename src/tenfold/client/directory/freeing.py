@@ -6,14 +6,14 @@ from functools import partial
 from tenfold.client.directory.births import SavedSince, how_if_young, unless_saved_since
 from tenfold.client.directory.chores import RETRY_S
 from tenfold.client.directory.entry import HIDDEN, Entry, State
-from tenfold.client.directory.fingerprints import take_fingerprint, unless_changed
+from tenfold.client.directory.fingerprints import take_fingerprint
 from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
-from tenfold.client.directory.register import Register
 from tenfold.client.directory.removing import Before, Removal
 from tenfold.client.directory.rows import Rows
-from tenfold.client.directory.trashed import How, Label
+from tenfold.client.directory.trashed import How
+from tenfold.client.directory.unchanged import free_unless_changed, put_back
 from tenfold.errors import TenfoldError
 
 
@@ -21,9 +21,12 @@ async def free(holder: Holder, row: Entry) -> None:
     try:
         if legacy_marks.is_half_renamed(row):  # A replaced file stays until no pointer leads to it.
             await legacy_renames.turn(holder, row)
-        await Removal(holder.session).free(row, frozenset([holder.cap]), partial(_before_deleting, holder))
+        if row.fingerprint:
+            await free_unless_changed(holder.session, holder.cap, row)
+        else:
+            await Removal(holder.session).free(row, frozenset([holder.cap]), partial(_before_deleting, holder))
     except SavedSince:
-        return await holder.edit(partial(_keep_in_trash if _is_expiring(row) else _trash_instead, row))
+        return await holder.edit(partial(put_back if row.fingerprint else _trash_instead, row))
     except TenfoldError:
         if legacy_marks.is_half_renamed(row):
             holder.session.chores.put_off[row.name] = asyncio.get_running_loop().time() + RETRY_S
@@ -34,14 +37,7 @@ async def free(holder: Holder, row: Entry) -> None:
 
 
 def _before_deleting(holder: Holder, row: Entry) -> Before:
-    if _is_expiring(row):
-        return partial(unless_changed, row)
     return partial(unless_saved_since, row) if how_if_young(row) else legacy_renames.rescuer(holder, row)
-
-
-def _is_expiring(row: Entry) -> bool:
-    """A row that was emptied before it could be filed has a fingerprint too, but its key ends in its label."""
-    return bool(row.fingerprint) and not Label.split(row.name.partition(HIDDEN)[2])
 
 
 async def _retry(holder: Holder, row: Entry) -> None:
@@ -56,13 +52,3 @@ async def _trash_instead(seen: Entry, rows: Rows) -> None:
         entry = row.but(name=row.name.partition(HIDDEN)[0], digest=b"", sequence=0)
         entry = entry.but(fingerprint=await take_fingerprint(rows.session, entry))
         await rows.trash(entry, how=how_if_young(row) or How.REMOVED)
-
-
-async def _keep_in_trash(seen: Entry, rows: Rows) -> None:
-    """A file has been saved to as it expired. It has no other name and no pointer left, and is due to come back."""
-    if row := await rows.row(seen.name):
-        await rows.set(row.name, None)
-        name = row.name.partition(HIDDEN)[0]
-        await rows.admit(row.but(name=name, state=State.NAMED, until_s=0, pointers=(), register=0))
-        if row.register:
-            await rows.discard(Entry.for_cap(name, Register(rows.session, row).file.cap, owned=True))

@@ -138,6 +138,7 @@ class MemberTrash:
             oldest_us = min([oldest_us, *(item.since_us for item in left.difference(due))])
             gone = not left and await self._is_directory_deleted(listed)
             if gone:
+                await session.chores.finished(listed.write_cap)  # Those drop the rows of what has just expired.
                 await Removal(session).delete_if_empty(listed.write_cap)
             if gone or seems_due(session, listed.mtime_ns // 1000):
                 await Table(session, self._list).edit(postpone)
@@ -220,7 +221,7 @@ class MemberTrash:
                     return False
                 chosen.append(item)
                 if (found_bytes := found_bytes + size) >= refusal.short_bytes:
-                    await discard(session, chosen, if_unchanged=True)
+                    await discard(session, chosen, judged_by=reach)
                     return True
         self._too_little[refusal.owner] = self._searches, found_bytes
         return False

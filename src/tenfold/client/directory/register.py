@@ -63,6 +63,8 @@ class _Names(msgspec.Struct, omit_defaults=True):
     """These are not added again, as by a session that wakes up late."""
     removed: list[_Token] = msgspec.field(default_factory=list)
     """Of names that have gone to a trash uncounted, oldest first."""
+    last: _Token | None = None
+    """Of the name that left none counted. Only its row ends the file, or keeps it if that has been saved to."""
     old: bool = False
     """An older release has made the register. See `legacy/moves.py`."""
 
@@ -252,8 +254,10 @@ class Register:
 
         def remove(names: _Names) -> bool:
             names.barred |= {self._token} - names.counted - {FIRST}
+            if names.counted == {self._token} and not self._entry.write_cap.directory:  # A ring's row ends others too.
+                names.last = self._token
             names.drop(self._token)
-            return not names.counted
+            return not names.counted and names.last in (None, self._token)
 
         while True:
             try:

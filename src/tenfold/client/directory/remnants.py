@@ -34,6 +34,7 @@ async def begin_unmade(session: Session, entry: Entry, *, is_removed: bool = Fal
 
     So it does with a removed directory, which has no path by which it could be revived.
     """
+    is_removed |= entry.state is State.DISCARDED and not entry.never_named
     if isinstance(entry.cap, WriteCap) and (entry.state is State.NEW or (is_removed and entry.cap.directory)):
         file = session.file(entry.cap)
         try:

@@ -4,29 +4,33 @@ A file is deleted only while a discarded row says so, and the row goes only afte
 file that nothing leads to, or a name that leads to a file that was freed.
 
 A tree goes from the top down. A directory is emptied only once it has lost its last name, so it cannot be moved or
-linked meanwhile.
+linked meanwhile. It has the only keys of what is under it, so it is never deleted unread. While it may be on missing
+disks it is unavailable, and the rows that lead to it stay.
+
+A discarded row with a fingerprint is freed only by `unchanged.py`, until an edit has taken that off.
 """
 
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 from tenfold.base.waiting import together
 from tenfold.client.directory.asking import Presence, is_closed, is_superseded, presence
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import HIDDEN, Entry, State
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NotEmptyError
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy.finding_rings import leaves_a_ring
 from tenfold.client.directory.legacy.strays import keep_strays, strays_cap, strays_of
 from tenfold.client.directory.link_copies import Ending, LinkCopies
+from tenfold.client.directory.missing_trash import check_never_made
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import Label, is_bound_for_trash, trash_cap
 from tenfold.client.write.draft import Draft
-from tenfold.errors import BygoneError, ConflictError, NotFoundError
+from tenfold.errors import BygoneError, ConflictError, DeletedError, NotFoundError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.sections import Tag
@@ -62,6 +66,8 @@ class Removal:
         """Some name may be gone."""
         self._session = session
         self._freed: set[Entry] = set()
+        self._trashes: set[Cap] = set()
+        """Those that exist, or that someone may be making."""
 
     async def free(self, row: Entry, above: frozenset[Cap] = frozenset(), rescuer: Rescuer = lambda _: None) -> None:
         """Deletes the pointers of a discarded row, and its file unless that has another name."""
@@ -88,11 +94,7 @@ class Removal:
             if row.next_cap and register:
                 await self._delete(Register(self._session, row.superseded()).file.cap, missing_ok=True)
             if cap.directory:
-                try:
-                    await self.delete_directory(cap, "a directory", above, recursive=True)
-                except NotFoundError:
-                    await self._delete(cap, missing_ok=True)
-                    await self.delete_companions(cap)
+                await self._free_directory(row, above)
             else:
                 await self.delete_file(cap, missing_ok=True, before=before)
             if register:
@@ -119,12 +121,15 @@ class Removal:
                 version = await self.empty(cap, name, above, recursive=recursive)
                 await self.empty_trash(cap.write_cap(), above)
                 await self._session.file(cap).delete(if_version=version)
-                return await self.delete_companions(cap.write_cap())
+                if trash_cap(cap.write_cap()) in self._trashes:
+                    return await self.delete_companions(cap.write_cap())
+                return await self.delete_if_made(change_log_cap(cap.write_cap()))
         raise NotEmptyError(f"{name} is not empty")
 
     async def empty_trash(self, directory: WriteCap, above: frozenset[Cap]) -> None:
-        with suppress(NotFoundError):
+        async with unless_never_made(self._session, directory):
             await self.empty(trash_cap(directory), "the trash", above | {directory}, recursive=True)
+            self._trashes.add(trash_cap(directory))
 
     async def delete_companions(self, directory: WriteCap) -> None:
         """Of a deleted directory. A trash that still holds something has an entry in another, or will expire."""
@@ -133,7 +138,7 @@ class Removal:
     async def delete_if_empty(self, trash: WriteCap) -> None:
         with suppress(NotFoundError, ConflictError):
             version, entries, hidden = await Table(self._session, trash).without_moves()
-            if not entries and all(row.state is State.DISCARDED for row in hidden):
+            if not entries and all(row == for_good(row) for row in hidden):
                 await self._free_each(hidden, frozenset([trash]))
                 await self._session.file(trash).delete(if_version=version)
 
@@ -146,7 +151,11 @@ class Removal:
         for _ in range(PASSES):
             async with self._session.chores.freeing:
                 version, entries, hidden = await table.without_moves()
+            if any(Label.split(row.name.partition(HIDDEN)[2]) for row in hidden):
+                self._trashes.add(trash_cap(cap.write_cap()))
             if not recursive:
+                if any(row.state is State.DISCARDED and row.fingerprint for row in hidden):  # It may get its name back.
+                    raise NotEmptyError(f"{name} is not empty")
                 for entry in entries:
                     if not await is_closed(self._session, entry):
                         raise NotEmptyError(f"{name} is not empty")
@@ -156,7 +165,7 @@ class Removal:
                     continue
             if not final:
                 hidden = [row for row in hidden if not is_bound_for_trash(row)]
-            if not entries and all(row.state is State.DISCARDED for row in hidden):
+            if not entries and all(row == for_good(row) for row in hidden):
                 await self._free_each(hidden, above)
                 return version
             rows = [*entries, *hidden]
@@ -166,6 +175,23 @@ class Removal:
                 freed, _, _ = await table.edit(partial(_discard, rows[start : start + BATCH_ENTRIES], freed))
                 await self._free_each(freed, above)
         raise NotEmptyError(f"{name} is not empty")
+
+    async def _free_directory(self, row: Entry, above: frozenset[Cap]) -> None:
+        cap = row.write_cap
+        for _ in range(PASSES):
+            with suppress(ConflictError):
+                try:
+                    return await self._delete_tree(cap, above)
+                except NotFoundError as error:
+                    if isinstance(error, UnvouchedError) and not row.never_named:
+                        raise BygoneError("a removed directory", "'tenfold revive -r'") from None
+                    before = None if isinstance(error, DeletedError) else _unless_made
+                await self._delete(cap, missing_ok=True, before=before)
+                return await self.delete_companions(cap)
+        raise NotEmptyError("a directory is not empty")
+
+    async def _delete_tree(self, cap: WriteCap, above: frozenset[Cap]) -> None:
+        await self.delete_directory(cap, "a directory", above, recursive=True)
 
     async def _free_copy(self, row: Entry, above: frozenset[Cap], rescuer: Rescuer) -> None:
         await self.free(legacy_marks.row_of_copy(row), above, rescuer)
@@ -194,6 +220,21 @@ async def _unless_closed(before: Callable[[Draft], Awaitable[None]], draft: Draf
     await before(draft)
 
 
+async def _unless_made(draft: Draft) -> None:
+    if draft.snapshot:
+        raise ConflictError
+
+
+@asynccontextmanager
+async def unless_never_made(session: Session, directory: WriteCap) -> AsyncIterator[None]:
+    """For a block that reads the directory's trash, if there is one."""
+    try:
+        yield
+    except NotFoundError as error:
+        if isinstance(error, UnvouchedError):
+            await check_never_made(session, directory)
+
+
 async def settle(closed: list[Entry], rows: Rows) -> None:
     """Drops the entries of directories that are deleted."""
     for entry in closed:
@@ -208,9 +249,19 @@ async def _discard(seen: list[Entry], freed: list[Entry], rows: Rows) -> list[En
     for old in seen:
         row = await (rows.row(old.name) if old.hidden else rows.get(old.name))
         if row and row.names_same(old):
-            discarded.append(await (rows.swap(row.name, given_up) if row.hidden else rows.remove(row)))
+            discarded.append(await (rows.swap(row.name, _for_good) if row.hidden else rows.remove(row)))
     return [row for row in discarded if row]
 
 
 def given_up(row: Entry | None) -> Entry | None:
-    return row and row.but(state=State.DISCARDED)
+    return row if row and row.state is State.DISCARDED else _for_good(row)
+
+
+def for_good(row: Entry) -> Entry:
+    """A hidden row as it is once its file is to be freed, whatever has been saved to it."""
+    never_named = row.never_named or (row.state is State.EXPECTED and row.kind is Kind.DIRECTORY and not row.register)
+    return row.but(state=State.DISCARDED, fingerprint=0, never_named=never_named)
+
+
+def _for_good(row: Entry | None) -> Entry | None:
+    return row and for_good(row)

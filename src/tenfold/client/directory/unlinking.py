@@ -79,8 +79,8 @@ async def remove(
     try:
         if seen and seen.kind is Kind.DIRECTORY and not whole:
             raise _FoundDirectory(seen)
-        if recursive and (tree := seen or await holder.get(name)):
-            fingerprints[tree.cap] = await _read_tree(holder.session, tree, final=final)
+        if whole and (tree := seen or await holder.get(name)):
+            fingerprints[tree.cap] = await _read_tree(holder.session, tree)
         replaced = None if final else await pointing.end_save(holder, name, seen, program, in_use, freeing)
         removed = replaced or await holder.edit(partial(unlink, any_kind=whole), freeing=freeing)
     except _FoundDirectory as found:
@@ -88,7 +88,7 @@ async def remove(
         if not await remove_directory(holder, seen, recursive=recursive, final=final, began_us=began_us):
             await holder.edit(partial(unlink, any_kind=True), freeing=freeing)
     release(holder, removed, in_use)
-    with finishing(f"{name!r} is removed, and its space will be freed later"):
+    with finishing(f"{name!r} is removed, and its space will be freed later" + ", so its caps may still work" * final):
         for error in filter(None, await ended(freeing, wait)):
             if final or not isinstance(error, RefusedError):  # Without room for a trash, the row stays held.
                 raise error
@@ -101,10 +101,10 @@ def release(holder: Upkeep, entry: Entry | None, in_use: InUse) -> None:
         holder.session.chores.release(entry.cap, in_use)
 
 
-async def _read_tree(session: Session, top: Entry, *, final: bool) -> int:
+async def _read_tree(session: Session, top: Entry) -> int:
     """Doubts its hard links and returns its fingerprint, by one walk if it can. That may be too long for an edit."""
     with suppress(TenfoldError):
-        if top.counted and not final:
+        if top.counted:
             stamps = await stamps_under(session, top)
             linked = [entry for entry in stamps.values() if entry.register]
             await each(linked, partial(doubt_name, session, for_good=False))

@@ -235,13 +235,15 @@ async def items_at(session: Session, place: Place) -> list[Item]:
     return await Walk(session).items_at(place)
 
 
-async def check_none_missing(session: Session, directory: WriteCap) -> None:
-    """Before a tree is deleted. The files under a directory of which there is no trace would keep their caps for good.
+async def check_none_missing(session: Session, directory: WriteCap) -> Walk:
+    """Before a tree is deleted. That cannot be finished while there is no trace of a directory, so it is not begun.
 
     Any other directory that is out of reach only delays the deletion.
     """
-    if error := (await Walk(session, skipping=TenfoldError).through([Place.of(directory)])).no_trace:
-        raise error
+    walk = await Walk(session, skipping=TenfoldError).through([Place.of(directory)])
+    if walk.no_trace:
+        raise walk.no_trace
+    return walk
 
 
 def unfiled_item(place: Place, row: Entry) -> Item | None:
