@@ -154,3 +154,15 @@ def test_no_roster_is_signed_that_could_not_be_published_and_rekeys_have_the_las
         cooperative._issue(revoked=tuple(number.to_bytes(32) for number in range(47_000)))
     cooperative.rekey("Bob")
     assert cooperative.roster.serial == 3 and len(cooperative.roster_raw) < MAX_FRAME_BYTES
+
+
+def test_a_revocation_that_would_stop_saves_is_published_only_by_force(make_grid):
+    grid = make_grid()
+    for port, name in enumerate("abcd", 1):
+        coop(grid, "admit", name, "--address", f"127.0.0.1:{port}", "--disk", "1 TB")
+    roster = grid.folder / "cooperative" / "roster"
+    with Cooperative.open(roster.parent) as cooperative:
+        tenth = cooperative.roster.servers[9].name
+    coop(grid, "retire", tenth, "--gone")
+    assert b"do not answer: a, b, c, d." in grid.cli("publish", roster, code=4).stderr
+    assert b"have taken roster" in grid.cli("publish", roster, "--force").stdout

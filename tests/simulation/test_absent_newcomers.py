@@ -4,9 +4,13 @@ import asyncio
 
 import pytest
 
+from tenfold.admin.foresight import missed_under
 from tenfold.errors import UnavailableError
+from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group
+from tests.operations.test_census import with_census
 from tests.repair.test_leaving import publish
+from tests.simulation.machines import outcome
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere
 from tests.simulation.world import simulated
 
@@ -81,15 +85,29 @@ async def revoke(world, *servers):
     await asyncio.sleep(90)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="nine of 13 may be three liars and six replaced holders"
+@pytest.mark.parametrize(
+    ("admitted", "started", "refused"), [(3, 0, False), (4, 0, True), (4, 1, False), (9, 0, False)]
 )
 @simulated(group_bits=0, converges=False)
-async def test_nine_go_on_saving_when_the_tenth_is_revoked_and_four_have_never_run(world):
+async def test_publishing_a_revocation_is_refused_exactly_if_saves_would_then_fail(world, admitted, started, refused):
+    """Nine of 13 cannot save, since they may be three liars and six replaced holders."""
     file, holders = await stored_everywhere(world, b"minutes")
-    await admit_without_starting(world, 4)
-    await revoke(world, holders[9])
-    await (await world.device().open(file.cap)).append(b"!")
+    newcomers = await admit_without_starting(world, admitted)
+    for server in newcomers[:started]:
+        server.start()
+    await asyncio.sleep(30)
+    keeper = world.device()
+    world.retire(holders[9])
+    world.amend(revoked=(holders[9].key,))
+
+    async def missed(census, _):
+        return await missed_under(world.roster, census, await census.all_statuses(AddressBook(world.roster)))
+
+    named = {server.key for server in await with_census(keeper, missed)}
+    assert named == {server.key for server in newcomers if refused}
+    await publish(world)
+    await asyncio.sleep(90)
+    assert isinstance(await outcome((await world.device().open(file.cap)).append(b"!")), UnavailableError) == refused
 
 
 @pytest.mark.parametrize("remedy", ["start", "revoke"])

@@ -83,8 +83,18 @@ async def test_after_a_storm_busy_servers_save_repair_and_shut_revoked_keys_out_
     await restored(world, *files, limit_s=revoked_at + 180 - world.clock())
 
 
-@known("its polls time out, so it cannot renew its slot, and it answers heartbeats, so it is not replaced")
 @simulated(servers=0, group_bits=3, converges=False)
 async def test_revoked_keys_lose_their_power_within_five_minutes_although_a_holder_is_over_4_s_late(world):
     await storm_on_busy_servers(world, slowest_s=2.2)
     await world.until(lambda: is_renewed(world), 300)
+
+
+@simulated(servers=13, group_bits=0, converges=False)
+async def test_and_although_a_holder_answers_at_once_but_never_renews_its_slot(world):
+    file = await world.device().create(b"minutes")
+    idler, gone = world.holders(file)[:2]
+    [duty] = idler.server.membership._duties.values()
+    duty._renewal.attend = mock.AsyncMock(return_value=(60.0, False))
+    await revoke(world, [gone])
+    await world.until(lambda: is_renewed(world), 180)
+    await file.append(b"!")

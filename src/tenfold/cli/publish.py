@@ -5,6 +5,7 @@ from contextlib import closing
 from pathlib import Path
 
 from tenfold.admin.census import ENOUGH_FOR_NEWS, Census, Rival
+from tenfold.admin.foresight import missed_under
 from tenfold.cli.options import add_home
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import keep_roster, read_roster
@@ -22,6 +23,7 @@ SERVERS_ROSTER_FILE = "servers-roster"
 
 def add_publish(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("roster", type=Path, metavar="ROSTER", help="the file 'roster' from the cooperative's folder")
+    parser.add_argument("--force", action="store_true", help="even if saves would then fail, as for a stolen key")
     add_home(parser)
     parser.set_defaults(run=_publish)
 
@@ -39,7 +41,7 @@ async def _publish(arguments: argparse.Namespace) -> None:
         await census.exchange_news(book)
         if book.roster is not roster:
             raise _outdated(device, roster, Rival(book.roster.serial, book.roster_raw, is_stray=False))
-        count, rival = await _spread(census, book)
+        count, rival = await _spread(census, book, force=arguments.force)
     if rival and not (count or rival.is_stray):
         raise _outdated(device, roster, rival)
     if count:
@@ -54,7 +56,7 @@ async def _publish(arguments: argparse.Namespace) -> None:
         raise OutcomeUnknownError("no server confirmed that it took this roster; publish it again")
 
 
-async def _spread(census: Census, book: AddressBook) -> tuple[int, Rival | None]:
+async def _spread(census: Census, book: AddressBook, *, force: bool) -> tuple[int, Rival | None]:
     """How many servers took the book's roster, and any rival to it.
 
     One server gets it ahead of the rest, the same for everyone. Of two rivals that are published at once, it takes one.
@@ -67,6 +69,12 @@ async def _spread(census: Census, book: AddressBook) -> tuple[int, Rival | None]
     lacking = [server for server, status in statuses.items() if status and not _has(status, roster)]
     if not lacking:
         raise RefusedError(f"nothing was changed: every server that answers already has roster {roster.serial}")
+    if not force and (missed := await missed_under(roster, census, statuses)):
+        raise RefusedError(
+            f"nothing was changed: saves would fail under roster {roster.serial}, which counts on these servers that do"
+            f" not answer: {', '.join(server.name for server in missed)}. Start them, or retire them with --gone. To"
+            " shut a stolen key out at that price, add --force"
+        )
     first = min(lacking, key=lambda server: server.key)
     await census.ask(first, news)
     if not _has((await census.statuses([first]))[0], roster):

@@ -107,6 +107,9 @@ async def _may_take(seat: Seat, asker: bytes, slot: int, is_absent: Callable[[by
         return True
     if is_absent(incumbent):  # Its heartbeats have been tried already.
         return True
+    unrenewed, left_s = seat.unrenewed()
+    if slot in unrenewed and left_s <= 0:
+        return True
     seen = await local.ask(incumbent, Poll(seat.group, local.book.roster.serial, view.mark), Seen, PROBE_S)
     if not seen or seen.leaving or seen.room < 0 or (view.servers.count(incumbent) > 1 and seen.kept != slot):
         return True
