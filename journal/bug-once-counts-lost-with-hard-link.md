@@ -18,7 +18,7 @@ those of the other name, and drop real edits of the new file as repeats.
 
 **Since 0.6.0** such a rename is refused. See [renaming-once.md](renaming-once.md).
 
-**A first count can still race it.** The file lives on, so the rename makes no save of it that would order the two. `tests/simulation/test_counts_and_renames.py` has three such races.
+**A first count could still race it,** until [the second and third cures were joined](bug-first-edit-in-the-wrong-file.md). The file lives on, so the rename made no save of it that would order the two. `tests/simulation/test_counts_and_renames.py` has three such races.
 
 | Cure | Outcome |
 |---|---|

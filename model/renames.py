@@ -5,7 +5,7 @@ A read or a save of one file is one step. An edit of the directory is a read and
 the rows have changed. The promises are checked after every step, which covers a kill at any moment:
 
 - The name and both pointers lead to one file, which has its content. No draft is that file, or is deleted.
-- A file with `once` counts is never replaced.
+- A file with `once` counts is never replaced, even if it lives on under another name.
 - A reader's answer was true at some moment of its call.
 """
 
@@ -21,6 +21,9 @@ RULES = {
     "gather": "if a pointer decides, the others first lead through it",
     "read again": "a reader who finds the deciding file deleted or turned reads the rows again",
     "announce": "a file announces its heir before the verdict of a move",
+    "fence link": "a file that lives on is saved between the read and the save of what decides",
+    "confirm": "a first count that meets such a fence saves the row or the pointer that led to it",
+    "same fence": "it is then applied only under that fence",
 }
 
 
@@ -31,19 +34,22 @@ class File(NamedTuple):
     announced: str = ""
     has_counts: bool = False
     deleted: bool = False
+    fence: int = 0
+    touches: int = 0
 
 
 class Rows(NamedTuple):
     note: str = "A"
     turn: int = 1
     drafts: str = "BC"
+    touches: int = 0
     heir: str = ""
     """The mark, with the next two."""
     decider: str = ""
     attempt: int = 0
 
     def settled(self, done):
-        return Rows(self.heir, self.attempt, self.drafts.replace(self.heir, "")) if done else Rows(*self[:3])
+        return Rows(self.heir, self.attempt, self.drafts.replace(self.heir, "")) if done else Rows(*self[:4])
 
 
 class World(NamedTuple):
@@ -72,6 +78,8 @@ class Setup(NamedTuple):
     without: str
     is_linked: bool
     """A has another name."""
+    has_pointers: bool = True
+    """Without them, one edit of the rows is the whole rename over such a file."""
 
 
 # A session is a generator of steps. Each maps the world to the next one and to what the session learns.
@@ -92,8 +100,12 @@ def save(name, change):
     return step
 
 
+def save_if(name, seen, new):
+    return lambda world: (world._replace(**{name: new}), True) if getattr(world, name) == seen else (world, False)
+
+
 def save_rows(seen, new):
-    return lambda world: (world._replace(rows=new), True) if world.rows == seen else (world, False)
+    return save_if("rows", seen, new)
 
 
 def is_open(file, turn):
@@ -128,6 +140,28 @@ def settle(setup, rows):
         yield save(rows.note, lambda _: File(deleted=True))
 
 
+def fence_link(setup):
+    """Returns whether A has no counts."""
+
+    def renew(file):
+        return None if file.has_counts or setup.without == "fence link" else file._replace(fence=file.fence + 1)
+
+    return not (yield save("A", renew)).has_counts
+
+
+def decide_for_link(setup, decide):
+    """Returns the version of P that stands afterwards."""
+    while (new := decide(seen := (yield read("P")))) and (yield from fence_link(setup)):
+        if (yield save_if("P", seen, new)):
+            return new
+    return seen
+
+
+def rename_at_once(setup, heir):
+    while (rows := (yield read("rows"))).note == "A" and (yield from fence_link(setup)):
+        yield save_rows(rows, rows._replace(heir=heir).settled(True))
+
+
 def rename(setup, heir):
     """One attempt. A repeat is like a rival's."""
 
@@ -152,8 +186,9 @@ def rename(setup, heir):
             break
     if decider == "P" and setup.without != "gather":
         yield turned(setup, "Q", "P", turn - 1)
-    is_silent = heir == "M" and setup.without == "announce"
-    if is_silent or (yield save(decider, decide)).announced == heir:
+    if not (is_silent := heir == "M" and setup.without == "announce"):
+        file = (yield from decide_for_link(setup, decide)) if decider == "P" else (yield save(decider, decide))
+    if is_silent or file.announced == heir:
         yield save("verdict", lambda verdict: verdict is not False)
     yield from tidy(setup)
 
@@ -163,19 +198,43 @@ def tidy(setup):
         yield from settle(setup, rows)
 
 
+def confirm(setup, name, file):
+    """Saves the rows or a pointer. Returns whether that still leads to the file."""
+    while setup.without != "confirm":
+        seen = yield read(name)
+        new = seen._replace(touches=seen.touches + 1)
+        if name != "rows":
+            if seen.announced and (yield save("verdict", bool)):
+                return False
+            new = new._replace(announced="")
+        if (seen.note if name == "rows" else seen.leads_to) != file:
+            return False
+        if (yield save_if(name, seen, new)):
+            break
+    return True
+
+
 def count(setup):
-    """An edit with `once` through a cap. It calls off a move that the file announces."""
+    """A first edit with `once`, through a cap or else by name. It calls off a move that the file announces."""
 
     def edit(now):
         return now._replace(has_counts=True, announced="") if now == file else None
 
-    name = "Q"
-    while True:
+    before, name, fence = "rows", "Q" if setup.has_pointers else (yield read("rows")).note, 0
+    attempts = 3  # It and a rename could start each other again for ever.
+    while attempts:
         file = yield read(name)
         if file.announced and (yield save("verdict", bool)):
-            name = file.announced
+            before, name = name, file.announced
         elif file.deleted or file.leads_to:
-            name = file.leads_to or "Q"
+            before, name = name, file.leads_to or "Q"
+        elif file.fence not in (0, fence) and not (fence and setup.without == "same fence"):
+            attempts -= 1
+            if attempts and (yield from confirm(setup, before, name)):
+                fence = file.fence
+            elif before == "rows":
+                return
+            name = "Q" if setup.has_pointers else name
         elif (yield save(name, edit)).has_counts:
             return
 
@@ -202,15 +261,16 @@ RACES = {
     "a move and a rename": ((rename, "M"), (rename, "B")),
     "a move and an edit": ((rename, "M"), (count,), (tidy,)),
 }
+RACE_WITHOUT_POINTERS = (rename_at_once, "B"), (rename_at_once, "C"), (count,)
 
 
 def broken(world, setup):
     rows = world.shown()
     if any(world.follow(name) != name for name in (rows.note, *rows.drafts)):
         return "a name has lost its file"
-    if {world.follow("P"), world.follow("Q")} != {rows.note}:
+    if setup.has_pointers and {world.follow("P"), world.follow("Q")} != {rows.note}:
         return "a cap does not show what the name does"
-    if any(getattr(world, name).has_counts for name in "ABCM"[setup.is_linked :] if name != rows.note):
+    if any(getattr(world, name).has_counts for name in "ABCM" if name != rows.note):
         return "a file with counts is replaced"
     return ""
 
@@ -248,12 +308,12 @@ def search(sessions, setup):
 
 def any_failure(without=""):
     states = 0
-    for sessions in RACES.values():
-        for is_linked in False, True:
-            failure, more = search(sessions, Setup(without, is_linked))
-            states += more
-            if failure:
-                return failure, states
+    races = [(sessions, Setup(without, is_linked)) for sessions in RACES.values() for is_linked in (False, True)]
+    for sessions, setup in *races, (RACE_WITHOUT_POINTERS, Setup(without, is_linked=True, has_pointers=False)):
+        failure, more = search(sessions, setup)
+        states += more
+        if failure:
+            return failure, states
     return "", states
 
 

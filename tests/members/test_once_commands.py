@@ -8,7 +8,7 @@ import pytest
 import tenfold
 from tenfold.client.directory.asides import Aside
 from tenfold.client.directory.entry import Kind
-from tenfold.client.write import once, placing
+from tenfold.client.write import first_edit, once, placing
 from tenfold.format import conflicts
 from tenfold.format.extents import Extent, Layout
 from tenfold.format.sections import Tag, pack, unpack
@@ -126,5 +126,6 @@ def test_a_header_has_room_for_every_section_at_its_longest():
         Tag.REVIVAL: bytes(8),
         Tag.OVERDRAFT: bytes(1),
         Tag.CALLED_OFF: bytes(8),
+        Tag.FENCE: bytes(first_edit.FENCE_BYTES),
     }
     assert unpack(pack(longest)) == longest

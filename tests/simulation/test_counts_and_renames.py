@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from tenfold.client.directory import pointers, pointing
 from tenfold.client.directory.errors import HasCountsError
 from tenfold.client.write import once
-from tenfold.errors import DeletedError
+from tenfold.errors import ConflictError, DeletedError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Write
@@ -19,8 +20,9 @@ from tests.simulation.world import simulated
 class Ledger:
     """A name that an editor saves, and to which a till on another device appends."""
 
-    async def make(self, world, *, saves=0, is_linked=False):
-        self.editor, self.till = world.device(), world.device()
+    async def make(self, world, *, saves=0, is_linked=False, is_one_session=False):
+        self.editor = world.device()
+        self.till = self.editor if is_one_session else world.device()
         self.folder = self.editor.grid.path((await self.editor.run(self.editor.grid.create(directory=True))).cap)
         self.path = self.till.grid.path(self.folder.root) / "ledger"
         await self.editor.run((self.folder / "ledger").create(b""))
@@ -28,14 +30,19 @@ class Ledger:
         for _ in range(saves):
             await self.rotate()
         if is_linked:
-            await self.editor.run((self.folder / "twin").link(self.folder / "ledger"))
+            await self.link()
         return self
 
-    async def rotate(self):
+    async def link(self):
+        await self.editor.run((self.folder / "twin").link(self.folder / "ledger"))
+
+    async def rotate(self, source="new"):
         """Returns whether that was allowed."""
-        await self.editor.run((self.folder / "new").put(b""))
+        if "/" in source:
+            await self.editor.run((self.folder / source).parent.mkdir())
+        await self.editor.run((self.folder / source).put(b""))
         try:
-            await self.editor.run((self.folder / "new").rename(self.folder / "ledger"))
+            await self.editor.run((self.folder / source).rename(self.folder / "ledger"))
         except HasCountsError:
             return False
         return True
@@ -55,6 +62,13 @@ class Ledger:
     async def pay(self, edit, file=None):
         """Returns whether it was a repeat."""
         return (await self.till.run((file or await self.open()).append(edit[0].encode(), once=edit))).repeated
+
+    async def pay_as_editor(self, edit):
+        file = await self.editor.run((self.folder / "ledger").open())
+        return (await self.editor.run(file.append(edit[0].encode(), once=edit))).repeated
+
+    async def text(self, name):
+        return await self.till.run((await self.till.run((self.path.parent / name).open())).read())
 
     async def texts(self):
         entries = await self.till.run(self.path.parent.entries())
@@ -95,17 +109,78 @@ async def test_a_hard_links_first_count_stops_a_rename_whose_rows_are_marked(wor
     assert await ledger.pay("till:1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file that lives on gets no save to order the two")
+@pytest.mark.parametrize("source", ["new", "d/new"])
+@pytest.mark.parametrize("way", ["name", "name that is linked later", "name with a pointer", "pointer"])
+@simulated(converges=False)
+async def test_a_hard_links_first_count_that_a_rename_overtakes_stays_with_the_name(world, way, source):
+    ledger = await Ledger().make(world, saves="pointer" in way, is_linked="later" not in way)
+    slow = world.hold(Write, sources=[ledger.till])
+    paying = asyncio.ensure_future(
+        ledger.pay("till:1", ledger.till.grid.file(ledger.cap) if way == "pointer" else None)
+    )
+    await world.until(lambda: slow.caught)
+    if "later" in way:
+        await ledger.link()
+    assert await ledger.rotate(source)
+    slow.release()
+    if "pointer" not in way:
+        with pytest.raises(ConflictError, match="open it again"):
+            await paying
+        paying = ledger.pay("till:1")
+    assert [await paying, await ledger.pay("till:1"), await ledger.pay("till:2")] == [False, True, False]
+    assert [await ledger.text(name) for name in ("ledger", "twin")] == [b"tt", b""]
+
+
+@pytest.mark.parametrize("source", ["new", "d/new"])
 @pytest.mark.parametrize("saves", [0, 1])
 @simulated(converges=False)
-async def test_a_hard_links_first_count_that_a_rename_overtakes_stays_with_the_name(world, saves):
-    ledger = await Ledger().make(world, saves=saves, is_linked=True)
-    slow = world.hold(Write, sources=[ledger.till])
-    paying = asyncio.ensure_future(ledger.pay("till:1"))
-    await world.until(lambda: slow.caught)
+async def test_one_that_comes_just_after_the_fence_stops_the_rename(world, saves, source):
+    async def fence_and_pay(*arguments):
+        await fence(*arguments)
+        assert not await ledger.pay("till:1")
+
+    ledger, fence = await Ledger().make(world, saves=saves, is_linked=True), pointers.fence
+    with mock.patch.object(pointers, "fence", fence_and_pay):
+        assert not await ledger.rotate(source)
+    assert await ledger.pay("till:1")
+    assert await ledger.text("ledger") == b"t"
+
+
+@pytest.mark.parametrize("is_one_session", [False, True])
+@pytest.mark.parametrize("saves", [0, 1])
+@simulated(converges=False)
+async def test_one_that_starts_at_any_moment_of_the_rename_is_under_the_name_once(world, saves, is_one_session):
+    async def pay_after(pause_s):
+        await asyncio.sleep(pause_s)
+        with suppress(ConflictError):
+            await ledger.pay("till:1", file)
+
+    now, outcomes = asyncio.get_running_loop().time, set()
+    ledger, began = await Ledger().make(world, saves=saves, is_linked=True), now()
     await ledger.rotate()
-    slow.release()
-    assert [await paying, await ledger.pay("till:1")] == [False, True]
+    whole_s = now() - began
+    for step in range(13):
+        ledger = await Ledger().make(world, saves=saves, is_linked=True, is_one_session=is_one_session)
+        file = await ledger.open()
+        is_rotated, _ = await asyncio.gather(ledger.rotate(), pay_after(whole_s * step / 12))
+        await ledger.pay("till:1")
+        assert [await ledger.text(name) for name in ("ledger", "twin")] == [b"t", b"" if is_rotated else b"t"]
+        outcomes.add(is_rotated)
+    assert outcomes == {False, True}
+
+
+@simulated(converges=False)
+async def test_the_other_name_keeps_its_version_and_counts_edits_in_the_order_of_their_calls(world):
+    async def pay_all():
+        await asyncio.gather(twin.append(b"1", once="till:1"), twin.append(b"-"), twin.append(b"2", once="till:2"))
+
+    ledger = await Ledger().make(world, is_linked=True)
+    twin = await ledger.till.run((ledger.path.parent / "twin").open())
+    before = await ledger.till.run(twin.stat())
+    assert await ledger.rotate()
+    await ledger.till.run(twin.append(b"0", if_version=before.version))
+    await ledger.till.run(pay_all())
+    assert await ledger.texts() == [b"", b"01-2"]
 
 
 # ---- A save that sets the file aside, as vim's does ----
@@ -197,15 +272,47 @@ async def test_a_hard_link_that_is_saved_keeps_its_counts(world):
     assert await ledger.texts() == [b"Et", b"t", b"t"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing shows that it is a save until the old file is removed"
-)
+@pytest.mark.parametrize("is_linked", [False, True])
+@pytest.mark.parametrize("text", [b"", b"t"])
 @simulated(converges=False)
-async def test_a_repeat_by_name_in_the_middle_of_a_save_is_not_applied(world):
-    ledger = await Ledger().make(world)
+async def test_a_repeat_by_name_in_the_middle_of_a_save_is_not_applied(world, text, is_linked):
+    ledger = await Ledger().make(world, is_linked=is_linked)
     await ledger.pay("till:1")
-    await ledger.begin_save(b"t")
+    await ledger.begin_save(text)
+    with pytest.raises(ConflictError, match="that is now 'ledger~'"):
+        await ledger.pay("till:1")
+    await ledger.end_save()
     assert await ledger.pay("till:1")
+    assert await ledger.text("ledger") == text
+
+
+@pytest.mark.parametrize("saves", [0, 1])
+@simulated(converges=False)
+async def test_nor_is_a_first_attempt_that_such_a_repeat_has_overtaken(world, saves):
+    ledger = await Ledger().make(world, saves=saves)
+    slow = world.hold(Write, sources=[ledger.till])
+    paying = asyncio.ensure_future(ledger.pay("till:1"))
+    await world.until(lambda: slow.caught)
+    await ledger.begin_save(b"E")
+    assert not await ledger.pay_as_editor("till:1")
+    slow.release()
+    with pytest.raises(ConflictError, match="open it again"):
+        await paying
+    await ledger.end_save()
+    assert await ledger.texts() == [b"Et"]
+
+
+@simulated(converges=False)
+async def test_a_rotated_logs_numbers_start_again_for_its_maker_or_once_the_old_one_has_moved_on(world):
+    ledger = await Ledger().make(world)
+    run, log, old = ledger.editor.run, ledger.folder / "ledger", ledger.folder / "old"
+    for edit in "maker:1", "till:1":
+        await ledger.pay(edit)
+    await run(log.rename(old))
+    await run((await run(log.create())).append(b"m", once="maker:1"))
+    await run(old.rename(ledger.folder / "older"))
+    assert not await ledger.pay("till:1")
+    assert await ledger.texts() == [b"mt", b"mt"]
 
 
 # ---- A record that has other files' counts ----
@@ -222,8 +329,9 @@ async def test_a_files_own_count_holds_over_one_that_it_has_taken_over(world):
     ledger = await Ledger().make(world)
     await ledger.pay("editor:1")
     await ledger.begin_save(b"")
+    new = ledger.till.grid.file((await ledger.open()).cap)
     for number in 1, 2, 3:
-        await ledger.pay(f"editor:{number}")
+        assert not await ledger.pay(f"editor:{number}", new)
     await ledger.end_save()
     assert not await ledger.pay("editor:2")
 

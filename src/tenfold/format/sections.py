@@ -32,6 +32,7 @@ class Tag(IntEnum):
     # Release 0.5.0 used 136.
     CALLED_OFF = 137
     VERDICT = 138
+    FENCE = 139
     TRASH = 140
     EMPTIED = 141
     SEAL = 142

@@ -5,6 +5,9 @@ move and the removal within the time that a save takes, and its session has give
 has replaced the old one. Otherwise, as with `mv` and a later `rm`, the removal is only that.
 
 The program replaces the version that it moved. If another device has saved to that file since, it is kept.
+
+Until the removal, nothing tells a save from the rotation of a log. So the new file's entry notes where the old one is,
+and an edit with `once` that may be a repeat of one in there is refused: see `origin.py`.
 """
 
 from collections import OrderedDict
@@ -60,6 +63,14 @@ class Asides:
         for place, aside in self._asides.items():
             if aside.name == key and place[2] == directory:
                 aside.heir = file
+
+    def whereabouts(self, directory: Cap, name: str, heir: Cap | None, now_us: int) -> str:
+        """The key of the name to which this one's file was moved, if the heir's arrival can be part of a save."""
+        key = fold(name)
+        for (_, moved_to, holder), aside in reversed(self._asides.items()):
+            if (aside.name, holder) == (key, directory):
+                return moved_to if aside.file.cap != heir and now_us - aside.moved_us <= LONGEST_SAVE_US else ""
+        return ""
 
     def forget(self, file: Cap) -> None:
         """Its cap has been given out under the new name."""

@@ -16,6 +16,7 @@ be able to call it off without the replaced file's key. That file only *announce
 verdict too.
 
 A file with another name lives on, and a lost one cannot be saved. The name's first pointer then decides in its place.
+The file that lives on is *fenced*, so that no first `once` count is left behind in it: see `write/first_edit.py`.
 
 The first file to be replaced is listed in the heir's entry, and later ones are deleted. So a name costs one pointer
 however often it is saved. Pointers are deleted when the name is removed. `model/renames.py` checks these rules.
@@ -39,6 +40,7 @@ from tenfold.client.directory.renaming import Succession
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
+from tenfold.client.write.first_edit import FENCE_BYTES
 from tenfold.errors import (
     BygoneError,
     ConflictError,
@@ -165,7 +167,31 @@ async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | No
                 turn = renaming.next_turn(old, heir, header) + bool(number)  # `_gather` needs one too.
                 section = pointer.leading(cap.write_cap(), heir.write_cap, turn) if leads_on else pointer.ENDED
                 return Plan(old, number, turn, section, check)
+    if inherits and lives_on:
+        await _rule_out_counts(session, old)
     return None
+
+
+async def fence(session: Session, entry: Entry, check: Callable[[bytes], None]) -> None:
+    """Saves the entry's file with a new fence, unless `check` raises at its `once` counts."""
+
+    async def renew(draft: Draft) -> None:
+        check(draft.sections.get(Tag.ONCE, b""))
+        draft.stand_for_base()
+        draft.sections[Tag.FENCE] = session.peers.host.random.randbytes(FENCE_BYTES)
+
+    await make_if_new(session, entry)
+    with preparing():
+        await session.file(entry.write_cap).edit(renew, itself=True)
+
+
+async def _rule_out_counts(session: Session, old: Entry) -> None:
+    def check(counts: bytes) -> None:
+        if counts:
+            raise HasCountsError(old.name)
+
+    with suppress(*GONE):
+        await fence(session, old, check)
 
 
 def is_name_of(found: Entry | None, entry: Entry) -> bool:
@@ -238,9 +264,7 @@ async def _check_open(session: Session, plan: Plan, copies: LinkCopies, draft: D
     if not plan.decider:
         await copies.make(draft.snapshot)
     elif plan.section != pointer.ENDED:
-        with suppress(*GONE):  # The file lives on, and may have got its first count since the plan was made.
-            if (await session.file(plan.old.write_cap).own_header()).section(Tag.ONCE):
-                raise HasCountsError(plan.old.name)
+        await _rule_out_counts(session, plan.old)
 
 
 async def _prepare(session: Session, plan: Plan) -> LinkCopies:

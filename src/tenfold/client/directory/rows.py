@@ -127,6 +127,9 @@ class Rows:
         old = None if HIDDEN in name else await self.stored(fold(name))
         if entry:
             entry = entry.but(name=name if entry.hidden or old else clean_name(name))
+            if HIDDEN not in name and entry.kind is Kind.FILE and not (old and old.names_same(entry)):
+                now_us = self.session.peers.host.wall_us()
+                entry = entry.but(aside=self.session.chores.asides.whereabouts(self._cap, name, entry.cap, now_us))
             self.written.append(entry)
         if HIDDEN not in name:
             self.names_changed |= _shown(old) != _shown(entry)

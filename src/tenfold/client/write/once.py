@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
+from tenfold.client.write.first_edit import FirstEdit
 from tenfold.errors import BadInputError, ConflictError, RefusedError
 from tenfold.format.crypto import tagged_hash, xor
 from tenfold.format.sections import Tag
@@ -130,11 +131,15 @@ def merge_counts(draft: Draft, section: bytes, read_key: bytes) -> None:
     record.keep_in(draft)
 
 
-def only_once(edit_id: str, apply: Apply) -> Apply:
+def name_and_number(edit_id: str) -> tuple[str, int]:
     found = _ID.fullmatch(edit_id) if isinstance(edit_id, str) else None
     if not found or not (number := int(found[2])):
         raise BadInputError("once takes a name and the edit's number, counted from 1, such as till:17")
-    name = found[1]
+    return found[1], number
+
+
+def only_once(edit_id: str, apply: Apply, first: FirstEdit | None) -> Apply:
+    name, number = name_and_number(edit_id)
 
     async def checked(draft: Draft) -> object:
         record = Record.parse(draft.sections.get(Tag.ONCE, b""), draft.spool.key)
@@ -145,6 +150,8 @@ def only_once(edit_id: str, apply: Apply) -> Apply:
             raise ConflictError(f"the file has no record of {name}:{last + 1}, which must come before {edit_id}")
         if len(record.own) >= MAX_NAMES:
             raise RefusedError(f"the file already keeps count for {MAX_NAMES} names; go on with one of those")
+        if first:
+            first.check(name, draft)
         result = await apply(draft)
         record.own[key] = number, result.offset if isinstance(result, Landed) else -1 - draft.sequence
         record.keep_in(draft)

@@ -2,6 +2,8 @@
 
 Within one file the line does that. But the pointer may move between two calls, and then leads the later edit past the
 file at which the earlier one waits. So an edit goes on to a successor only behind the one before it.
+
+An edit that may have to start again (see `first_edit.py`) leaves the line to do so. Later ones wait for its outcome.
 """
 
 import asyncio
@@ -10,14 +12,15 @@ import asyncio
 class Call:
     """One edit, from its call until its outcome."""
 
-    def __init__(self, before: "Call | None") -> None:
+    def __init__(self, before: "Call | None", *, may_restart: bool = False) -> None:
         self._before = before
+        self._may_restart = may_restart
         self._at: object = None
         self._ended = False
         self._moved: asyncio.Event | None = None
 
     async def go_to(self, file: object, *, is_successor: bool) -> None:
-        while is_successor and (before := self._unended_before()) and before._at is not file:
+        while (before := self._unended_before()) and before._holds_up(file, is_successor):
             before._moved = before._moved or asyncio.Event()
             await before._moved.wait()
         self._at = file
@@ -27,6 +30,9 @@ class Call:
         self._ended, self._at = True, None
         self._unended_before()
         self._wake()
+
+    def _holds_up(self, file: object, is_successor: bool) -> bool:
+        return self._may_restart or self._at is None or (is_successor and self._at is not file)
 
     def _unended_before(self) -> "Call | None":
         while self._before and self._before._ended:
