@@ -12,6 +12,7 @@ from tenfold.format import chunks, tree
 from tenfold.format.caps import ReadCap, WriteCap
 from tenfold.format.chunks import CHUNK_BYTES, SALT_BYTES
 from tenfold.format.statements import Header
+from tenfold.protocol.wire.messages import Look
 from tests.cluster.raw import Built, raw_member
 from tests.live_grid import wait_for
 from tests.simulation.by_hand import Draft
@@ -36,7 +37,11 @@ def split(shared_grid):
             pair = [with_content(raw, base, content, **fields) for content in contents]
             lower, higher = sorted(pair, key=lambda built: built.header.id)
             sides = [lower] * count + [higher] * (10 - count)
-            await asyncio.gather(*(raw.ask(base.cap, share, one.write(share)) for share, one in enumerate(sides)))
+            # Repair spreads a twin within a second, so the links are opened before any write is sent.
+            await asyncio.gather(*(raw.ask(base.cap, share, Look(0, base.cap.index)) for share in range(10)))
+            writes = (raw.ask(base.cap, share, one.write(share)) for share, one in enumerate(sides))
+            taken = [getattr(reply, "acknowledged", False) for reply in await asyncio.gather(*writes)]
+            assert sum(taken[:count]) > 3, f"seven holders deny the lower twin, so it is no conflict: {taken}"
             return SimpleNamespace(cap=base.cap, lower=lower, higher=higher)
 
     return lambda count, base=None, contents=(b"one", b"two"): asyncio.run(plant(count, base, contents))
