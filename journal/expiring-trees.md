@@ -27,5 +27,6 @@ A survivor gets its name back, so its directory is not empty, and survives in it
 - At first, emptied inner trashes stayed charged: their freed rows still had fingerprints, and so looked unfinished.
 
 **Cost.** The tree is read once more. All names of a directory go in one edit, not 256 at a time. A tree that is saved to after its deletion has begun comes back with only what had changed.
+In memory, by one run each on a loaded machine, 20,000 files expire in 11.9 s, from 11.3. A chain of 200 directories takes 1.2 s, from 0.2, since each level hashes all that is under it.
 
 **Tests.** `tests/members/test_expiring_trees.py`, and `test_a_save_that_is_confirmed_while_its_file_expires_or_gives_way_is_kept` in `tests/names/test_finds.py`.

@@ -161,7 +161,7 @@ class History:
         self._late |= after.lines - before.lines - before.expiring
         in_use = judge.reached_by("rm", "rm-r", "rm-aside") | {one.who for one in before.named + after.named}
         self._late = {line for line in self._late if line[0] not in in_use | judge.replaced}
-        self._late |= after.expiring - after.lines - judge.may_expire
+        self._late |= after.expiring - before.expiring - after.lines - judge.may_expire
         return after
 
     async def _tidy(self):

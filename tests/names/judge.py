@@ -95,7 +95,7 @@ class Judge:
             if who not in taken:
                 yield "name gone", place
         for place, who in after - before:
-            if self.of("restore") and who == place[1]:
+            if (self.of("restore") and who == place[1]) or (who, who) in self.before.expiring - self.before.lines:
                 continue
             may_come = self.is_due or self.of("restore") or who in self.reached_by(*MOVES, *MAKINGS, "ln")
             if who and not (may_come and who in self.at[place]):

@@ -120,8 +120,9 @@ async def survey(top, caps, grid):
     await visit(top, (), False)
     found, hidden, result = result.found, result.hidden, Survey(hidden=[*result.hidden])
     for row in result.hidden:
+        label, name = Label.split(name := row.name.partition(HIDDEN)[0]) or (None, name)
         if row.fingerprint:
-            await note(row, (Label.split(name := row.name.partition(HIDDEN)[0]) or ("", name))[1:], True)
+            await (visit_trash(row.cap, [], ()) if label and label.closed else note(row, (name,), True))
     result = Survey(found, hidden, result.lines)
     result.shown = {cap: await lines_of(grid, cap) for cap in caps}
     async for path, entry in grid.path(top.read_cap()).walk(lambda *_: None):
