@@ -194,3 +194,16 @@ async def test_the_same_on_simulated_servers(world, pause_at):
     woken.append(True)
     await expiry
     assert back == await second.run(look(second.grid)) == {"f": b"new"} | ({"other": b"text"} if pause_at == 3 else {})
+
+
+async def test_an_abandoned_upload_gives_way_with_its_removed_tree():
+    for steps in itertools.count():
+        home = await Household.make("mkdir t", seed=steps)
+        await home.run("fill t/video 3000000", steps=steps)
+        if home.world.used_bytes("ann") > 3_000_000:
+            break
+    await home.do("rm-r t")
+    home.world.now_s += 3600
+    home.world.quotas["ann"] = 3_500_000
+    await home.do("fill new 2000000")
+    assert not await home.trash()

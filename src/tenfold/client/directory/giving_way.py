@@ -41,6 +41,10 @@ class GivingWay:
         self._in_use = in_use | {
             holder.index for holder, row in expected if row.until_s > now_s or row.write_cap.index in in_use
         }
+        self._abandoned: dict[Cap | None, list[Entry]] = {}
+        """By directory, the uploads that would go with it."""
+        for holder, row in expected:
+            self._abandoned.setdefault(holder, []).append(row)
         self._bytes: dict[Cap | None, int] = {}
         self._tokens: dict[Cap | None, set[int]] = {}
         """For a file with a register, the names that keep it alive."""
@@ -72,6 +76,7 @@ class GivingWay:
         """The entries that go with it, or none if it is passed over."""
         items = self._walk.under(item) or []
         entries = [one.entry for one in items if one.entry.counted]
+        entries += [row for entry in entries for row in self._abandoned.get(entry.cap, ())]
         entries += filter(None, (one.entry.link_copy for one in items))
         with suppress(TenfoldError):
             if not any(cap.index in self._in_use for entry in entries for cap in entry.caps):
