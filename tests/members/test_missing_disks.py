@@ -10,10 +10,11 @@ from unittest import mock
 import pytest
 
 from tenfold import connect_blocking
+from tenfold.client.directory import closing
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.trashed import trash_cap
 from tenfold.client.read.finder import Finder
-from tenfold.errors import RefusedError, UnavailableError, UnvouchedError
+from tenfold.errors import OutcomeUnknownError, RefusedError, UnavailableError, UnvouchedError
 from tenfold.format.caps import parse_cap
 from tenfold.format.sections import Tag
 from tenfold.frontends.mount.nodes import Nodes
@@ -129,7 +130,7 @@ async def test_the_rest_of_the_trash_still_gives_way():
 def test_directories_whose_disks_never_return_can_be_given_up(make_grid):
     grid = make_grid()
     cli = grid.cli
-    lost = {name: parse_cap(cli("mkdir").text) for name in ("named", "removed")}
+    lost = {name: parse_cap(cli("mkdir").text) for name in ("named", "removed", "freed")}
     for step in grid.kill, grid.wipe, grid.start:
         step(*range(10))
     grid.forget()
@@ -139,6 +140,9 @@ def test_directories_whose_disks_never_return_can_be_given_up(make_grid):
         top = device.twin.directory(device.path("home:").cap())
         for name, cap in lost.items():
             device.thread.run(partial(top.add, Entry.for_cap(name, cap, owned=True)))
+        missed = mock.patch.object(closing, "prepare_to_delete")  # As if its disks went just after that.
+        with missed, pytest.raises(OutcomeUnknownError, match=r"caps may still work.*tenfold revive -r"):
+            device.path("home:freed").remove(recursive=True, final=True)
     cli("rm", "-r", "home:removed")
     commands = ("rm", "-r", "--final", "home:named"), ("trash", "empty", "home:")
     for command in commands:
@@ -148,6 +152,8 @@ def test_directories_whose_disks_never_return_can_be_given_up(make_grid):
     for command in commands:
         cli(*command)
     assert not cli("ls", "home:").text + cli("trash", "list", "home:").text
+    cli("tidy", "home:")
+    assert b"deleted" in cli("ls", str(lost["freed"]), code=3).stderr
 
 
 async def test_a_colleagues_file_does_not_give_way_with_the_removed_tree_that_has_it():
