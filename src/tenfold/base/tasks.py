@@ -33,6 +33,10 @@ class Tasks(Generic[K]):
         if task := self._running.get(key):
             await asyncio.wait([task])
 
+    def cancel(self) -> None:
+        for task in self._running.values():
+            task.cancel()
+
     async def close(self) -> None:
         await stop(self._running.values())
 

@@ -14,8 +14,10 @@ from tenfold.net.call import Call
 from tenfold.net.calls import Calls
 from tenfold.net.channel import Accept, Caller, Channel
 from tenfold.net.downlink import Downlink
+from tenfold.net.introduced import IntroducedCall
 from tenfold.net.uplink import Uplink
 from tenfold.net.ways import Direct, Relayed
+from tenfold.protocol.membership.addresses import Located
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 _THREADS = 8
@@ -57,7 +59,9 @@ class Host:
 
     def dial(self, server: ServerEntry, caller: Caller) -> Channel:
         """Begin a session. Requests may be sent at once."""
-        return Call(server.key, caller, Direct(server, caller.known), self.calls)
+        if isinstance(server, Located) and server.introducers:
+            return IntroducedCall(server, caller, self.calls)
+        return Call(server.key, caller, Direct(server, caller.known, self.calls), self.calls)
 
     def dial_through(self, relay: ServerEntry, key: bytes, caller: Caller) -> Channel | None:
         """The same with the server that has this key, by way of another. None where the network has no relays."""

@@ -1,19 +1,61 @@
-"""Turning HOST:PORT into addresses. Each name is looked up on a thread of its own, so a slow one delays no other."""
+"""Turning HOST:PORT into addresses. Each name is looked up on a thread of its own, so a slow one delays no other.
+
+A server proves its key wherever it is reached, so an outdated address does no harm. Each name's last good addresses
+are therefore kept, used at once, and renewed in the background. Nobody waits for a name server twice, and however
+often an absent server is dialled, its name is looked up only now and then.
+"""
 
 import asyncio
+import math
 import socket
 import threading
+from collections.abc import Sequence
 from concurrent.futures import Future
 from typing import Any, NamedTuple
+
+from tenfold.base import system
+
+FRESH_S = 60.0
+_FIRST_RETRY_S = 1.0
+"""After a lookup has failed. It doubles with each failure, up to FRESH_S."""
 
 
 class Endpoint(NamedTuple):
     family: socket.AddressFamily
     address: tuple[Any, ...]
 
+    def __str__(self) -> str:
+        host, port = self.address[:2]
+        return f"[{host}]:{port}" if self.family == socket.AF_INET6 else f"{host}:{port}"
 
-_lookups: dict[str, Future[list[Endpoint]]] = {}
-"""Those under way. Dialling a slow name again joins its lookup, so there are never more threads than names."""
+
+class _Name:
+    def __init__(self, address: str) -> None:
+        self.endpoints: list[Endpoint] = []
+        self.failure = ""
+        self.lookup: Future[None] = Future()
+        self._address = address
+        self._due_at, self._retry_s = -math.inf, _FIRST_RETRY_S
+
+    def renew(self) -> None:
+        with _lock:
+            if system.now() < self._due_at:
+                return
+            self._due_at, self.lookup = math.inf, Future()
+            self.lookup.set_running_or_notify_cancel()  # So that a caller who gives up does not cancel it for others.
+        threading.Thread(target=self._settle, args=(self.lookup,), name="tenfold-lookup", daemon=True).start()
+
+    def _settle(self, lookup: Future[None]) -> None:
+        try:
+            self.endpoints, rest_s, self._retry_s = _look_up(self._address), FRESH_S, _FIRST_RETRY_S
+        except OSError as error:
+            self.failure, rest_s, self._retry_s = str(error), self._retry_s, min(2 * self._retry_s, FRESH_S)
+        self._due_at = system.now() + rest_s
+        lookup.set_result(None)
+
+
+_names: dict[str, _Name] = {}
+_lock = threading.Lock()
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -29,27 +71,30 @@ def numeric(address: str) -> Endpoint | None:
         return None
 
 
-async def resolve(address: str) -> list[Endpoint]:
-    """In the system's order of preference. Raises OSError if there are none."""
+def known(address: str) -> list[Endpoint]:
+    """Without waiting, so none for a name until a lookup has worked. In the system's order of preference."""
     if endpoint := numeric(address):
         return [endpoint]
-    fresh: Future[list[Endpoint]] = Future()
-    fresh.set_running_or_notify_cancel()  # So that a caller who gives up does not cancel it for the others.
-    lookup = _lookups.setdefault(address, fresh)
-    if lookup is fresh:
-        threading.Thread(target=_settle, args=(address, lookup), name="tenfold-lookup", daemon=True).start()
-    return await asyncio.wrap_future(lookup)
+    name = _names.get(address) or _names.setdefault(address, _Name(address))
+    name.renew()
+    return name.endpoints
 
 
-def _settle(address: str, lookup: Future[list[Endpoint]]) -> None:
-    try:
-        found = _look_up(address)
-    except OSError as error:
-        del _lookups[address]
-        lookup.set_exception(error)
-    else:
-        del _lookups[address]
-        lookup.set_result(found)
+async def resolve(address: str) -> list[Endpoint]:
+    """Raises OSError if there are none."""
+    return await resolve_any([address])
+
+
+async def resolve_any(addresses: Sequence[str]) -> list[Endpoint]:
+    """Those of whichever is found first. Raises OSError if none is."""
+    found = [endpoints for address in addresses if (endpoints := known(address))]
+    lookups = set() if found else {asyncio.wrap_future(_names[address].lookup) for address in addresses}
+    while lookups and not found:
+        _, lookups = await asyncio.wait(lookups, return_when=asyncio.FIRST_COMPLETED)
+        found = [endpoints for address in addresses if (endpoints := _names[address].endpoints)]
+    if not found:
+        raise OSError(_names[addresses[0]].failure)
+    return found[0]
 
 
 def _look_up(address: str, flags: int = 0) -> list[Endpoint]:

@@ -44,6 +44,10 @@ class RoundTrip:
         """
         self.probe_s = max(self.probe_s, min(2 * self.probe_s, 1.25 * took_s, MOST_PROBE_S))
 
+    def expect(self, trip_s: float) -> None:
+        """The next replies come by a longer way."""
+        self.probe_s = max(self.probe_s, min(trip_s + _PROBE_MARGIN_S, MOST_PROBE_S))
+
     def stuck_s(self) -> float:
         """How long datagrams may go unanswered before a stream is tried."""
         return max(_STUCK_S, min(4 * self.mean_s, 2 * MOST_PROBE_S), 2 * self.probe_s)

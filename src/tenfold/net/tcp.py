@@ -3,14 +3,17 @@
 import asyncio
 import itertools
 import socket
-from collections.abc import Callable
-from typing import cast
+from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
+from typing import Any, cast
 
 from tenfold.net.names import Endpoint, resolve
 
 ATTEMPT_GAP_S = 0.25
 CONNECT_S = 3.0
 BACKLOG = 1024
+PUNCHING_PORTS = range(49152, 65536)
+"""No service listens on these."""
 
 MAX_PACKET_BYTES = 512 << 10
 _PREFIX_BYTES = 4
@@ -43,6 +46,12 @@ class Stream(asyncio.Protocol):
     def peer(self) -> Endpoint | None:
         address = self._transport and self._transport.get_extra_info("peername")
         return Endpoint(socket.AF_INET if len(address) == 2 else socket.AF_INET6, address) if address else None
+
+    @property
+    def is_looped(self) -> bool:
+        """A socket that dials its own address and port is connected to itself."""
+        ask = self._transport and self._transport.get_extra_info
+        return bool(ask and ask("peername") == ask("sockname"))
 
     def send(self, data: bytes) -> None:
         """All that is sent in one turn of the loop leaves in one write."""
@@ -111,31 +120,62 @@ class Stream(asyncio.Protocol):
             self._transport.writelines(corked)
 
 
+Dial = Callable[[], Coroutine[Any, Any, Stream]]
+
+
 async def connect(address: str) -> Stream:
     """Raises OSError.
 
-    The attempts overlap, as in Happy Eyeballs (RFC 8305): the next begins when one fails or has taken ATTEMPT_GAP_S.
-    A lone address that stays silent is tried twice, because TCP waits a whole second before it repeats a lost SYN.
+    The attempts overlap, as in Happy Eyeballs (RFC 8305). A lone address that stays silent is tried twice, because TCP
+    waits a whole second before it repeats a lost SYN.
     """
-    endpoints = _alternate_families(await resolve(address))
-    again = endpoints[:1] if len(endpoints) == 1 else []
+    ways = [partial(dial, endpoint) for endpoint in _alternate_families(await resolve(address))]
+    return await first_of(ways, ATTEMPT_GAP_S, ways if len(ways) == 1 else ())
+
+
+async def first_of(ways: Sequence[Dial], gap_s: float, if_silent: Sequence[Dial] = ()) -> Stream:
+    """Each begins when the one before has failed, or has taken `gap_s`. Raises the last failure."""
+    untried = list(ways)
     attempts: set[asyncio.Task[Stream]] = set()
     try:
         while True:
-            if endpoints:
-                attempts.add(asyncio.create_task(_attempt(endpoints.pop(0))))
-            gap_s = ATTEMPT_GAP_S if endpoints or again else None
-            ended, _ = await asyncio.wait(attempts, timeout=gap_s, return_when=asyncio.FIRST_COMPLETED)
+            if untried:
+                attempts.add(asyncio.create_task(untried.pop(0)()))
+            wait_s = gap_s if untried or if_silent else None
+            ended, _ = await asyncio.wait(attempts, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
             if not ended:
-                endpoints, again = endpoints + again, []
+                untried, if_silent = [*untried, *if_silent], ()
             for attempt in ended:
                 attempts.remove(attempt)
-                if not attempt.exception() or not (attempts or endpoints):
+                if not attempt.exception() or not (attempts or untried):
                     return attempt.result()
     finally:
         for attempt in attempts:
             attempt.cancel()
             attempt.add_done_callback(_discard)
+
+
+async def dial(endpoint: Endpoint, own_port: int = 0) -> Stream:
+    """Raises OSError."""
+    loop, (host, port) = asyncio.get_running_loop(), endpoint.address[:2]
+    own = ("::" if endpoint.family == socket.AF_INET6 else "0.0.0.0", own_port) if own_port else None
+    async with asyncio.timeout(CONNECT_S):
+        transport, stream = await loop.create_connection(Stream, host, port, family=endpoint.family, local_addr=own)
+    if transport.is_closing():
+        raise ConnectionResetError
+    return stream
+
+
+async def punch(peer: Endpoint, port: int) -> Stream:
+    """Dial a port of the peer's host from the same port, while the peer does likewise. Raises OSError.
+
+    Each router takes the other's SYN for the answer to its own, and TCP makes one connection of the two.
+    """
+    stream = await dial(Endpoint(peer.family, (peer.address[0], port, *peer.address[2:])), port)
+    if stream.is_looped:
+        stream.close()
+        raise ConnectionRefusedError
+    return stream
 
 
 async def listen(address: str) -> socket.socket:
@@ -151,15 +191,6 @@ def _alternate_families(endpoints: list[Endpoint]) -> list[Endpoint]:
     preferred = [endpoint for endpoint in endpoints if endpoint.family == endpoints[0].family]
     others = [endpoint for endpoint in endpoints if endpoint.family != endpoints[0].family]
     return [endpoint for pair in itertools.zip_longest(preferred, others) for endpoint in pair if endpoint]
-
-
-async def _attempt(endpoint: Endpoint) -> Stream:
-    loop = asyncio.get_running_loop()
-    async with asyncio.timeout(CONNECT_S):
-        transport, stream = await loop.create_connection(Stream, *endpoint.address[:2], family=endpoint.family)
-    if transport.is_closing():
-        raise ConnectionResetError
-    return stream
 
 
 def _discard(attempt: asyncio.Task[Stream]) -> None:

@@ -1,27 +1,42 @@
-"""The two ways to a server: directly, and on a stream that another server passes on."""
+"""Ways to a server: directly, and on a stream that another server passes on. For closed ones see `introduced.py`."""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Sequence
+from functools import partial
 
 from tenfold.net import names, tcp
+from tenfold.net.calls import Calls
 from tenfold.net.channel import Acquaintance
 from tenfold.net.hello import new_session
 from tenfold.net.names import Endpoint
 from tenfold.net.packets import ONWARD, WELCOME, Keys, Packet
 from tenfold.net.tcp import Stream
+from tenfold.protocol.membership.addresses import Located
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 JOIN_S = 10.0
+_RELAY_GAP_S = 1.0
+_HAIRPIN_S = 0.05
+"""A router that loops calls to its own address back in has done so by then."""
+
+
+def next_door(server: ServerEntry, calls: Calls) -> Endpoint | None:
+    """The server's address inside its home, if this machine seems to be behind the same router."""
+    if isinstance(server, Located) and server.inside and (outside := names.numeric(server.outside)):
+        return names.numeric(server.inside) if outside.address[0].encode() in calls.own_hosts else None
+    return None
 
 
 class Direct:
-    def __init__(self, server: ServerEntry, known: Acquaintance) -> None:
-        self._address, self._known = server.address, known
+    def __init__(self, server: ServerEntry, known: Acquaintance, calls: Calls) -> None:
+        self._server, self._address, self._known, self._calls = server, server.address, known, calls
 
     def endpoint(self) -> Endpoint | Awaitable[Endpoint]:
         return self._known.endpoint or names.numeric(self._address) or self._look_up()
 
     async def stream(self) -> Stream:
+        if inside := next_door(self._server, self._calls):
+            return await tcp.first_of([partial(tcp.connect, self._address), partial(tcp.dial, inside)], _HAIRPIN_S)
         return await tcp.connect(self._address)
 
     async def _look_up(self) -> Endpoint:
@@ -46,11 +61,21 @@ async def proved_stream(server: ServerEntry, identity: Identity, onward: bytes =
 
     Raises OSError. Nothing but an opening is sent until the key is proved.
     """
+    return await prove(partial(tcp.connect, server.address), server.key, identity, onward)
+
+
+async def through_introducers(introducers: Sequence[ServerEntry], identity: Identity, closed: bytes) -> Stream:
+    """A stream that one of them relays, if possible the first. Raises OSError."""
+    return await tcp.first_of([partial(proved_stream, one, identity, closed) for one in introducers], _RELAY_GAP_S)
+
+
+async def prove(dial: tcp.Dial, key: bytes, identity: Identity, onward: bytes = b"") -> Stream:
+    """The same, for a stream that is made in any way."""
     try:
-        opening, keys = new_session(identity, server.key)
+        opening, keys = new_session(identity, key)
     except ValueError as error:
         raise ConnectionRefusedError from error
-    stream = await tcp.connect(server.address)
+    stream = await dial()
     try:
         async with asyncio.timeout(JOIN_S):
             welcome = await _exchange(stream, keys, opening, WELCOME)

@@ -45,6 +45,8 @@ class Contacts:
         self._on_news = on_news
         self._swaps: dict[bytes, asyncio.Task[None]] = {}
         self._swapped_at: dict[bytes, float] = {}
+        self._exhausted: dict[bytes, tuple[int, int]] = {}
+        """Both digests after a swap with a server of 0.5.0. They may differ by ways, which that cannot pass on."""
         self._fetching = asyncio.Lock()
         self._offers_at = -math.inf
         self._tasks: dict[asyncio.Task[Any], None] = {}
@@ -85,6 +87,8 @@ class Contacts:
 
     def compare(self, key: bytes, serial: int, addresses: int) -> None:
         """Swap news in the background with a server whose roster or addresses differ."""
+        if self._exhausted.get(key) == (addresses, self.book.digest):
+            addresses = self.book.digest
         if self._differs(serial, addresses):
             now = self.host.now()
             rested = now - self._swapped_at.get(key, -NEWS_GAP_S) >= NEWS_GAP_S
@@ -97,10 +101,10 @@ class Contacts:
         if self._swaps:
             await asyncio.wait(self._swaps.values(), timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
 
-    def news_for(self, serial: int) -> News:
+    def news_for(self, serial: int, digests: bytes) -> News:
         book = self.book
         newer = book.roster.serial > serial
-        return News(book.roster.serial, book.roster_raw if newer else b"", tuple(book.moves.values()))
+        return News(book.roster.serial, book.roster_raw if newer else b"", book.differing(digests), book.digests)
 
     def take(self, news: News) -> None:
         try:
@@ -137,6 +141,14 @@ class Contacts:
     def _offers_to(self, serial: int) -> bool:
         return serial < self.book.roster.serial and bool(self.book.roster_raw) and self.host.now() >= self._offers_at
 
+    def _return_moves(self, key: bytes, theirs: News, addresses: int) -> None:
+        book, held = self.book, {(move.signature, move.is_whole or not theirs.digests) for move in theirs.moves}
+        lacking = [move for move in book.differing(theirs.digests) if (move.signature, True) not in held]
+        if moves := tuple(move for move in lacking if (move.signature, move.is_whole) not in held):
+            self.send(key, News(book.roster.serial, b"", moves, book.digests), lambda _: None)
+        elif not theirs.digests:
+            self._exhausted[key] = addresses, book.digest
+
     async def _swap(self, key: bytes, serial: int, addresses: int) -> None:
         done = asyncio.Event()
 
@@ -145,10 +157,12 @@ class Contacts:
             if isinstance(reply, News) and not self.is_closed:  # However late, it need not be fetched again.
                 with suppress(Refusal):
                     self.take(reply)
+                    self._return_moves(key, reply, addresses)
 
         async def ask(timeout_s: float) -> None:
             if self._differs(serial, addresses):
-                self.send(key, self.news_for(serial if self._offers_to(serial) else self.book.roster.serial), on_reply)
+                has_serial = serial if self._offers_to(serial) else self.book.roster.serial
+                self.send(key, self.news_for(has_serial, self.book.digests), on_reply)
                 await asyncio.wait_for(done.wait(), timeout_s)
 
         try:

@@ -66,7 +66,7 @@ class Reporter:
         councils = membership.needed_on_councils() if membership.departing else []
         if membership.departing:
             groups.update(councils, surplus.owed_groups())
-        owed_files = surplus.owed_files()
+        owed_files, access = surplus.owed_files(), membership.access
         return Status(
             ready=membership.ready,
             leaving=membership.leaving,
@@ -105,6 +105,8 @@ class Reporter:
             failing_disk=membership.has_failing_disk,
             councils=len(councils),
             owed_files=len(owed_files),
+            closed=bool(access and access.port.is_closed),
+            introducers=tuple(access.introducers.chosen) if access else (),
             owed_examples=tuple(owed_files[:MAX_EXAMPLES]),
         )
 
@@ -141,8 +143,11 @@ class Reporter:
         if not self._knocks.has_room(entry.key):
             raise Refusal(Reason.BUSY, "too many addresses are being tried")
         entry = replace(entry, address=request.address or entry.address)
+        through = self._membership.book.find(request.through) if request.through else None
         self._knocks.take(entry.key)
         try:
-            return Reached(entry.address, *await knock(entry, peers.identity))
+            return Reached(
+                entry.address, *await knock(entry, peers.identity, through), through.key if through else None
+            )
         finally:
             self._knocks.take(entry.key, -1)

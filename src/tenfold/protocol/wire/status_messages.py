@@ -43,12 +43,15 @@ class Reach(Message):
 
     address: Address | None = None
     """By default the one that the receiver has for the sender."""
+    through: Key | None = None
+    """Go by way of this introducer instead."""
 
 
 class Reached(Message):
     address: str
     by_udp: bool
     by_tcp: bool
+    through: Key | None = None
 
 
 class Status(Message):
@@ -108,9 +111,12 @@ class Status(Message):
     blank_groups: tuple[Count, ...] = ()
     """The prefixes of its groups whose older files, if any, are on missing disks alone. Nobody can count those."""
     unreachable: bool = False
-    """Other servers cannot connect to its port."""
+    """Other servers cannot connect to its port, and introducers do not make up for that."""
     failing_disk: bool = False
     """Its disk keeps losing what has been fetched again."""
+    closed: bool = False
+    """Other servers cannot connect to its port."""
+    introducers: Annotated[tuple[Key, ...], msgspec.Meta(max_length=TOTAL_SHARES)] = ()
 
 
 class GroupStatus(Record, frozen=True):

@@ -2,10 +2,14 @@
 
 A router that has lost its port forward still lets the server call out, and may keep old connections going. So only a
 new connection shows it. The server has one peer try that each minute, and asks several if that one fails.
+
+It goes by TCP. With that alone everything works, and a router may let datagrams in merely because some have left.
 """
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Callable
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.net.knock import KNOCK_S
@@ -15,31 +19,76 @@ from tenfold.server.membership.local import Local
 
 log = logging.getLogger(__name__)
 
+FIRST_CHECK_S = 1.0
 CHECK_S = 60.0
 RECHECK_S = 15.0
+CLOSED_CHECK_S = 900.0
+"""A try in vain costs the line 4 kB, so a server that stays closed asks for them ever less often."""
 FAILURES = 3
 """A try can also fail because a machine or a name server is busy, so it takes this many in a row."""
 
 
-async def reach(local: Local, peers: list[bytes], address: str | None = None) -> dict[bytes, bool]:
-    """Whether each peer gets through, unless it does not say. By default it tries the address that it has."""
-    replies = await local.ask_all(peers, Reach(address), Reached, 2 * KNOCK_S)
-    return {key: reply.by_udp or reply.by_tcp for key, reply in replies.items()}
+async def reach(local: Local, peers: list[bytes], request: Reach) -> dict[bytes, Reached]:
+    """What each peer finds, unless it does not say."""
+    replies = await local.ask_all(peers, request, Reached, 2 * KNOCK_S)
+    return {key: reply for key, reply in replies.items() if reply.through == request.through}
 
 
-async def watch_port(local: Local) -> None:
-    """Keep `local.unreachable` up to date."""
-    failures = 0
-    while True:
-        await asyncio.sleep(RECHECK_S if 0 < failures < FAILURES else CHECK_S)
-        roster = local.book.roster
-        others = [key for key in roster.by_key if key != local.key and key not in roster.ends]
-        peers = local.host.random.sample(others, min(len(others), TOTAL_SHARES))
-        if not any((tries := await reach(local, peers[:1])).values()):
-            tries = await reach(local, peers)
-        failures = 0 if any(tries.values()) else failures + (len(tries) > LIARS)
-        was_unreachable, local.unreachable = local.unreachable, failures >= FAILURES
-        if local.unreachable and not was_unreachable:
-            log.error("other servers cannot connect to this one, so it hands its slots over; is its port forwarded?")
-        elif was_unreachable and not local.unreachable:
+def some_peers(local: Local) -> list[bytes]:
+    roster = local.book.roster
+    others = [key for key in roster.by_key if key != local.key and key not in roster.ends]
+    return local.host.random.sample(others, min(len(others), TOTAL_SHARES))
+
+
+class PortCheck:
+    def __init__(
+        self, local: Local, address: Callable[[], str], was_closed: bool, on_verdict: Callable[[], None]
+    ) -> None:
+        self.is_closed = was_closed
+        """Nobody who answers gets through. That is enough to take introducers, which harms no open server."""
+        self.failures = 0
+        """Of tries in a row, counting only those by more peers than could be lying."""
+        self._local, self._address, self._on_verdict = local, address, on_verdict
+        self._doubts = 0
+        self._wake = asyncio.Event()
+
+    def check_soon(self) -> None:
+        self._wake.set()
+
+    async def run(self, *, is_hasty: bool) -> None:
+        """`is_hasty` is for a server that nobody may ever have reached: its start counts as a first failure."""
+        gap_s, self._doubts = (FIRST_CHECK_S, 1) if is_hasty else (CHECK_S, 0)
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(gap_s):
+                    await self._wake.wait()
+            self._wake.clear()
+            was_closed = self.is_closed
+            await self.check()
+            if not self._doubts:
+                gap_s, is_hasty = CHECK_S, False
+            elif self.is_closed:
+                gap_s = min(max(2 * gap_s * was_closed, RECHECK_S), CLOSED_CHECK_S)
+            else:
+                gap_s = min(1.3 * gap_s, RECHECK_S) if is_hasty else RECHECK_S
+
+    async def check(self) -> None:
+        peers, was_closed = some_peers(self._local), self.is_closed
+        is_in_doubt = self._doubts > 1 and self.failures < FAILURES
+        tries = {} if is_in_doubt else await self._try(peers[:1])
+        if not (any(tries.values()) or (tries and self.failures >= FAILURES)):
+            tries = await self._try(peers)
+        if any(tries.values()):
+            self._doubts, self.failures, self.is_closed = 0, 0, False
+        elif tries:
+            self._doubts, self.failures = self._doubts + 1, self.failures + (len(tries) > LIARS)
+            self.is_closed |= self._doubts >= FAILURES
+        if self.is_closed and not was_closed:
+            log.warning("other servers cannot connect to this one, so it looks for introducers; is its port forwarded?")
+        elif was_closed and not self.is_closed:
             log.info("other servers can connect to this one again")
+        self._on_verdict()
+
+    async def _try(self, peers: list[bytes]) -> dict[bytes, bool]:
+        replies = await reach(self._local, peers, Reach(self._address()))
+        return {key: reply.by_tcp for key, reply in replies.items()}

@@ -7,6 +7,9 @@ whenever that works.
 
 A try can also fail because a machine or a name server is busy, and every false move has to be told to the whole grid.
 So the server leaves an address only if the same peers that reach the new one fail to reach it, several times running.
+
+A power cut can renumber most of a server's peers too. Then it hears from too few, and believes most of those that
+there are, but only while none reaches its present address. If they lie, it is no worse off, and soon moves again.
 """
 
 import asyncio
@@ -18,8 +21,10 @@ from collections.abc import Callable
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.net import names
 from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.membership.addresses import NO_WAYS, Ways
+from tenfold.protocol.wire.status_messages import Reach
 from tenfold.server.membership.local import Local
-from tenfold.server.membership.port_check import FAILURES, reach
+from tenfold.server.membership.port_check import CLOSED_CHECK_S, FAILURES, reach
 
 RETRY_S = (2.0, 300.0)
 """The first and the longest gap between tries, while peers see another address than the one in the settings."""
@@ -28,11 +33,13 @@ RETRY_S = (2.0, 300.0)
 class Whereabouts:
     """Without an address in the `settings`, the newest roster's takes its place."""
 
-    def __init__(self, local: Local, settings: str | None, on_move: Callable[[], None]) -> None:
+    def __init__(self, local: Local, settings: str | None, on_move: Callable[[], None], is_isolated: Callable[[], bool] = bool) -> None:
         self._local = local
         self._follows_roster = not settings
         self.address = self._configured = settings or self._listed()
-        self._on_move = on_move
+        self.ways = NO_WAYS
+        self.on_new_address: Callable[[], None] = lambda: None
+        self._on_move, self._is_isolated = on_move, is_isolated
         self._told: dict[bytes, str] = {}
         """What the peers that answered last have seen, as addresses with this server's port."""
         self._seen: list[str] = []
@@ -44,6 +51,18 @@ class Whereabouts:
             self.address = self._configured = listed
             self._told, self._seen = {}, []
 
+    def set_ways(self, ways: Ways) -> None:
+        if ways != self.ways:
+            self.ways = ways
+            self._on_move()
+
+    def public_address(self) -> str:
+        """Its present port, at the IP address that most peers see. Empty until enough have said."""
+        if not self._seen:
+            return ""
+        seen = max(self._seen, key=list(self._told.values()).count)
+        return f"{seen.rpartition(':')[0]}:{self.address.rpartition(':')[2]}"
+
     def _listed(self) -> str:
         return self._local.book.roster.by_key[self._local.key].address
 
@@ -53,7 +72,9 @@ class Whereabouts:
         self._told.pop(key, None)
         others = list(self._told.items())[1 - TOTAL_SHARES :]
         self._told = dict(others) | {key: f"{host}:{self._configured.rpartition(':')[2]}"}
-        seen = sorted(address for address, count in Counter(self._told.values()).items() if count > LIARS)
+        counts = Counter(self._told.values())
+        most_false = 0 if min(counts.values()) <= LIARS and self._is_isolated() else LIARS
+        seen = sorted(address for address, count in counts.items() if count > most_false)
         if seen and seen != self._seen:
             self._seen = seen
             self._news.set()
@@ -74,7 +95,8 @@ class Whereabouts:
                 self._failures = 0
             else:
                 await self._try(choices)
-            gap_s = min(2 * gap_s, RETRY_S[1]) if gap_s and not self._failures else RETRY_S[0]
+            longest_s = 2 * CLOSED_CHECK_S if self.ways.introducers else RETRY_S[1]
+            gap_s = min(2 * gap_s, longest_s) if gap_s and not self._failures else RETRY_S[0]
             await asyncio.sleep(RETRY_S[0])
 
     async def _is_named(self, addresses: list[str]) -> bool:
@@ -87,14 +109,30 @@ class Whereabouts:
         return all(address.rpartition(":")[0] in named for address in addresses)
 
     async def _try(self, choices: list[str]) -> None:
-        results = await asyncio.gather(*(reach(self._local, list(self._told), address) for address in choices))
-        tries = dict(zip(choices, results, strict=True))
-        best = next((address for address in choices if sum(tries[address].values()) > LIARS), self.address)
-        failed = sum(works and tries[self.address].get(key) is False for key, works in tries[best].items()) > LIARS
+        peers = list(self._told)
+        if self.ways.introducers and peers:  # It is closed, so that most likely all would try in vain.
+            scouted = await self._reach(choices, [self._local.host.random.choice(peers)])
+            if not any(any(found.values()) for found in scouted.values()):
+                self._failures = 0
+                return
+        tries = await self._reach(choices, peers)
+        present = tries.get(self.address, {})
+        most_false = LIARS if any(present.values()) or not self._is_isolated() else min(LIARS, len(present) // 2)
+        best = next((address for address in choices if sum(tries[address].values()) > most_false), None)
+        failed = best and sum(works and present.get(key) is False for key, works in tries[best].items()) > most_false
         self._failures = self._failures + 1 if failed else 0
-        if best != self.address and (best == self._configured or self._failures >= FAILURES):
+        if best and best != self.address and (best == self._configured or self._failures >= FAILURES):
             self.address, self._failures = best, 0
             self._on_move()
+            self.on_new_address()
+
+    async def _reach(self, choices: list[str], peers: list[bytes]) -> dict[str, dict[bytes, bool]]:
+        results = await asyncio.gather(*(reach(self._local, peers, Reach(address)) for address in choices))
+        counts_udp = not self.ways.introducers  # Its flows may be all that holds the port open.
+        return {
+            address: {key: (reply.by_udp and counts_udp) or reply.by_tcp for key, reply in replies.items()}
+            for address, replies in zip(choices, results, strict=True)
+        }
 
 
 def _host(origin: str) -> str:

@@ -1,19 +1,23 @@
-"""Carrying a device's packets to a server that the device cannot reach.
+"""Carrying a caller's stream to a server that the caller cannot reach.
 
 The relay dials that server as it would for itself, so it sends nothing to an address until a key of the roster has been
-proved there. Then it passes packets both ways. They are sealed from end to end, so it cannot read or alter them.
+proved there. A closed server that it introduces dials back instead. Then it passes packets both ways. They are sealed
+from end to end, so it cannot read or alter them. They count against its volunteer's `bandwidth`.
 """
 
 import asyncio
-from collections import Counter
+import contextlib
+from collections import Counter, deque
 from collections.abc import Callable
 from functools import partial
 
-from tenfold.base.tasks import stop
+from tenfold.base.tasks import stop, until_one_ends
 from tenfold.net.channel import KEPT_S
 from tenfold.net.host import Host
+from tenfold.net.introducer import Introducer
 from tenfold.net.tcp import Stream, ignore
-from tenfold.net.ways import proved_stream
+from tenfold.net.ways import proved_stream, through_introducers
+from tenfold.protocol.membership.addresses import introducers_of
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 MAX_TUNNELS = 256
@@ -28,13 +32,18 @@ _PACKET_COST_BYTES = 60
 _TUNNEL_COST_BYTES = 25_000
 """Each takes up a session at the other server."""
 _UNSENT_BYTES = 256 << 10
+_ECHO_BYTES = 256
+_MOST_BOOKED_S = 2.0
+"""How far ahead the volunteer's cap is booked. Within that an echo does not wait, or its stream would seem dead."""
 _POLL_S = 0.1
+_WATCH_S = 1.0
 
 
 class Relay:
     """Every tunnel through this server, and the limits that they share."""
 
     def __init__(self, host: Host, identity: Identity, find: Callable[[bytes], ServerEntry | None]) -> None:
+        self.introducer: Introducer | None = None
         self._host = host
         self._identity = identity
         self._find = find
@@ -44,9 +53,9 @@ class Relay:
 
     def open(self, member: bytes, is_revoked: Callable[[], bool], onward: bytes, device: Stream, joined: bytes) -> None:
         """Closes the device's stream if the server is not in the roster, or too many are being relayed."""
-        server = self._find(onward)
+        server = None if self.introducer and self.introducer.is_mute(onward) else self._find(onward)
         full = len(self._tunnels) >= MAX_TUNNELS or Counter(self._tunnels.values())[member] >= MAX_MEMBER_TUNNELS
-        if not server or full or self.charge(member, _TUNNEL_COST_BYTES):
+        if not server or full or self.charge(member, _TUNNEL_COST_BYTES, grace_s=_MOST_BOOKED_S):
             device.close()
             return
         rested_at = self._host.now() - BURST_S
@@ -57,52 +66,90 @@ class Relay:
         task.add_done_callback(lambda _: device.close())
         device.on_packet, device.on_begun, device.on_end = ignore, ignore, partial(_cancel, task)
 
-    def charge(self, member: bytes, length: int) -> bool:
-        """Count some bytes. Whether the member, or everyone together, is now over the rate."""
-        now, over = self._host.now(), False
-        for key, bytes_s in (member, MEMBER_BYTES_S), (None, BYTES_S):
-            self._paid_until[key] = max(self._paid_until.get(key, now - BURST_S), now - BURST_S) + length / bytes_s
-            over |= self._paid_until[key] > now
-        return over
+    def charge(self, member: bytes, length: int, grace_s: float = 0.0) -> bool:
+        """Count some bytes, unless too many are owed already. Whether the member, or everyone, is over the rate."""
+        now, rates = self._host.now(), {member: MEMBER_BYTES_S, None: BYTES_S}
+        paid_until = {key: max(self._paid_until.get(key, now - BURST_S), now - BURST_S) for key in rates}
+        if max(paid_until.values()) <= now + grace_s:
+            self._paid_until |= (paid_until := {key: at + length / rates[key] for key, at in paid_until.items()})
+        return max(paid_until.values()) > now + grace_s
 
     async def close(self) -> None:
         await stop(self._tunnels)
 
+    async def _reach(self, caller: bytes, server: ServerEntry) -> Stream:
+        """Raises OSError. Only a member's stream goes on through a second relay, so none goes round in a circle."""
+        if self.introducer and self.introducer.introduces(server.key):
+            return await self.introducer.call_back(server.key)
+        others = [one for one in introducers_of(server) if one.key != self._identity.signer.key]
+        if others and not self._find(caller):
+            return await through_introducers(self._host.random.sample(others, len(others)), self._identity, server.key)
+        if introducers_of(server):
+            raise ConnectionRefusedError
+        return await proved_stream(server, self._identity)
+
     async def _tunnel(
         self, member: bytes, is_revoked: Callable[[], bool], entry: ServerEntry, device: Stream, joined: bytes
     ) -> None:
-        """Runs until either stream ends, or both are idle. It stops reading from a side that sends too fast."""
-        try:
-            server = await proved_stream(entry, self._identity)
-        except OSError:
-            return
-        paused: dict[Stream, Stream] = {}
-        carried = asyncio.Event()
+        """Runs until either stream ends, or both are idle."""
 
-        def carry(source: Stream, target: Stream, packet: memoryview) -> None:
-            target.send(bytes(packet))
-            carried.set()
-            if self.charge(member, len(packet) + _PACKET_COST_BYTES) or target.unsent_bytes() > _UNSENT_BYTES:
-                source.pause_reading()
-                paused[source] = target
-
-        device.on_packet, server.on_packet = partial(carry, device, server), partial(carry, server, device)
-        server.on_end = device.close
-        device.send(joined)
-        try:
+        async def watch() -> None:
             while not is_revoked():
-                if not paused:
-                    await asyncio.wait_for(carried.wait(), KEPT_S)
+                async with asyncio.timeout(KEPT_S):
+                    await carried.wait()
                 carried.clear()
-                await asyncio.sleep(_POLL_S)
-                for source, target in list(paused.items()):
-                    if not self.charge(member, 0) and target.unsent_bytes() <= _UNSENT_BYTES:
-                        del paused[source]
-                        source.resume_reading()
-        except TimeoutError:
-            pass
-        finally:
-            server.close()
+                await asyncio.sleep(_WATCH_S)
+
+        carried = asyncio.Event()
+        with contextlib.suppress(OSError), contextlib.closing(await self._reach(member, entry)) as server:
+            if not server.closed:
+                forth, back, server.on_end = _Inlet(device), _Inlet(server), device.close
+                device.send(joined)
+                carry = partial(self._carry, member, carried)
+                await until_one_ends(carry(forth, server), carry(back, device), watch())
+
+    async def _carry(self, member: bytes, carried: asyncio.Event, source: "_Inlet", target: Stream) -> None:
+        uplink = self._host.uplink
+        while True:
+            packet = await source.take()
+            while (
+                self.charge(member, 0, _MOST_BOOKED_S * (len(packet) <= _ECHO_BYTES))
+                or uplink.relay_wait_s() > _MOST_BOOKED_S
+                or target.unsent_bytes() > _UNSENT_BYTES
+            ):
+                await asyncio.sleep(_POLL_S * self._host.random.random())  # So that no tunnel is always first.
+            wait_s, length = uplink.relay_wait_s(), len(packet) + _PACKET_COST_BYTES
+            self.charge(member, length, _MOST_BOOKED_S)
+            uplink.note_relayed(length)
+            if wait_s and len(packet) > _ECHO_BYTES:
+                await asyncio.sleep(wait_s)
+            target.send(packet)
+            carried.set()
+
+
+class _Inlet:
+    """The packets that have come on a stream. It is not read while too many wait."""
+
+    def __init__(self, stream: Stream) -> None:
+        self._stream, stream.on_packet = stream, self._put
+        self._packets: deque[bytes] = deque()
+        self._held_bytes = 0
+        self._has_any = asyncio.Event()
+
+    async def take(self) -> bytes:
+        if not self._packets:
+            self._has_any.clear()
+            self._stream.resume_reading()
+            await self._has_any.wait()
+        self._held_bytes -= len(self._packets[0]) + _PACKET_COST_BYTES
+        return self._packets.popleft()
+
+    def _put(self, packet: memoryview) -> None:
+        self._packets.append(bytes(packet))
+        self._held_bytes += len(packet) + _PACKET_COST_BYTES
+        self._has_any.set()
+        if self._held_bytes > _UNSENT_BYTES // 4:
+            self._stream.pause_reading()
 
 
 def _cancel(task: asyncio.Task[None]) -> None:

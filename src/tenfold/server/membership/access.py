@@ -1,0 +1,98 @@
+"""How others get to this server: straight to its port, through introducers, or from inside its own home."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Collection
+
+from tenfold.config.text import is_loopback
+from tenfold.net import names
+from tenfold.net.flows import Flows
+from tenfold.net.knock import knock
+from tenfold.net.listener import Listener
+from tenfold.protocol.membership.addresses import NO_WAYS, Ways
+from tenfold.protocol.membership.roster import Identity, ServerEntry
+from tenfold.protocol.wire.features import PROTOCOL_5
+from tenfold.server.membership.introducers import Introducers
+from tenfold.server.membership.local import Local
+from tenfold.server.membership.port_check import FAILURES, PortCheck
+from tenfold.server.membership.whereabouts import Whereabouts
+
+log = logging.getLogger(__name__)
+
+HOME_CHECK_S = 5.0
+
+
+class Access:
+    """It keeps `local.unreachable` and `whereabouts.ways` up to date."""
+
+    def __init__(
+        self,
+        local: Local,
+        identity: Identity,
+        listener: Listener,
+        whereabouts: Whereabouts,
+        fellows: Callable[[], Collection[bytes]],
+    ) -> None:
+        self._local, self._identity, self._listener, self._whereabouts = local, identity, listener, whereabouts
+        self.port = PortCheck(local, lambda: whereabouts.address, bool(whereabouts.ways.introducers), self._on_verdict)
+        self.introducers = Introducers(
+            local, Flows(local.signer, listener, local.host.wall_us), fellows, self._on_search
+        )
+        self._introduced: asyncio.Task[None] | None = None
+        self._has_searched = False
+        self._home = NO_WAYS if self.port.is_closed else whereabouts.ways
+        whereabouts.on_new_address = self.port.check_soon
+        is_public = not is_loopback(whereabouts.address.rpartition(":")[0])
+        local.spawn(self.port.run(is_hasty=is_public or self.port.is_closed))
+        if is_public:
+            local.spawn(self._watch_home())
+        self._on_verdict()
+
+    def _on_verdict(self) -> None:
+        if self.port.is_closed and not self._introduced:
+            self._introduced, self._has_searched = self._local.spawn(self.introducers.run()), False
+        elif self._introduced and not self.port.is_closed:
+            self._introduced.cancel()
+            self._introduced = None
+        self._restate()
+
+    def _on_search(self) -> None:
+        self._has_searched = True
+        self._restate()
+
+    def _restate(self) -> None:
+        """With no introducer, it goes on naming its last ones. Most likely its own line is down."""
+        local, chosen, ways = self._local, self.introducers.chosen, self._whereabouts.ways
+        if not self.port.is_closed:
+            ways = self._home
+        elif seen := list(map(str, chosen.values())):
+            outside = ways.outside if ways.outside in seen else seen[0]
+            ways = Ways(outside, self._inside(outside), tuple(sorted(chosen)))
+        self._whereabouts.set_ways(ways)
+        # Release 0.5.0 knows of no introducers, and its devices must not lose a holder.
+        is_introduced = (chosen or not self._has_searched) and PROTOCOL_5 in local.book.roster.features
+        is_sure = self.port.failures >= FAILURES or (self.port.failures and chosen)
+        was_unreachable, local.unreachable = local.unreachable, bool(is_sure and not is_introduced)
+        if local.unreachable and not was_unreachable:
+            log.error("not everyone can reach this server, so it hands its slots over; see 'tenfold doctor'")
+
+    def on_roster(self) -> None:
+        self._restate()
+
+    def _inside(self, outside: str) -> str:
+        """Its own address, if a router shows the internet another."""
+        public = names.numeric(outside)
+        own = public and self._listener.own_endpoint(public)
+        return str(own) if public and own and own.address[0] != public.address[0] else ""
+
+    async def _watch_home(self) -> None:
+        """Many routers do not loop a call to their own address back in. Then the household needs the inside one."""
+        tried = None
+        while True:
+            outside = self._whereabouts.public_address()
+            if outside and not self.port.is_closed and (home := Ways(outside, self._inside(outside))) != tried:
+                own = ServerEntry(self._local.key, outside, 0, "")
+                is_needed = home.inside and not all(await knock(own, self._identity))
+                tried, self._home = home, home if is_needed else NO_WAYS
+                self._restate()
+            await asyncio.sleep(HOME_CHECK_S if tried else HOME_CHECK_S / 5)
