@@ -174,7 +174,7 @@ def test_the_keys_are_private_and_the_other_commands_run(device, tmp_path):
     assert b"UDP" not in findings  # Every other test would pass over TCP alone.
     device.cli("status")
     (tmp_path / "table.csv").write_text(
-        "name,address,disk,zone\n" + "".join(f"s{n},h{n}.test:1,1 TB,z{n}\n" for n in range(10))
+        "name,address,disk,zone\n" + "".join(f"s{n},127.0.0.1:{n + 1},1 TB,z{n}\n" for n in range(10))
     )
     device.cli("coop", "found", tmp_path / "table.csv", "--dir", tmp_path / "coop")
     device.cli("coop", "invite", "someone", "--quota", "1 GB", "--dir", tmp_path / "coop")

@@ -11,13 +11,16 @@ from typing import NamedTuple
 
 from tenfold.admin.clocks import WrongClocks
 from tenfold.admin.groups import Blockage, find_blockage, is_hung, short_groups, unpolled_groups
+from tenfold.base.tasks import stop
+from tenfold.config.running import running_pid
+from tenfold.config.server import ServerFolder
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.net.knock import Ports, knock
 from tenfold.net.link import Links
 from tenfold.protocol.file.reading import LIARS
-from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.wire.group_messages import News, Poll, Seen
@@ -31,6 +34,8 @@ LONGEST_FETCH_S = 120.0
 """A server that trickles its roster is given up after this."""
 AT_ONCE = 200
 ENOUGH_FOR_NEWS = 32
+_NO_ROSTER = 1 << 62
+"""A serial above any roster's, so that none is sent."""
 
 
 class Rival(NamedTuple):
@@ -135,7 +140,7 @@ class Census:
 
     async def exchange_news(self, book: AddressBook) -> None:
         """Brings the book up to date."""
-        servers = self._host.random.sample(listed := listed_servers(book), len(listed))
+        servers = self._open_first(book)
         for start in range(0, len(servers), ENOUGH_FOR_NEWS):
             if statuses := await self._newest_first(servers[start : start + ENOUGH_FOR_NEWS]):
                 async for raw in self._rosters(statuses, lambda status: status.roster > book.roster.serial):
@@ -143,6 +148,27 @@ class Census:
                         book.take_roster(raw)
                 return await self._take_moves(book, statuses)
         raise UnavailableError(f"none of the {len(servers)} servers answered")
+
+    async def newer_moves(self, book: AddressBook) -> list[Move]:
+        """The book's changes of address, or newer ones, from the first few servers to answer. Some may be down."""
+
+        async def greet(server: ServerEntry) -> None:
+            if isinstance(await self.ask(server, GetStatus()), Status):
+                answering.append(server)
+
+        answering: list[ServerEntry] = []
+        asking = {asyncio.create_task(greet(server)) for server in self._open_first(book)[:ENOUGH_FOR_NEWS]}
+        try:
+            while asking and len(answering) <= LIARS:
+                _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            await stop(asking)
+        await self.take_moves(found := book.copy(), answering[: LIARS + 1])
+        return list(found.moves.values())
+
+    def _open_first(self, book: AddressBook) -> list[ServerEntry]:
+        servers = self._host.random.sample(listed := listed_servers(book), len(listed))
+        return sorted(servers, key=lambda server: server.retired or bool(introducers_of(server) or server.handicaps))
 
     async def find_rival(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Rival | None:
         """Of servers' rosters that neither descend from this one nor lead up to it, the one that most would take."""
@@ -203,12 +229,21 @@ class Census:
                 found.append((Roster.verify(raw, cooperative_key), raw))
         return found
 
+    async def book_of(self, server: ServerFolder) -> AddressBook:
+        """With the changes of address that the server on this machine knows, if it runs."""
+        book = server.book()
+        await self.take_moves(book, [server.local_entry] if running_pid(server.path) else [])
+        return book
+
+    async def take_moves(self, book: AddressBook, servers: Sequence[ServerEntry]) -> None:
+        for reply in await self.ask_all(servers, News(_NO_ROSTER, digests=book.digests)):
+            if isinstance(reply, News):
+                book.take_moves(reply.moves)
+
     async def _take_moves(self, book: AddressBook, statuses: Mapping[ServerEntry, Status]) -> None:
         """From enough servers that one is honest, and first from those that have caught up."""
         asked = sorted(statuses, key=lambda server: not statuses[server].ready)[: LIARS + 1]
-        for reply in await asyncio.gather(*(self.ask(server, News(statuses[server].roster)) for server in asked)):
-            if isinstance(reply, News):
-                book.take_moves(reply.moves)
+        await self.take_moves(book, asked)
 
 
 def listed_servers(book: AddressBook) -> list[ServerEntry]:

@@ -101,7 +101,7 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
                     yield finding
             else:
                 yield await _not_answering(server)
-            book = AddressBook(server.roster, server.roster_raw)
+            book = await census.book_of(server) if isinstance(status, Status) else server.book()
             yield await _roster(census, book, server)
             others = [other for other in listed_servers(book) if other.key != server.entry.key]
             if isinstance(status, Status):

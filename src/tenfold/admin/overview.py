@@ -11,7 +11,7 @@ from tenfold.admin.clocks import show_offset
 from tenfold.admin.groups import Blockage, Losses, count_unrecoverable, is_hung, what_is_full
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
-from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
 from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.wire.status_messages import Status
 
@@ -38,6 +38,10 @@ class ServerLine(msgspec.Struct):
     """Chunks that it has found rotten since it started."""
     clock_ahead_s: int = 0
     """By how much its date is wrong, or 0 if it is about right."""
+    introducers: tuple[str, ...] = ()
+    """If it is closed, the names of the servers through which it is reached."""
+    handicaps: tuple[str, ...] = ()
+    """As in the roster."""
 
     @classmethod
     def of(cls, server: ServerEntry, status: Status | None, silent_s: int | None = None) -> Self:
@@ -45,6 +49,7 @@ class ServerLine(msgspec.Struct):
         figures = (status.used_bytes, status.disk_bytes, status.repairs_waiting) if status else (0, 0, 0)
         state = state_of(status, server.retired)
         line = cls(name, server.key.hex(), server.address, server.zone, state, *figures, contact=server.contact)
+        line.introducers, line.handicaps = tuple(one.name for one in introducers_of(server)), server.handicaps
         if status:
             line.release, line.features, line.damage_found = status.release, status.features, status.damage_found
         elif silent_s is not None:
@@ -55,6 +60,8 @@ class ServerLine(msgspec.Struct):
     def standing(self) -> str:
         if self.clock_ahead_s:
             return f"{self.state}, clock {show_offset(self.clock_ahead_s)}"
+        if self.introducers and self.state == "up":
+            return "up, closed"
         return f"down since {self.down_since.astimezone():%Y-%m-%d %H:%M %Z}" if self.down_since else self.state
 
 
@@ -90,6 +97,8 @@ class Overview(msgspec.Struct):
     """As in `Losses`."""
     rival_rosters: bool = False
     """Two copies of the cooperative's folder have signed rosters that are in use."""
+    moves: bytes = b""
+    """What servers have signed of where they are, for a keeper who stays offline."""
 
     @classmethod
     def of(
@@ -122,6 +131,10 @@ class Overview(msgspec.Struct):
             blank_groups=losses.blank,
             unrecoverable_files=count_unrecoverable(statuses),
         )
+
+    def signed_moves(self) -> list[Move]:
+        """Raises msgspec.DecodeError."""
+        return msgspec.msgpack.decode(self.moves, type=list[Move]) if self.moves else []
 
     @property
     def losses(self) -> Losses:
@@ -161,6 +174,7 @@ async def take_overview(census: Census, book: AddressBook) -> Overview:
     ahead_s = {server.key.hex(): off for server, off in (await census.wrong_clocks(statuses)).servers_s.items()}
     for line in overview.servers:
         line.clock_ahead_s = ahead_s.get(line.id, 0)
+    overview.moves = msgspec.msgpack.encode(list(book.moves.values()))
     overview.features_on = book.roster.features
     overview.rival_rosters = await census.find_rival(book.roster, statuses) is not None
     return overview

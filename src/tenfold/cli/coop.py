@@ -1,11 +1,11 @@
-"""`tenfold coop`, which needs the cooperative's key and no network."""
+"""`tenfold coop`, which needs the cooperative's key. If it has a network, it first asks where the servers are now."""
 
 import argparse
 import re
 import sys
 import textwrap
-from collections.abc import Callable
-from contextlib import closing, redirect_stdout
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing, redirect_stdout
 from pathlib import Path
 
 import msgspec
@@ -35,7 +35,6 @@ from tenfold.config.table import Table
 from tenfold.config.text import MAX_LIST_BYTES, parse_address, parse_name, read_text
 from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, RefusedError
-from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 
 
@@ -46,13 +45,20 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     listing = verbs.add("list", _list, "show the servers and the members")
     listing.add_argument("--usage", action="store_true", help="ask the servers what each member stores")
 
-    def named(verb: str, run: Callable[[argparse.Namespace], None], summary: str) -> argparse.ArgumentParser:
+    def informed(verb: str, run: Callable[[argparse.Namespace], object], summary: str) -> argparse.ArgumentParser:
         command = verbs.add(verb, run, summary)
+        command.add_argument(
+            "--status", type=Path, metavar="FILE", help="from 'tenfold status --json', to stay offline"
+        )
+        return command
+
+    def named(verb: str, run: Callable[[argparse.Namespace], object], summary: str) -> argparse.ArgumentParser:
+        command = informed(verb, run, summary)
         command.add_argument("name", type=checked(parse_name), metavar="NAME")
         return command
 
-    def name_or_table(verb: str, run: Callable[[argparse.Namespace], None], summary: str) -> argparse.ArgumentParser:
-        command = verbs.add(verb, run, summary)
+    def name_or_table(verb: str, run: Callable[[argparse.Namespace], object], summary: str) -> argparse.ArgumentParser:
+        command = informed(verb, run, summary)
         either = command.add_mutually_exclusive_group(required=True)
         either.add_argument("name", nargs="?", type=checked(parse_name), metavar="NAME")
         either.add_argument(
@@ -80,13 +86,37 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     retire = named("retire", _retire, "have a server hand its shares over")
     retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
     named("recall", _recall, "let a server that was retired with --gone run again, to hand its groups over")
-    enable = verbs.add("enable", _enable, "switch a new release's feature on, if enough servers have it")
+    informed("refresh", _refresh, "sign a roster that only notes which servers are closed, as every roster does")
+    enable = informed("enable", _enable, "switch a new release's feature on, if enough servers have it")
     enable.add_argument("feature", metavar="FEATURE", help="as 'tenfold status' names it")
-    enable.add_argument("--status", type=Path, metavar="FILE", help="from 'tenfold status --json', to stay offline")
     catch_up = verbs.add("catch-up", _catch_up, "bring an outdated copy of the folder up to the servers' roster")
     catch_up.add_argument("roster", type=Path, metavar="ROSTER", help="the file that 'tenfold publish' names")
     code = name_or_table("code", _code, "print an invitation again")
     code.add_argument("--server", action="store_true", help="NAME is a server's, not a member's")
+
+
+@asynccontextmanager
+async def _informed(arguments: argparse.Namespace) -> AsyncIterator[Cooperative]:
+    """The cooperative, once it has heard which servers have moved or are closed. With no answer it goes on."""
+    if getattr(arguments, "status", None):
+        moves = _read_overview(arguments.status).signed_moves()
+    else:
+        with Cooperative.open(arguments.dir) as cooperative:
+            identity, book = cooperative.identity(), cooperative.book
+        with closing(Census(identity)) as census:
+            moves = await census.newer_moves(book)
+    with Cooperative.open(arguments.dir) as cooperative:
+        cooperative.learn(moves)
+        yield cooperative
+
+
+def _read_overview(path: Path) -> Overview:
+    try:
+        overview = msgspec.json.decode(read_text(path, MAX_LIST_BYTES), type=Overview)
+        overview.signed_moves()
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise BadInputError(f"{path} is not from 'tenfold status --json': {error}") from None
+    return overview
 
 
 def _found(arguments: argparse.Namespace) -> None:
@@ -100,8 +130,8 @@ def _found(arguments: argparse.Namespace) -> None:
     )
 
 
-def _admit(arguments: argparse.Namespace) -> None:
-    with Cooperative.open(arguments.dir) as cooperative:
+async def _admit(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
         zone, contact = arguments.zone or "", arguments.contact or ""
         cooperative.admit([Offer(arguments.name, arguments.address, arguments.disk, zone, contact)])
         print(f"Send the volunteer {_write_invitation(cooperative, arguments.name)}, privately.")
@@ -118,7 +148,7 @@ def _write_invitation(cooperative: Cooperative, name: str) -> Path:
     return path
 
 
-def _change(arguments: argparse.Namespace) -> None:
+async def _change(arguments: argparse.Namespace) -> None:
     given = {
         "address": arguments.address,
         "capacity_bytes": arguments.disk,
@@ -127,28 +157,28 @@ def _change(arguments: argparse.Namespace) -> None:
     }
     if not (changes := {field: value for field, value in given.items() if value is not None}):
         raise BadInputError("say what changes, with --address, --disk, --zone or --contact")
-    with Cooperative.open(arguments.dir) as cooperative:
+    async with _informed(arguments) as cooperative:
         cooperative.change_servers([replace(cooperative.server(arguments.name), **changes)])
     _say_signed(cooperative)
 
 
-def _retire(arguments: argparse.Namespace) -> None:
-    with Cooperative.open(arguments.dir) as cooperative:
+async def _retire(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
         server = cooperative.server(arguments.name)
         cooperative.change_servers([replace(server, retired=True)], [server.key] if arguments.gone else [])
     _say_signed(cooperative)
 
 
-def _recall(arguments: argparse.Namespace) -> None:
-    with Cooperative.open(arguments.dir) as cooperative:
+async def _recall(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
         cooperative.recall(arguments.name)
         path = _write_invitation(cooperative, arguments.name)
     _say_signed(cooperative)
     print(f"Then set the server up from {path}, on any machine.")
 
 
-def _invite(arguments: argparse.Namespace) -> None:
-    with Cooperative.open(arguments.dir) as cooperative:
+async def _invite(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
         if arguments.table:
             _invite_new_rows(cooperative, members_table(arguments.table), arguments.quota)
         else:
@@ -170,8 +200,8 @@ def _invite_new_rows(cooperative: Cooperative, table: Table, quota_bytes: int | 
             print(f"{len(new):,} invited. Members already: {counted(old, 'row')}, left out, with quotas unchanged.")
 
 
-def _code(arguments: argparse.Namespace) -> None:
-    with Cooperative.open(arguments.dir) as cooperative:
+async def _code(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
         invitation = cooperative.server_invitation if arguments.server else cooperative.member_invitation
         if not arguments.table:
             print(invitation(arguments.name).code())
@@ -194,14 +224,14 @@ def _print_codes(table: Table, codes: list[str | None]) -> None:
     sys.stdout.buffer.write(table.with_column("invitation", codes).encode())
 
 
-def _quota(arguments: argparse.Namespace) -> None:
-    with Cooperative.open(arguments.dir) as cooperative:
+async def _quota(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
         cooperative.set_quota(arguments.name, arguments.quota)
     _say_signed(cooperative)
 
 
-def _rekey(arguments: argparse.Namespace) -> None:
-    with Cooperative.open(arguments.dir) as cooperative:
+async def _rekey(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
         cooperative.rekey(arguments.name)
         print(cooperative.member_invitation(arguments.name).code())
     with redirect_stdout(sys.stderr):
@@ -209,27 +239,30 @@ def _rekey(arguments: argparse.Namespace) -> None:
         print("Send the member this code, by a way that the lost device cannot read.")
 
 
-def _revoke(arguments: argparse.Namespace) -> None:
+async def _revoke(arguments: argparse.Namespace) -> None:
     if not (arguments.names or arguments.table):
         raise BadInputError("name the members to revoke, or give a table of them with --table")
-    with Cooperative.open(arguments.dir) as cooperative:
+    async with _informed(arguments) as cooperative:
         listed = _names_in(cooperative, members_table(arguments.table)) if arguments.table else []
         cooperative.revoke(*arguments.names, *listed)
     _say_signed(cooperative)
 
 
+async def _refresh(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
+        cooperative.refresh()
+    _say_signed(cooperative)
+
+
 async def _enable(arguments: argparse.Namespace) -> None:
-    with Cooperative.open(arguments.dir) as cooperative:
+    async with _informed(arguments) as cooperative:
         if arguments.feature in cooperative.roster.features:
             raise RefusedError(f"{arguments.feature!r} is already on in this folder's roster")
         if arguments.status:
-            try:
-                overview = msgspec.json.decode(read_text(arguments.status, MAX_LIST_BYTES), type=Overview)
-            except (msgspec.DecodeError, RecursionError) as error:
-                raise BadInputError(f"{arguments.status} is not from 'tenfold status --json': {error}") from None
+            overview = _read_overview(arguments.status)
         else:
             with closing(Census(cooperative.identity())) as census:
-                overview = await take_overview(census, AddressBook(cooperative.roster, cooperative.roster_raw))
+                overview = await take_overview(census, cooperative.book.copy())
         check_enough_have(arguments.feature, cooperative.roster, overview)
         cooperative.enable(arguments.feature)
     _say_signed(cooperative)
@@ -277,12 +310,14 @@ async def _list(arguments: argparse.Namespace) -> None:
         roster, members = cooperative.roster, cooperative.members.all
     used = None
     if arguments.usage:
-        used = await ask_usage(cooperative.identity(), roster, cooperative.roster_raw, members)
+        async with _informed(arguments) as cooperative:
+            identity, book = cooperative.identity(), cooperative.book
+        used = await ask_usage(identity, book, members)
     print(f"Roster {roster.serial}\n")
     print_table(
         [
-            ("SERVER", "ADDRESS", "DISK", "ZONE", "CONTACT", ""),
-            *(_server_row(roster, server) for server in roster.servers),
+            ("SERVER", "ADDRESS", "DISK", "ZONE", "CONTACT", "", ""),
+            *((*_server_row(roster, server), ", ".join(server.handicaps)) for server in roster.servers),
         ]
     )
     print()

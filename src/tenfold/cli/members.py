@@ -9,12 +9,14 @@ from tenfold.config.members import Member
 from tenfold.config.units import show_size
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Identity, Roster
 
 
-async def ask_usage(identity: Identity, roster: Roster, raw: bytes, members: list[Member]) -> dict[bytes, int]:
-    """`identity` is the cooperative's or a server's. A roster lacks the addresses that servers have moved to."""
-    with closing(Peers(Host(), identity, roster, raw)) as peers, closing(Census(identity)) as census:
+async def ask_usage(identity: Identity, book: AddressBook, members: list[Member]) -> dict[bytes, int]:
+    """`identity` is the cooperative's or a server's."""
+    with closing(Peers(Host(), identity, book.roster, book.roster_raw)) as peers, closing(Census(identity)) as census:
+        peers.groups.book.take_moves(book.moves.values())
         await census.exchange_news(peers.groups.book)
         return await usage_of(peers, [member.key for member in members])
 

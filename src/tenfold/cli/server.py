@@ -26,7 +26,6 @@ from tenfold.config.units import show_size
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
-from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.messages import Message, Refused
 from tenfold.protocol.wire.status_messages import GetStatus, Leave, Status
@@ -151,9 +150,8 @@ async def _leave(arguments: argparse.Namespace) -> None:
 
 
 async def _count_staying(server: ServerFolder) -> int:
-    book = AddressBook(server.roster, server.roster_raw)
     with closing(Census(server.identity)) as census:
-        await census.exchange_news(book)
+        await census.exchange_news(book := await census.book_of(server))
         others = [other for other in listed_servers(book) if other.key != server.entry.key and not other.retired]
         return sum(status is not None and not status.leaving for status in await census.statuses(others))
 
@@ -175,7 +173,9 @@ async def _usage(arguments: argparse.Namespace) -> None:
     from tenfold.cli.members import ask_usage, print_members
 
     server, members = load_server(arguments.dir), read_members(arguments.members)
-    print_members(members, server.roster, await ask_usage(server.identity, server.roster, server.roster_raw, members))
+    with closing(Census(server.identity)) as census:
+        book = await census.book_of(server)
+    print_members(members, server.roster, await ask_usage(server.identity, book, members))
 
 
 def _unit(arguments: argparse.Namespace) -> None:

@@ -7,7 +7,7 @@ from contextlib import closing
 import msgspec
 
 from tenfold.admin.census import Census
-from tenfold.admin.groups import has_no_room, no_room_advice
+from tenfold.admin.groups import counted, has_no_room, no_room_advice
 from tenfold.admin.overview import Overview, take_overview
 from tenfold.admin.status_page.render import verdict
 from tenfold.admin.status_page.serve import serve
@@ -17,6 +17,7 @@ from tenfold.config.device import load_device
 from tenfold.config.text import parse_address
 from tenfold.config.units import show_size
 from tenfold.errors import UnavailableError
+from tenfold.protocol.membership.handicaps import CLOSED
 
 PAGE_ADDRESS = "127.0.0.1:7380"
 
@@ -70,6 +71,8 @@ def _print(grid: Overview) -> None:
         print(f"{no_room_advice(', '.join(filled))}.")
     print(f"Files:  {_describe_files(grid.files_by_shares)}")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
+    if unmarked := sum(bool(server.introducers) != (CLOSED in server.handicaps) for server in grid.servers):
+        print(f"Ports:  the roster is out of date on {counted(unmarked, 'server')}; 'tenfold coop refresh' mends that")
     having = Counter(feature for server in grid.servers for feature in set(server.features))
     for feature in sorted({*having, *grid.features_on}):
         state = "on" if feature in grid.features_on else "off"

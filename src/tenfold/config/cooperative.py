@@ -1,8 +1,9 @@
 """The cooperative's folder: its key, its roster and its list of members. Nothing here uses the network."""
 
+import itertools
 import os
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Self
 
@@ -12,14 +13,16 @@ from msgspec.structs import replace
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
 from tenfold.config.members import Applicant, Member, Members, read_members, write_members
+from tenfold.config.moves import read_book, write_moves
 from tenfold.config.private import locked, make_folder, make_private_folder, write_private
 from tenfold.config.records import damaged, read_record, write_record
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
-from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.addresses import AddressBook, Move
 from tenfold.protocol.membership.balance import balanced
+from tenfold.protocol.membership.handicaps import CLOSED, marked
 from tenfold.protocol.membership.merging import merged, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
 from tenfold.protocol.membership.roster import Identity, Key, Roster, ServerEntry
@@ -58,6 +61,7 @@ class Cooperative:
         self.roster = roster
         self.roster_raw = raw
         self.members = Members(members)
+        self.book = read_book(path, roster, raw)
         self._signer = signer
 
     @classmethod
@@ -86,6 +90,18 @@ class Cooperative:
             roster, raw = read_roster(path / ROSTER_FILE, signer.key)
             yield cls(path, signer, roster, raw, read_members(path / MEMBERS_FILE))
 
+    def learn(self, moves: Iterable[Move]) -> None:
+        """What servers have signed of where they are. Invitations and the next roster go by it."""
+        if self.book.take_moves(moves):
+            with suppress(OSError):  # A read-only copy of the folder can still print codes.
+                write_moves(self.path, self.book.moves.values())
+
+    def refresh(self) -> None:
+        """Signs a roster that only notes which servers are closed, as every roster does."""
+        if self._with_closed(self.roster.servers) == self.roster.servers:
+            raise RefusedError(f"nothing was changed: roster {self.roster.serial} already has all that servers report")
+        self._issue()
+
     def admit(self, offers: Sequence[Offer]) -> None:
         self._issue(servers=self._with_offers(offers))
 
@@ -96,7 +112,7 @@ class Cooperative:
         raise BadInputError(f"the roster has no server named {name!r}")
 
     def server_invitation(self, name: str) -> Invitation:
-        return Invitation(self._keys(Role.SERVER, self.server(name).name), roster=self.roster_raw)
+        return Invitation.for_server(self._keys(Role.SERVER, self.server(name).name), self.book)
 
     def change_servers(self, changed: Sequence[ServerEntry], revoked: Sequence[bytes] = ()) -> None:
         by_key = self.roster.by_key | {server.key: server for server in changed}
@@ -144,7 +160,7 @@ class Cooperative:
         keys = self._keys(Role.MEMBER, member.name, member.quota_bytes)
         if serial := self._rekeyed_at(self.roster, member.key):
             keys = replace(keys, device_seed=self._device_seed(member.key, serial))
-        return Invitation.for_member(keys, AddressBook(self.roster))
+        return Invitation.for_member(keys, self.book)
 
     def rekey(self, name: str) -> None:
         """Shuts out every device of the member until it is given their new invitation."""
@@ -214,8 +230,15 @@ class Cooperative:
         seed = self._seed(role, name)
         return Keys(self._signer.key, seed, Pass.issue(self._signer, role, Signer(seed).key, quota_bytes).raw)
 
-    def _issue(self, **changes: object) -> None:
-        roster = self.roster.amended(os.urandom(KEY_BYTES), **changes)
+    def _with_closed(self, servers: Sequence[ServerEntry]) -> tuple[ServerEntry, ...]:
+        """A server of which this folder has heard nothing stays as it is."""
+        moves = {key: move for key, move in self.book.moves.items() if move.is_whole}
+        closed = (moves[one.key].ways.introducers if one.key in moves else CLOSED in one.handicaps for one in servers)
+        return marked(servers, CLOSED, {one.key for one in itertools.compress(servers, closed)})
+
+    def _issue(self, servers: Sequence[ServerEntry] = (), **changes: object) -> None:
+        servers = self._with_closed(servers or self.roster.servers)
+        roster = self.roster.amended(os.urandom(KEY_BYTES), servers=servers, **changes)
         self._sign(roster if roster.placement.servers == self.roster.placement.servers else balanced(roster))
 
     def _sign(self, roster: Roster) -> None:
@@ -240,6 +263,8 @@ class Cooperative:
                 path.unlink()
         write_private(self.path / ROSTER_FILE, raw)
         self.roster, self.roster_raw = roster, raw
+        self.book, moves = AddressBook(roster, raw), self.book.moves
+        self.book.take_moves(moves.values())
 
     def _earlier(self, since_serial: int) -> list[Roster]:
         paths = (

@@ -7,15 +7,14 @@ from pathlib import Path
 import msgspec
 
 from tenfold.config.keys import ROSTER_FILE, Keys, create_keys, keep_roster, read_keys, read_roster
-from tenfold.config.private import locked, write_private
+from tenfold.config.moves import read_book, read_moves, write_moves
+from tenfold.config.private import locked
 from tenfold.config.text import read_bounded
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.deed import Role
 from tenfold.protocol.membership.addresses import AddressBook, Move
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire.group_messages import News
-
-MOVES_FILE = "moves"
 
 
 class Device(msgspec.Struct, frozen=True):
@@ -27,16 +26,10 @@ class Device(msgspec.Struct, frozen=True):
     """`keys.secret` is the same on all of a member's devices, and known to nobody else."""
 
     def moves(self) -> list[Move]:
-        """The changes of address that it has heard of. They are signed, and checked when they are taken."""
-        try:
-            return msgspec.msgpack.decode((self.path / MOVES_FILE).read_bytes(), type=list[Move])
-        except (OSError, msgspec.DecodeError):
-            return []
+        return read_moves(self.path)
 
     def book(self) -> AddressBook:
-        book = AddressBook(self.roster, self.roster_raw)
-        book.take_moves(self.moves())
-        return book
+        return read_book(self.path, self.roster, self.roster_raw)
 
     def news(self) -> News:
         """What its folder has now, unchecked."""
@@ -52,7 +45,7 @@ class Device(msgspec.Struct, frozen=True):
                     both = AddressBook(book.roster)
                     both.take_moves(book.moves.values())
                     both.take_moves(self.moves())
-                    write_private(self.path / MOVES_FILE, msgspec.msgpack.encode(list(both.moves.values())))
+                    write_moves(self.path, both.moves.values())
 
 
 def default_home() -> Path:

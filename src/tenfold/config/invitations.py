@@ -9,27 +9,32 @@ from tenfold.config.keys import Keys
 from tenfold.errors import BadInputError
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
-from tenfold.protocol.membership.addresses import AddressBook
-from tenfold.protocol.membership.roster import Key, Roster
+from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
+from tenfold.protocol.membership.handicaps import CLOSED
+from tenfold.protocol.membership.roster import Key, Roster, ServerEntry
 
 CONTACTS = 7
 """A grid with six of any seven servers down is still found."""
 
 
-class Invitation(msgspec.Struct, frozen=True, array_like=True):
+class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     keys: Keys
     contacts: tuple[tuple[Key, str], ...] = ()
     """A member's device asks these servers (key, address) for the roster, which is too long to paste."""
     roster: bytes = b""
     """A server gets the roster itself: the founders have nobody to ask, and a newcomer is the first to have it."""
+    moves: tuple[Move, ...] = ()
+    """For a server, where some of the others are now."""
+
+    @classmethod
+    def for_server(cls, keys: Keys, book: AddressBook) -> "Invitation":
+        moves = tuple(book.moves[server.key] for server in _contacts(keys, book) if server.key in book.moves)
+        return cls(keys, roster=book.roster_raw, moves=moves)
 
     @classmethod
     def for_member(cls, keys: Keys, book: AddressBook) -> "Invitation":
         """With a device's keys, which include the member's secret, this is the recovery code."""
-        salt = keys.identity().signer.key
-        serving = (book.find(server.key) or server for server in book.roster.servers if not server.retired)
-        chosen = sorted(serving, key=lambda server: hashlib.sha256(salt + server.key).digest())[:CONTACTS]
-        return cls(keys, tuple((server.key, server.address) for server in chosen))
+        return cls(keys, tuple((server.key, server.address) for server in _contacts(keys, book)))
 
     @classmethod
     def parse(cls, text: str, role: Role) -> "Invitation":
@@ -49,3 +54,17 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
 
     def code(self) -> str:
         return encode_code(msgspec.msgpack.encode(self))
+
+
+def _contacts(keys: Keys, book: AddressBook) -> list[ServerEntry]:
+    """Open servers, and first those that have never moved, since they are likeliest to stay. Each key has its own."""
+
+    def rank(server: ServerEntry) -> tuple[bool, bool, bytes]:
+        is_closed = bool(introducers_of(server)) or CLOSED in server.handicaps
+        has_moved = server.address != book.roster.by_key[server.key].address
+        return is_closed, has_moved, hashlib.sha256(salt + server.key).digest()
+
+    salt = keys.identity().signer.key
+    serving = sorted((book.find(one.key) or one for one in book.roster.servers if not one.retired), key=rank)
+    steady = serving[: CONTACTS // 2]  # A server that is long dead has not moved either, so the rest are any.
+    return steady + sorted(serving[len(steady) :], key=lambda server: rank(server)[::2])[: CONTACTS - len(steady)]

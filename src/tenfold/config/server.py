@@ -7,10 +7,12 @@ import msgspec
 
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, check_unused, create_keys, read_keys, read_roster
+from tenfold.config.moves import read_book, write_moves
 from tenfold.config.private import make_private_folder, remove_durably, write_private
 from tenfold.config.settings import SETTINGS_FILE, Settings, format_settings, parse_settings, read_settings
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format.deed import Role
+from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 
 NEVER_STARTED_FILE = "never-started"
@@ -48,6 +50,10 @@ class ServerFolder(msgspec.Struct, frozen=True):
     @property
     def never_started(self) -> bool:
         return (self.path / NEVER_STARTED_FILE).exists()
+
+    def book(self) -> AddressBook:
+        """With the changes of address that its invitation had. The running server knows later ones."""
+        return read_book(self.path, self.roster, self.roster_raw)
 
     def mark_started(self) -> None:
         remove_durably(self.path / NEVER_STARTED_FILE)
@@ -88,6 +94,8 @@ def create_server(path: Path, invitation: Invitation, values: dict[str, str]) ->
     make_private_folder(data)
     write_private(path / SETTINGS_FILE, text.encode())
     write_private(path / NEVER_STARTED_FILE, b"")
+    if invitation.moves:
+        write_moves(path, invitation.moves)
     create_keys(path, invitation.keys, invitation.roster)
 
 

@@ -13,6 +13,7 @@ from pathlib import Path
 import uvloop
 
 from tenfold.config.keys import keep_roster
+from tenfold.config.moves import read_moves
 from tenfold.config.running import lock_for_this_process
 from tenfold.config.server import ServerFolder, load_server
 from tenfold.config.text import cannot_listen
@@ -82,6 +83,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
             folder.settings.bandwidth_bytes_s,
         )
         stack.push_async_callback(server.close)
+        server.membership.book.take_moves(move for move in read_moves(folder.path) if move.key != folder.entry.key)
         if folder.never_started:
             await found(store)
             folder.mark_started()

@@ -13,7 +13,7 @@ from tenfold.protocol.membership.placement import free_spot
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 
 _SETTABLE = "address", "capacity_bytes", "zone", "contact"
-_AMENDABLE = "servers", "revoked", "quotas", "device_keys", "features"
+_AMENDABLE = "revoked", "quotas", "device_keys", "features"
 
 
 def parted_at(one: Roster, other: Roster) -> int:
@@ -73,9 +73,13 @@ def _recalled(base: Roster, by: Roster, other: Roster, earlier: Sequence[Roster]
 
 def _repeats(roster: Roster, before: Roster) -> bool:
     """Whether it was signed next and changed nothing, as when a key is shut out again. It does not show which."""
-    return roster.serial == before.serial + 1 and all(
-        getattr(roster, field) == getattr(before, field) for field in _AMENDABLE
-    )
+    is_same = all(getattr(roster, field) == getattr(before, field) for field in _AMENDABLE)
+    return roster.serial == before.serial + 1 and is_same and _as_asked(roster) == _as_asked(before)
+
+
+def _as_asked(roster: Roster) -> list[ServerEntry]:
+    """Its servers, without what any roster may change unasked."""
+    return [replace(server, handicaps=(), gains=(), sheds=()) for server in roster.servers]
 
 
 def _entry(own: ServerEntry, grid: ServerEntry, base: ServerEntry | None) -> ServerEntry:

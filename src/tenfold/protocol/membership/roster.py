@@ -47,6 +47,8 @@ class ServerEntry(msgspec.Struct, frozen=True):
     """Groups in which it makes way for such a server."""
     contact: str = ""
     """Whom to write to about it."""
+    handicaps: tuple[str, ...] = ()
+    """Why a save should never have to wait for it. See `handicaps.py`."""
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):

@@ -33,7 +33,9 @@ RETRY_S = (2.0, 300.0)
 class Whereabouts:
     """Without an address in the `settings`, the newest roster's takes its place."""
 
-    def __init__(self, local: Local, settings: str | None, on_move: Callable[[], None], is_isolated: Callable[[], bool] = bool) -> None:
+    def __init__(
+        self, local: Local, settings: str | None, on_move: Callable[[], None], is_isolated: Callable[[], bool] = bool
+    ) -> None:
         self._local = local
         self._follows_roster = not settings
         self.address = self._configured = settings or self._listed()
