@@ -1,15 +1,29 @@
 """When a server concludes that nobody can connect to it."""
 
+import asyncio
 import random
 from types import SimpleNamespace
 
 import pytest
 
 from tenfold.protocol.wire.status_messages import Reached
-from tenfold.server.membership import port_check
+from tenfold.server.membership.port_check import FAILURES, PortCheck
+from tests.net.wire import wired
 
 KEYS = [bytes([number]) for number in range(11)]
 CLOSED, OPEN, THREE_LIARS = dict.fromkeys(KEYS, False), dict.fromkeys(KEYS, True), dict.fromkeys(KEYS[1:4], False)
+
+
+class Peers:
+    key, book = KEYS[0], SimpleNamespace(roster=SimpleNamespace(by_key=KEYS, ends={}))
+
+    def __init__(self):
+        self.host, self.says, self.tries = SimpleNamespace(random=random.Random(0)), CLOSED, 0
+        self.port = PortCheck(self, str, False, lambda: None)
+
+    async def ask_all(self, keys, request, kind, timeout_s):
+        self.tries += len(keys)
+        return {key: Reached("", True, self.says[key]) for key in keys if key in self.says}
 
 
 @pytest.mark.parametrize(
@@ -21,22 +35,23 @@ CLOSED, OPEN, THREE_LIARS = dict.fromkeys(KEYS, False), dict.fromkeys(KEYS, True
         ([CLOSED | {KEYS[5]: True}] * 5, [False] * 5),
     ],
 )
-async def test_it_takes_more_than_three_peers_failing_three_times_running(rounds, verdicts, monkeypatch):
-    seen = []
+async def test_it_takes_more_than_three_peers_failing_three_times_running(rounds, verdicts):
+    """That is for handing slots over. Three peers are enough for taking introducers, if no others answer."""
+    peers = Peers()
+    for number, (peers.says, verdict) in enumerate(zip(rounds, verdicts, strict=True), 1):
+        await peers.port.check()
+        assert (peers.port.failures >= FAILURES) == verdict
+        assert peers.port.is_closed == (verdict or (peers.says is THREE_LIARS and number >= FAILURES))
 
-    async def ask_all(keys, request, kind, timeout_s):
-        says = rounds[len(seen) - 1]
-        return {key: Reached("", says[key], False) for key in keys if key in says}
 
-    async def sleep(_):
-        seen.append(local.unreachable)
-        if len(seen) > len(rounds):
-            raise EOFError
-
-    book = SimpleNamespace(roster=SimpleNamespace(by_key=KEYS, ends={}))
-    host = SimpleNamespace(random=random.Random(0))
-    local = SimpleNamespace(key=KEYS[0], book=book, host=host, ask_all=ask_all, unreachable=False)
-    monkeypatch.setattr(port_check, "asyncio", SimpleNamespace(sleep=sleep))
-    with pytest.raises(EOFError):
-        await port_check.watch_port(local)
-    assert seen[1:] == verdicts
+@wired()
+async def test_a_new_server_knows_at_once_and_one_that_stays_closed_seldom_asks_again(wire):
+    running = asyncio.create_task((peers := Peers()).port.run(is_hasty=True))
+    await asyncio.sleep(3)
+    assert peers.port.is_closed
+    await asyncio.sleep(86_400)
+    assert peers.tries < 140
+    peers.says = OPEN
+    await asyncio.sleep(901)
+    assert not peers.port.is_closed
+    running.cancel()

@@ -112,7 +112,9 @@ class IntroducedCall(Call):
         self._known.losses.note(datagrams)
 
     def _opened(self, path: Path, packet: Packet, now: float) -> None:
+        """The first challenge came before the server had the session."""
         super()._opened(path, packet, now)
+        self._challenge(self._outside)
         self._challenge(next_door(self._server, self._calls))
 
     def _turn(self) -> None:
@@ -183,9 +185,10 @@ class IntroducedCall(Call):
 
     async def _straight_stream(self) -> Stream:
         """Routers that let no datagram through let no stream through either."""
-        patience_s = self._known.round_trip.stuck_s()
+        patience_s = (round_trip := self._known.round_trip).stuck_s()
         if not self._is_straight.is_set():
-            async with asyncio.timeout(self._turned_at + patience_s - self._now()):
+            punched_by = self._turned_at + (round_trip.probe_s if self._epoch else patience_s)
+            async with asyncio.timeout(punched_by - self._now()):
                 await self._is_straight.wait()
         assert self._aimed_at
         if self._aimed_at == next_door(self._server, self._calls):
