@@ -58,4 +58,6 @@ Both releases ran the same commands on real processes, with two members and quot
 - Room is judged file by file. In a tree that is unshared, the copies for earlier files can use up what a later file needs, and trash then gives way to that one.
 - `rm --final -r` of a tree may copy a file for a link in that tree's own trash, and then delete the copy.
 
+**Later.** [A refusal](removed-hard-links-refuse.md) took the place of the warning, and of most copies that outlasted `unshare` and `rm --final`.
+
 **Tests.** `tests/members/test_link_copies.py` cuts off the removal, seven ways of ending and the restore at each step, and races them.

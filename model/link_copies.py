@@ -2,7 +2,8 @@
 
 One device removes a name, restores it, removes it again and empties the trash. Another ends the file under its other
 name, as a rename or an unsharing does. Either may stop for good after any step, so what is checked must hold in every
-state. See `client/directory/link_copies.py`.
+state. The ender may also lack room or begin again, and the file may be edited.
+See `client/directory/link_copies.py`.
 """
 
 from typing import NamedTuple
@@ -12,6 +13,8 @@ RULES = {
     "again": "the save that ends the file looks at the register again",
     "touch": "a restore saves the file after it has counted the name",
     "delete": "an entry that leaves the trash deletes its copy even if that is not made",
+    "refuse": "a file does not end if there is no room for a copy",
+    "renew": "a copy of an earlier version is made again",
 }
 REMOVER = "uncount", "file", "count", "touch", "leave", "uncount", "file", "leave"
 
@@ -21,7 +24,11 @@ class State(NamedTuple):
     token: int = 0
     removed: frozenset = frozenset()
     made: frozenset = frozenset()
+    stale: frozenset = frozenset()
+    """The copies that were made before the file's edit."""
     deleted: frozenset = frozenset()
+    edited: bool = False
+    has_room: bool = True
     version: int = 0
     ended: bool = False
     remover: int = 0
@@ -56,7 +63,11 @@ def ender_step(state, without):
         case "check" if not state.counted:
             return {"ender": ("copy", version, removed if without == "again" else state.removed)}
         case "copy":
-            return {"ender": ("end", version, removed), "made": state.made | removed - state.deleted}
+            due = removed - state.deleted - (state.made if without == "renew" else state.made - state.stale)
+            if state.has_room or not due:
+                return {"ender": ("end", version, removed), "made": state.made | due, "stale": state.stale - due}
+            if without == "refuse":
+                return {"ender": ("end", version, removed)}
         case "end" if version == state.version:
             return {"ended": True}
     return None
@@ -67,13 +78,18 @@ def successors(state, without):
         yield state._replace(remover=state.remover + 1, **changes)
     if changes := ender_step(state, without):
         yield state._replace(**changes)
+    if not state.ended:
+        yield state._replace(ender=State().ender)
+        yield state._replace(has_room=not state.has_room)
+        if not state.edited:
+            yield state._replace(edited=True, stale=state.made, version=state.version + 1)
 
 
 def exhaust(without=""):
     """How many states were seen, and what went wrong."""
     seen, waiting = {State()}, [State()]
     for state in waiting:
-        if state.ended and state.remover < len(REMOVER) and state.token not in state.made:
+        if state.ended and state.remover < len(REMOVER) and state.token not in state.made - state.stale:
             return len(seen), "a name has lost its content"
         if state.made - {state.token}:
             return len(seen), "a copy has no entry"

@@ -40,16 +40,14 @@ class TestHardLinks:
         await home.do(f"restore {removed}", f"put {other} edited", f"final {other}")
         assert await home.files() == {removed: "edited"}
 
-    @pytest.mark.parametrize("ending", ["final f", "unshare f", "save f newer"])
-    async def test_it_does_not_keep_its_file_from_ending_and_comes_back_with_its_tree(self, ending):
+    @pytest.mark.parametrize(("ending", "shown"), [("final f", "one"), ("unshare f", "one"), ("save f newer", "newer")])
+    async def test_it_lets_only_a_save_end_its_file_and_comes_back_with_its_tree(self, ending, shown):
         home = await Household.make(*TREE, "ln d/f f", *BOTTOM_UP)
-        cap = await home.cap("f")
-        await home.do(ending)
-        assert await home.shown(cap) == ("newer" if "save" in ending else None)
+        cap, error = await home.cap("f"), await home.run(ending)
+        assert error is None if "save" in ending else "hard link in the trash: 'top:f'" in str(error)
+        assert await home.shown(cap) == shown
         await home.do("restore d")
-        other = {"final f": {}, "unshare f": {"f": "one"}, "save f newer": {"f": "newer"}}[ending]
-        assert await home.files() == FILES | other
-        assert await home.shown(cap) == ("newer" if "save" in ending else None)
+        assert (await home.files(), await home.shown(cap)) == (FILES | {"f": shown}, shown)
 
     async def test_a_restore_says_if_its_file_was_deleted_by_its_cap(self):
         home = await Household.make(*TREE, "ln d/f f", *BOTTOM_UP)
@@ -109,6 +107,9 @@ class TestHardLinks:
     async def test_a_restore_that_races_the_end_of_the_file_leaves_no_dead_name(self, commands):
         racing = at_each_step(["put f text", "ln f g", "rm g"], commands[0], lambda it: it.run(commands[1]))
         async for home, *errors in racing:
+            if error := errors.pop(commands.index("final f")):
+                assert "hard link in the trash: 'g'" in str(error)
+                await home.do("final f")
             assert await home.files() == {"g": "text"} and not any(errors)
 
     @pytest.mark.parametrize("source", ["new", "d/new"])

@@ -1,10 +1,15 @@
-"""A removed hard link can be restored whatever becomes of its file's other name."""
+"""A removed hard link can be restored whatever becomes of its file's other name.
+
+Here no search finds the link, as if it were in a colleague's private trash. `test_removed_links.py` has the other case.
+"""
 
 import pytest
 
 from model import link_copies as model
 from tenfold.client.directory.belongings import visit_parts
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.link_copies import NoRoomError
+from tenfold.client.directory.member_trash import MemberTrash
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.trashed import KEPT_S
 from tests.members.household import Household, at_each_step, cut_off
@@ -23,6 +28,18 @@ ENDINGS = [
     ["rm d/f", "empty d"],
 ]
 each_ending = pytest.mark.parametrize("ending", ENDINGS, ids=lambda commands: commands[-1])
+
+
+def put_out_of_reach(monkeypatch):
+    async def nothing(self):
+        return []
+
+    monkeypatch.setattr(MemberTrash, "removed", nothing)
+
+
+@pytest.fixture(autouse=True)
+def out_of_reach(monkeypatch):
+    put_out_of_reach(monkeypatch)
 
 
 def holding(home, content=OLD):
@@ -123,6 +140,37 @@ async def test_whoever_takes_caps_back_is_told_that_a_copy_stays(ending, caplog)
     assert ("a copy of 'f' stays" in caplog.text) == ("mv-f" not in ending[-1])
 
 
+@pytest.mark.parametrize("killed", ["mv-f new d/f", "unshare d/f"])
+@pytest.mark.parametrize("then", ["final d/f", "unshare d/f", "save d/f newest"])
+async def test_it_gets_what_was_saved_after_an_ending_that_died(killed, then, caplog):
+    edited = 0
+    async for home in cut_off([*REMOVED, "put new new"], killed):
+        entry = await (home.session().path(home.top.read_cap()) / "d/f").entry()
+        if (
+            entry.register
+            and await home.shown(entry.cap) == OLD
+            and await Register(home.session(), (await home.entries())["d/f"]).copies()
+        ):
+            edited += 1
+            caplog.clear()
+            await home.do("put d/f newer", then, "restore e/g")
+            assert (await home.files())["e/g"] == "newer"
+            assert "a copy of 'f' stays" in caplog.text or "save" in then
+    assert edited > 2
+
+
+async def test_an_ender_that_wakes_late_does_not_put_back_older_content():
+    async def meanwhile(home):
+        if is_alive := (await home.files())["d/f"] == "newer":
+            await home.do("put d/f newest", "save d/f other")
+        return is_alive
+
+    first = [*REMOVED, "put d/new new", "put d/f newer"]
+    async for home, _, was_alive in at_each_step(first, "mv-f d/new d/f", meanwhile):
+        await home.do("restore e/g")
+        assert (await home.files())["e/g"] == ("newest" if was_alive else "newer")
+
+
 async def test_each_of_several_has_its_own_copy():
     home = await Household.make(*REMOVED, "ln d/f d/h", "rm d/h", "save d/f new", "empty d")
     await check_restored(home)
@@ -205,28 +253,59 @@ class TestAFullQuota:
         await check_restored(home)
 
     @pytest.mark.parametrize(("ending", "room"), [("mv-f new d/f", 100_000), ("unshare d/f", 4_000_000)])
-    async def test_no_trash_gives_way_because_of_a_copy(self, ending, room, caplog):
+    async def test_no_trash_gives_way_because_of_a_copy(self, ending, room):
         home = await self.full("fill junk 3500000", "rm junk", *LARGE, "rm e/g", "put new new")
         home.world.quotas["ann"] += room
-        cap = await home.cap("d/f")
-        await home.do(ending)
-        assert "junk" in await home.trash() and "gets no copy" in caplog.text
-        is_replaced = "mv-f" in ending
-        assert await home.shown(cap) == ("new" if is_replaced else None)
-        assert "hard link" in str(await home.run("restore e/g"))
+        await self.check_refused(home, ending)
         await home.do("restore junk")
         sizes = {name: len(text) for name, text in (await home.files()).items()}
-        assert sizes == {"junk": 3_500_000} | ({"d/f": 3} if is_replaced else {"d/f": 3_000_000, "new": 3})
+        assert sizes == {"junk": 3_500_000, "d/f": 3_000_000, "e/g": 3_000_000, "new": 3}
+
+    async def check_refused(self, home, command, cap=None, member="ann"):
+        cap = cap or await home.cap("d/f")
+        content, before = await home.shown(cap), (await home.files(), await home.trash())
+        assert isinstance(await home.run(command, member=member), NoRoomError)
+        assert (await home.files(), await home.trash()) == before
+        assert holding(home, content) == {cap.index}
+        await home.do("restore e/g")
+        assert (await home.files())["e/g"] == await home.shown(cap) == content
+
+    @pytest.mark.parametrize("ending", [one for one in ENDINGS if one != ["unshare d"]], ids=lambda one: one[-1])
+    @pytest.mark.parametrize("member", ["ann", "sam"])
+    async def test_without_room_for_a_copy_nothing_ends(self, ending, member):
+        home = await Household.make(*LARGE, "rm e/g")
+        cap = await home.cap("d/f")
+        await home.do(*ending[:-1])
+        home.world.quotas[member] = home.world.used_bytes(member)
+        await self.check_refused(home, ending[-1], cap, member)
+
+    async def test_nor_with_room_for_only_some(self):
+        home = await self.full(*LARGE, "rm e/g", "ln d/f h", "rm h", "put new new")
+        home.world.quotas["ann"] += 4_000_000
+        await self.check_refused(home, "mv-f new d/f")
+
+    @each_ending
+    async def test_nor_if_the_room_goes_at_any_step(self, ending):
+        async def meanwhile(home):
+            home.world.quotas["ann"] = home.world.used_bytes("ann")
+
+        first = [*LARGE[:2], "fill d/f 600000", "ln d/f e/g", "rm e/g", *ending[:-1]]
+        async for home, *_ in at_each_step(first, ending[-1], meanwhile):
+            home.world.quotas.clear()
+            if "unshare" in ending[-1] and not await home.trash():
+                continue  # The entry has given way to the file's own upload, as any may to a save.
+            await home.do("restore e/g")
+            assert len((await home.files())["e/g"]) == 600_000
 
     async def test_a_colleague_is_not_left_over_theirs(self):
         home = await Household.make(*LARGE[:2], "fill d/f 300000", "ln d/f e/g", "rm e/g")
         home.world.quotas["sam"] = 100_000
-        await home.do("final d/f", member="sam")
+        await self.check_refused(home, "final d/f", member="sam")
         assert home.world.used_bytes("sam") <= 100_000
 
     async def test_nor_is_the_owner_by_several_copies(self):
         home = await self.full(*LARGE[:2], "fill d/f 100000", *["ln d/f e/g", "rm e/g"] * 3)
-        await home.do("final d/f")
+        assert isinstance(await home.run("final d/f"), NoRoomError)
         assert home.world.used_bytes("ann") <= home.world.quotas["ann"]
 
     async def test_a_copy_can_be_restored_without_room_for_another(self, caplog):
@@ -240,26 +319,27 @@ class TestAFullQuota:
         await home.do("fill other 2500000")
         assert await home.trash() == []
 
-    async def test_a_final_removal_ends_the_caps_without_room_and_says_what_is_lost(self, caplog):
-        home = await self.full(*LARGE)
-        cap = await home.cap("d/f")
-        await home.do("rm e/g", "final d/f")
-        assert await home.shown(cap) is None and "gets no copy" in caplog.text
-        assert "hard link" in str(await home.run("restore e/g"))
+    async def test_deleting_the_file_by_its_cap_frees_it_all_the_same(self):
+        home = await self.full(*LARGE, "rm e/g")
+        assert "file's cap" in str(await home.run("final d/f"))
+        await home.session().path(await home.cap("d/f")).remove()
+        await home.do("final d/f")
+        assert home.world.used_bytes("ann") < 200_000
 
-    async def test_a_link_without_a_copy_does_not_come_back_with_the_heirs_content(self):
-        home = await self.full(*LARGE[:-1], "ln d/f d/g", "rm d/g", "put d/new new")
-        await home.do("mv-f d/new d/f", "unshare d")
-        assert "hard link" in str(await home.run("restore d/g"))
+    async def test_an_unsharing_leaves_only_that_file(self):
+        home = await self.full(*LARGE[:-1], "ln d/f d/g", "rm d/g", "put d/small text")
+        home.world.quotas["ann"] += 4_000_000
+        small = await home.cap("d/small")
+        assert "'f' is not unshared" in str(await home.run("unshare d"))
+        await home.do("restore d/g")
+        assert (await home.shown(small), len((await home.files())["d/g"])) == (None, 3_000_000)
 
     async def test_emptying_the_trash_of_both_names_needs_no_copy(self, caplog):
         home = await self.full(*LARGE, "rm e/g", "rm e", "rm d/f")
         await home.do("empty .")
         assert not caplog.messages
 
-    @pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="a copy is charged to whoever makes it")
     async def test_a_colleagues_does_not_cost_the_remover_anything(self):
         home = await Household.make(*LARGE, "rm e/g")
         home.world.quotas["sam"] = 0
-        await home.do("final d/f", member="sam")
-        await home.do("restore e/g")
+        await self.check_refused(home, "final d/f", member="sam")

@@ -45,7 +45,7 @@ async def by_caps(home):
 
 async def assert_nothing_is_left(home):
     home.world.now_s += 10**6
-    await home.do(*(f"final {name}" for name in await home.entries() if "/" not in name), "empty .")
+    await home.do("empty .", *(f"final {name}" for name in await home.entries() if "/" not in name), "empty .")
     await (grid := home.session()).directory(home.top).tidy()
     await grid.chores.close()
     assert await by_caps(home) == {None}

@@ -215,11 +215,13 @@ async def test_a_name_goes_to_the_trash_though_a_colleague_has_linked_its_file()
         await home.do("ln team/f sams/f", member="sam")
         await home.do("rm team/f")
         assert await home.trash() == ["team/f"]
-        await home.do(*then, member="sam")
+        for command in then:
+            error = await home.run(command, member="sam")
+            assert "hard link in the trash: 'team/f'" in str(error) if "final" in command else not error
         await home.do("restore team/f")
         await home.do("final sams", member="sam")
         assert await home.files() == {"team/f": "text"}
-        assert await home.shown(cap) == (None if then == ["final sams/f"] else "text")
+        assert await home.shown(cap) == "text"
 
 
 @pytest.mark.parametrize(("name", "other"), ["fg", "gf"])
@@ -228,7 +230,6 @@ async def test_a_colleague_who_links_and_unlinks_does_not_keep_the_caps_alive(na
     home = await Household.make("put f text")
     cap = await home.cap("f")
     await home.do("ln f g", f"rm {name}", member="sam")
-    await home.do(f"{ending} {other}")
-    assert (await home.shown(cap), await home.trash()) == (None, [name])
-    await home.do(f"restore {name}")
-    assert (await home.shown(cap), (await home.files())[name]) == (None, "text")
+    assert f"hard link in the trash: {name!r}" in str(await home.run(f"{ending} {other}"))
+    await home.do("empty .", f"{ending} {other}")
+    assert await home.shown(cap) is None

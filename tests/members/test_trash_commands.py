@@ -222,3 +222,22 @@ def test_a_long_name_is_copied_out_of_a_trash(shared_grid, tmp_path):
     for source, copy in (trash, tmp_path / "direct"), (f"{top}/out", tmp_path / "by way of the grid"):
         cli("cp", "-r", source, str(copy))
         assert sorted(path.read_text() for path in copy.glob("*ü.txt")) == ["a", "b"]
+
+
+def test_a_removed_hard_link_outlasts_a_full_quota(shared_grid):
+    member = Member(shared_grid, "linker", quota="3 MB")
+    member("alias", "create", "home")
+    member("put", "-", "home:f", stdin=(data := os.urandom(2_000_000)))
+    member("ln", "home:f", "home:g")
+    member("rm", "home:g")
+    cap = member("cap", "read", "home:f").text
+    for command in ["rm", "--final"], ["unshare"]:
+        assert b"hard link in the trash: 'home:g'" in member(*command, "home:f", code=4).stderr
+    member("put", "-", "home:new", stdin=b"new")
+    files = fsspec.filesystem("tenfold", home=member.home, skip_instance_cache=True)
+    with pytest.raises(OSError, match="would need a copy"):
+        files.mv("home:new", "home:f")
+    assert (member("get", cap).stdout, member("get", "home:new").stdout) == (data, b"new")
+    member("trash", "restore", "home:g")
+    member("rm", "--final", "home:f")
+    assert member("get", "home:g").stdout == data

@@ -11,6 +11,7 @@ from tenfold.client.directory.walking import listing
 from tenfold.errors import DeletedError
 from tests.members.household import Household, cut_off
 from tests.members.test_keeping_every_name import a_month_later
+from tests.members.test_link_copies import put_out_of_reach
 
 LINKED = "mkdir a", "mkdir b", "put a/f old", "ln a/f b/l", "put n n"
 LINKED_WITH_POINTER = "mkdir a", "mkdir b", "put b/l first", "save b/l old", "ln b/l a/f", "put b/n n"
@@ -40,17 +41,21 @@ async def test_a_hard_link_that_a_killed_rm_has_removed_does_not_count(then, sho
         cap = (await (reader / "a/f").entry()).cap
         if not await (reader / "b/l").find():
             removed += 1
-            assert (await home.run(then), await home.shown(cap)) == (None, shown)
+            error = await home.run(then)
+            assert error is None if shown else "hard link in the trash: 'b/l'" in str(error)
             await home.do("restore b/l")
             assert (await home.files())["b/l"] == "old"
+            await home.do(*["final b/l", then] * bool(error))
+            assert await home.shown(cap) == shown
     assert removed > 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed link that has pointers stays counted")
-async def test_nor_does_a_removed_one_that_had_been_saved_by_renaming():
+async def test_a_final_removal_names_a_removed_one_that_had_been_saved_by_renaming():
     async for home in cut_off([*LINKED_WITH_POINTER, "rm b/l", "list b"], "put other text"):
         cap = (await (home.session().path(home.top.read_cap()) / "a/f").entry()).cap
-        await home.do("final a/f")
+        assert "hard link in the trash: 'b/l'" in str(await home.run("final a/f"))
+        assert (await home.files())["a/f"] == "old"
+        await home.do("empty b", "final a/f")
         assert await home.shown(cap) is None
 
 
@@ -72,7 +77,8 @@ async def test_a_removed_hard_link_whose_file_has_been_replaced_expires(past, ki
 
 
 @pytest.mark.parametrize("then", ["final a/f", "save a/f new"])
-async def test_an_expired_hard_link_is_not_filed_again_from_the_row_of_a_killed_rm(then):
+async def test_an_expired_hard_link_is_not_filed_again_from_the_row_of_a_killed_rm(then, monkeypatch):
+    put_out_of_reach(monkeypatch)
     expired = 0
     async for home in cut_off(LINKED, "rm b/l"):
         # `listing` starts no chore, so a row that is left in `b` stays there for the month.

@@ -36,6 +36,7 @@ class Tag(IntEnum):
     TRASH = 140
     EMPTIED = 141
     SEAL = 142
+    COPIED = 145
     LEASE = 150
     SIDE = 151
 

@@ -19,6 +19,7 @@ from tenfold.client.directory.fingerprints import fingerprint_of, stamp_of
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import has_other_names
+from tenfold.client.directory.removed_links import check_final
 from tenfold.client.directory.removing import PASSES, Removal
 from tenfold.client.directory.rows import Rows, removal_time_us
 from tenfold.client.directory.session import Session
@@ -88,6 +89,7 @@ async def prepare_to_delete(session: Session, directory: WriteCap, *, recursive:
     are_settled = False
     with suppress(TenfoldError):
         are_settled = await session.trash.settle_names(*(item.entry for item in linked))
+    await check_final(session, [item for item in under if recursive or item.removed_us])
     if not are_settled:
         log.warning("the caps of a hard link in this tree may go on working: it may have a name out of your reach")
     await each([item.entry for item in linked if not item.removed_us], partial(doubt_names_under, session))

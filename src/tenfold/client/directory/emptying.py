@@ -12,6 +12,7 @@ from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import ROWS_AT_ONCE
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.nesting import Edge
+from tenfold.client.directory.removed_links import held_back, warn_of_lasting_caps
 from tenfold.client.directory.removing import for_good
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
@@ -80,10 +81,15 @@ def half_freed(walk: Walk) -> list[Edge]:
 
 async def empty(session: Session, directory: WriteCap) -> None:
     walk = await Walk(session).through([Place.of(directory)])
+    removed = [item for item in walk.items if item.label and (item.entry.copy_key or not item.place.removed_us)]
+    held = await held_back(session, walk, removed)
+    await warn_of_lasting_caps(session, walk, going := [item for item in removed if item not in held])
     with finishing("only some of the trash may be emptied"):
-        removed = [item for item in walk.items if item.label]
-        await discard(session, [item for item in removed if item.entry.copy_key or not item.place.removed_us])
+        await discard(session, going)
         await each([edge for edge in half_freed(walk) if _was_trash(edge, walk)], partial(_free_for_good, session))
+    for refusal in held.values():
+        with finishing(f"the trash is emptied but for {len(held)} of its entries", lambda: bool(going)):
+            raise refusal
 
 
 async def _free_for_good(session: Session, edge: Edge) -> None:

@@ -14,6 +14,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.emptying import discard
 from tenfold.client.directory.fingerprints import has_new_work
 from tenfold.client.directory.names import conflict_name
+from tenfold.client.directory.removed_links import held_back
 from tenfold.client.directory.restoring import Restoring, is_gone
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import KEPT_S, How
@@ -66,7 +67,8 @@ async def expire(session: Session, walk: Walk) -> set[Item]:
 
     wanted, unwanted, still = set[Item](), set[Item](), set[Cap]()
     await each(due := await due_among(session, walk.items), sort)
-    gone = [item for item in due if can_go(item)]
+    held = await held_back(session, walk, gone := [item for item in due if can_go(item)])
+    gone = [item for item in gone if item not in held]
     # A name that has gone to or from an inner trash since the walk may have been seen in neither place.
     await each({cap: None for item in gone for cap in lists_under(item)}, check_version)
     gone = [item for item in gone if still.issuperset(lists_under(item))]

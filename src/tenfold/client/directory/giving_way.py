@@ -10,18 +10,15 @@ from contextlib import suppress
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.expiring import is_worked_in
+from tenfold.client.directory.link_copies import charge_for
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.walking import Item, Walk
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
-from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.deed import owner_of
-from tenfold.protocol.file.accounting import file_bytes
-from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 
 _WEIGHED_AT_ONCE = 64
-_HEADER_BYTES = file_bytes(FILE_OVERHEAD_BYTES)
 
 
 class _StaysError(TenfoldError):
@@ -49,6 +46,7 @@ class GivingWay:
         self._tokens: dict[Cap | None, set[int]] = {}
         """For a file with a register, the names that keep it alive."""
         self._unchanged: set[Item] = set()
+        self._links = {copy.cap for item in walk.items if (copy := item.entry.link_copy)}
 
     async def oldest_first(self) -> AsyncGenerator[tuple[Item, int]]:
         """Each with what it frees once those before it have gone. Copies that are only a precaution come first."""
@@ -98,10 +96,12 @@ class GivingWay:
             tokens = await Register(self._session, entry).tokens()
             if entry.write_cap.directory and tokens != [entry.token]:
                 raise _StaysError
+            if len(tokens) == 1 and {*await Register(self._session, entry).removed_links()} - self._links:
+                raise _StaysError  # It would need a copy, for a link that is out of reach.
             self._tokens.setdefault(entry.cap, set(tokens))
         with suppress(NotFoundError):
             header = await self._session.file(entry.write_cap).own_header()
             if owner_of(header.deed).key != self._member:
                 raise _StaysError
-            size = header.chunks * CHUNK_BYTES + _HEADER_BYTES
+            size = charge_for(header)
         self._bytes.setdefault(entry.cap, size)

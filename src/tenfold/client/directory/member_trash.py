@@ -231,6 +231,10 @@ class MemberTrash:
     async def settle_names(self, *entries: Entry) -> bool:
         return await stale_names.settle(self._session, entries, self._reach)
 
+    async def removed(self) -> list[Item]:
+        """All that is in the trashes within the member's reach."""
+        return (await self._reach()).removed
+
     async def _doubt_removed(self, reach: Walk) -> None:
         with suppress(TenfoldError):
             linked = [item.entry for item in reach.removed if item.entry.register]
@@ -254,8 +258,10 @@ class MemberTrash:
                 aliases = (await listing(session, self._aliases_cap)).entries
             reach.aliases = {entry.cap.index for entry in aliases if entry.cap}
             listed = (await listing(session, self._list)).entries
-        roots = [*self.roots, *(entry.cap for entry in aliases)]
-        await reach.through(Place.of(cap) for cap in roots if isinstance(cap, WriteCap) and cap.directory)
+        roots: dict[Cap | None, tuple[str, ...]] = dict.fromkeys(self.roots, ())
+        roots |= {entry.cap: (f"{entry.name}:",) for entry in aliases}
+        tops = [cap for cap in roots if isinstance(cap, WriteCap) and cap.directory]
+        await reach.through(Place(cap, trash_cap(cap), roots[cap]) for cap in tops)
         reach.elsewhere = [entry for entry in listed if entry.cap not in reach.places]
         await reach.through(Place(None, entry.write_cap) for entry in reach.elsewhere)
         return reach

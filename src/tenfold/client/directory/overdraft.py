@@ -18,7 +18,7 @@ T = TypeVar("T")
 Sections = dict[int, bytes]
 May = Callable[[RefusedError], bool]
 
-_MOST_OWED_BYTES = 1 << 19
+MOST_OWED_BYTES = 1 << 19
 """On account of a copy for the trash. The rest of the overdraft is for pointers, moves and restores."""
 
 
@@ -44,7 +44,7 @@ async def making(create: Callable[[Sections], Awaitable[T]], may: May | None = N
 
 def may_owe(refusal: RefusedError, freed_bytes: int = 0) -> bool:
     """Whether a copy for the trash may pass the quota, if so much is about to be freed."""
-    return refusal.short_bytes - freed_bytes <= _MOST_OWED_BYTES
+    return refusal.short_bytes - freed_bytes <= MOST_OWED_BYTES
 
 
 async def finding_room(create: Callable[[Sections | None], Awaitable[None]], may_overdraw: May) -> None:

@@ -10,7 +10,7 @@ The token of a name that is being made is *pending*: it counts if the verdict of
 Whoever needs the count calls an open one off. So no token stands for a name that is not there.
 
 A name in the trash may still be counted. So a name is also listed as *in use* until it is about to go there, and only
-such a name makes another one spare. A spare name is then listed as *removed*, for `link_copies.py`.
+such a name makes another one spare. A spare name is then listed as *removed*, for `removed_links.py`.
 
 A group that has lost its disks cannot tell a register that was never made from one that was on them. There, a register
 is made before an entry names it, and lists just the first name.
@@ -25,6 +25,7 @@ import msgspec
 
 from tenfold.client.directory import tickets
 from tenfold.client.directory.asking import Presence, final_verdict_on, presence
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError, preparing
 from tenfold.client.directory.legacy.registers import fields_of
@@ -103,6 +104,11 @@ class Register:
     async def copies(self) -> list[WriteCap]:
         """Those that the removed names are to get if the file ends."""
         return [self.copy_cap(token) for token in (await self._read()).removed]
+
+    async def removed_links(self) -> list[WriteCap]:
+        """The same for those that are still in a trash."""
+        found = await each(caps := await self.copies(), lambda cap: presence(self._session.file(cap)))
+        return [cap for cap, state in zip(caps, found, strict=True) if state is not Presence.DELETED]
 
     async def tokens(self) -> list[int]:
         return sorted((await self._read()).counted)

@@ -22,7 +22,7 @@ from tenfold.client.directory.errors import NotEmptyError
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy.finding_rings import leaves_a_ring
 from tenfold.client.directory.legacy.strays import keep_strays, strays_cap, strays_of
-from tenfold.client.directory.link_copies import Ending, LinkCopies
+from tenfold.client.directory.link_copies import Ending, LinkCopies, NoRoomError
 from tenfold.client.directory.missing_trash import check_never_made
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows
@@ -116,10 +116,19 @@ class Removal:
 
     async def delete_directory(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> None:
         """Only a version that was seen empty is deleted, so an entry that another device adds is seen or refused."""
+
+        async def empty() -> str:
+            version = await self.empty(cap, name, above, recursive=recursive)
+            await self.empty_trash(cap.write_cap(), above)
+            return version
+
         for _ in range(PASSES):
             with suppress(ConflictError):
-                version = await self.empty(cap, name, above, recursive=recursive)
-                await self.empty_trash(cap.write_cap(), above)
+                try:
+                    version = await empty()
+                except NoRoomError:
+                    await self._end_removed_links(cap.write_cap())
+                    version = await empty()
                 await self._session.file(cap).delete(if_version=version)
                 if trash_cap(cap.write_cap()) in self._trashes:
                     return await self.delete_companions(cap.write_cap())
@@ -192,6 +201,23 @@ class Removal:
 
     async def _delete_tree(self, cap: WriteCap, above: frozenset[Cap]) -> None:
         await self.delete_directory(cap, "a directory", above, recursive=True)
+
+    async def _end_removed_links(self, directory: WriteCap) -> None:
+        """Those in a tree that is being deleted need no copies, though their files may be met first."""
+
+        async def visit(cap: WriteCap) -> list[WriteCap]:
+            with suppress(NotFoundError):
+                _, entries, hidden = await Table(self._session, cap).listing()
+                copies = [Register(self._session, row).copy_cap(row.token) for row in hidden if row.register]
+                copies += [copy.write_cap for entry in entries if (copy := entry.link_copy)]
+                await each(copies, partial(self._delete, missing_ok=True))
+                return [row.write_cap for row in entries + hidden if row.sole_name and row.kind is Kind.DIRECTORY]
+            return []
+
+        level, seen = [directory], set[WriteCap]()
+        while level := [one for cap in level for one in (cap, trash_cap(cap)) if one not in seen]:
+            seen.update(level)
+            level = [cap for below in await each(level, visit) for cap in below]
 
     async def _free_copy(self, row: Entry, above: frozenset[Cap], rescuer: Rescuer) -> None:
         await self.free(legacy_marks.row_of_copy(row), above, rescuer)

@@ -25,7 +25,7 @@ from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, 
 from tenfold.client.directory.filing import dropped, file_rows
 from tenfold.client.directory.fingerprints import UNKNOWN, Stamp, fingerprint_of, stamps_under
 from tenfold.client.directory.legacy.moves import mark_unfinished
-from tenfold.client.directory.link_copies import download, upload
+from tenfold.client.directory.link_copies import adopt, download, upload
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import Edge
 from tenfold.client.directory.overdraft import making, may_owe
@@ -392,6 +392,7 @@ class Restoring:
             except RefusedError as refusal:
                 if not (refusal.short_bytes and await presence(session.file(copy.write_cap)) is Presence.EXISTS):
                     raise
+                await adopt(session, copy.write_cap)
                 await trash.edit(partial(give, copy))
                 log.warning("%r had no room for a fresh key; if its other name was shared, unshare it", item.path)
         return True

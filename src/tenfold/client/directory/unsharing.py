@@ -25,7 +25,7 @@ from functools import partial
 from typing import NamedTuple, get_args
 
 from tenfold.client.api.conflicts import Conflicts
-from tenfold.client.directory import ancestry, outward_links, sealing
+from tenfold.client.directory import ancestry, outward_links, removed_links, sealing
 from tenfold.client.directory.asking import Presence, is_superseded, presence
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
@@ -145,6 +145,7 @@ class Unsharing:
         """The indexes of the fresh keys. No seal stops a link that is made from an alias or a bare cap."""
         self._refusal: TenfoldError | None = None
         """Why a file keeps its caps, though the others need not."""
+        self._refused: removed_links.Refusals = {}
 
     async def run(self, top: list[Name]) -> None:
         """`top` has the names of one file. Links in the tree, and aliases, go on leading to what they led to."""
@@ -155,6 +156,9 @@ class Unsharing:
             if not self._choice:
                 await outward_links.refuse_any(self._session, cap, walk)
             await _count_removed(self._session, walk)
+            going = [*(removed_links.item_for(*name) for name in top), *walk.items]
+            await removed_links.settle(self._session, going)
+            self._refused = await removed_links.refusals(self._session, going, Ending.UNSHARED)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
                 async with self._sealed(top[0]) if cap.directory else nullcontext():
@@ -168,6 +172,9 @@ class Unsharing:
                 raise self._refusal
             if not any(entry.write_cap.directory for entry in left):  # Its links are changed once it has a fresh key.
                 await self._links.forget()
+            for entry in left:
+                if entry.cap in self._refused:
+                    raise self._refused[entry.cap]
             if left:
                 raise PathError(
                     f"{left[0].name!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
@@ -221,6 +228,8 @@ class Unsharing:
 
     async def _are_all(self, names: list[Name]) -> bool:
         entry = names[0].entry
+        if entry.cap in self._refused:
+            return False
         return not entry.register or {*await Register(self._session, entry).tokens()} <= {*_tokens(names)}
 
     async def _move(self, names: list[Name], *, inside: bool, former: Sequence[Cap] = ()) -> list[Name]:

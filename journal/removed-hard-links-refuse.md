@@ -1,0 +1,42 @@
+# A file does not end under a removed hard link
+
+## The problem
+
+[Copies for removed links](removed-hard-links-get-copies.md) left four faults, the first three with expected failures.
+
+1. Without room for a copy the file ended anyway, and the link was lost. A colleague's full quota was enough.
+2. A removed link with pointers stays counted, so `rm --final` of the other name succeeded in silence and left the caps working. A link in a tree that was removed whole did the same.
+3. A copy that a killed command had made was never renewed. A tester edited the file and deleted it, and the link came back without the edit.
+4. The copy outlasted `unshare` and `rm --final`, and was charged to whoever ran them. Release 0.5.0 had neither fault, since it kept no removed links.
+
+## Options
+
+The aim was one rule that would let the copies be deleted. None was found.
+
+| Option | Verdict |
+|---|---|
+| A removed link counts like any name | Not built again. For 30 days the other name's cap would not follow a save by renaming, as was seen before 0.5.0 |
+| Refuse everything that would end the file | Not built. After `cp -al live snap; rm -r snap`, every editor's save under `live` would fail with a bare errno. So renames need copies whatever else is done |
+| A deletion hands the file over to its removed links | Not built. It needs no room, but expiry, giving way, repair and `unshare` would each have to learn that an uncounted entry can own a file |
+| Refuse every deletion and unsharing, and copy only for renames | Built first, and narrowed. It brought back [an old bug](bug-colleagues-link-skips-my-trash.md): Bob removes his clone of Ann's repository, and Ann cannot take her caps back. If Bob never runs another command, his trash never expires |
+| Refuse if the member can reach the link. Otherwise copy, and refuse without room (**chosen**) | Every refusal names something that the member can do |
+
+The checks only read, and come first. A link that is removed just after one still gets its copy from whoever ends the file. If that has no room, the file stays behind its discarded row, and the link can be restored from it.
+A copy records which version it has, so a later ender renews it and one that wakes late does not. `model/link_copies.py` now has edits, repeats and a quota that comes and goes: 698 states, and a loss without either new rule. It does not model the checks.
+
+At a full quota, `trash empty` above both names needs no room. Nor does `rm -r --final` of a tree that has both, or `rm` of the file's cap.
+
+## What the work turned up
+
+- A tree is deleted in no useful order, so a file can be met before its own removed link. Once a missing copy was an error, that would have stopped the deletion at a full quota. It now gives up the tree's links and tries again.
+- `trash empty` only warns of a counted link in another trash. With a refusal, two trashes would each wait for the other.
+- Asking for the free space once for each file took 20.6 s for 48 files with one hung server, against 4.4 s. A command now asks once. That was not timed again.
+
+## Cost, and what is left
+
+- `ln a b; rm a; unshare b` worked in 0.5.0, and now needs a `trash empty` between.
+- Deleting or unsharing a file that has removed links searches the member's trees once.
+- A link out of reach, or in the unshared tree, still gets a copy, with a warning. That, and a rename's, is still charged to whoever made it, and keeps its expected failure.
+- `mv -f` puts its own copy in the trash before the rename is refused.
+
+**Tests.** `tests/members/test_removed_links.py` has the refusals. `test_link_copies.py` now runs with the link out of reach, and takes the room away at each step.
