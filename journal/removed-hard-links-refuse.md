@@ -30,6 +30,7 @@ At a full quota, `trash empty` above both names needs no room. Nor does `rm -r -
 
 - A tree is deleted in no useful order, so a file can be met before its own removed link. Once a missing copy was an error, that would have stopped the deletion at a full quota. It now gives up the tree's links and tries again.
 - `trash empty` only warns of a counted link in another trash. With a refusal, two trashes would each wait for the other.
+- A random history (seed 911246) had two restores race a rename. One gave the entry its copy, and the other then counted that entry as a name of the old file, whose caps so worked for ever. A restore now counts only an entry that still leads to the file.
 - Asking for the free space once for each file took 20.6 s for 48 files with one hung server, against 4.4 s. A command now asks once. That was not timed again.
 
 ## Cost, and what is left

@@ -3,12 +3,14 @@
 Here no search finds the link, as if it were in a colleague's private trash. `test_removed_links.py` has the other case.
 """
 
+from functools import partial
+
 import pytest
 
 from model import link_copies as model
 from tenfold.client.directory.belongings import visit_parts
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.link_copies import NoRoomError
+from tenfold.client.directory.link_copies import Ending, LinkCopies, NoRoomError
 from tenfold.client.directory.member_trash import MemberTrash
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.trashed import KEPT_S
@@ -127,6 +129,16 @@ async def test_if_two_restore_it_at_once():
     async for home, *_ in at_each_step([*REMOVED, "final d"], "restore e/g", lambda it: it.run("restore e/g")):
         assert await home.files() == {"e/g": OLD}
         await check_restored(home)
+
+
+async def test_a_restore_does_not_count_an_entry_to_which_another_has_given_the_copy():
+    async def meanwhile(steps, home):
+        await LinkCopies(home.session(), (await home.entries())["d/f"], Ending.REPLACED).make()
+        await home.run("restore e/g", home.session(steps=steps))
+
+    for steps in range(20, 60, 8):
+        async for home, *_ in at_each_step(REMOVED, "restore e/g", partial(meanwhile, steps)):
+            await check_restored(home)
 
 
 async def test_no_copy_stays_if_it_is_emptied_while_its_file_ends():

@@ -330,7 +330,7 @@ class Restoring:
         with preparing():
             if await presence(register.file) is Presence.EXISTS and await register.tokens():
                 now, _, _ = await Table(session, item.holder).edit(lambda rows: rows.swap(entry.name, counted))
-                if now and await register.count_again():
+                if now and now.names_same(entry) and await register.count_again():
                     return True
         if not await self._look(item):
             raise NoSuchEntryError(f"{item.name!r} has just left the trash")
