@@ -144,6 +144,9 @@ def test_unsharing_a_tree_ends_every_cap_and_keeps_every_name(grid, root, cli):
     (tree / "big").remove()
     twin = (tree / "sub/twin").open()
     assert twin.stat().size == 2_500_000
+    with pytest.raises(tenfold.RefusedError, match="hard link in the trash: 'tree/big'"):
+        (tree / "sub/twin").remove(final=True)
+    tree.empty_trash()
     (tree / "sub/twin").remove(final=True)
     assert is_gone(grid, twin.cap)
 

@@ -235,7 +235,7 @@ def test_a_removed_hard_link_outlasts_a_full_quota(shared_grid):
         assert b"hard link in the trash: 'home:g'" in member(*command, "home:f", code=4).stderr
     member("put", "-", "home:new", stdin=b"new")
     files = fsspec.filesystem("tenfold", home=member.home, skip_instance_cache=True)
-    with pytest.raises(OSError, match="would need a copy"):
+    with pytest.raises(tenfold.RefusedError, match="would need a copy"):
         files.mv("home:new", "home:f")
     assert (member("get", cap).stdout, member("get", "home:new").stdout) == (data, b"new")
     member("trash", "restore", "home:g")
