@@ -1,6 +1,7 @@
 """Files of earlier releases take insertions at once. Their salts hide no checksums."""
 
 import tenfold
+from tenfold.format.sections import Tag
 from tests.live_grid import LiveGrid
 
 
@@ -11,7 +12,7 @@ def test_insertions_and_removals(frozen):
             content = file.read()
             file.splice(100, 7, b"an insertion")
             content = content[:100] + b"an insertion" + content[107:]
-            assert file.read() == content and file.twin.latest.header.tags
+            assert file.read() == content and file.twin.latest.header.section(Tag.EXTENTS)
             file.replace(content := content[:200] + content[250:])
             grid.open("home:ledger").splice(0, 0, b"top\n")
         assert servers.cli("get", "home:sparse").stdout == content

@@ -6,6 +6,7 @@ import io
 import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.sections import Tag
 from tests.simulation.by_hand import Hand
 from tests.simulation.splicing import created, metered, opened, random_file, scatter, splice
 from tests.simulation.world import simulated
@@ -82,9 +83,9 @@ async def test_a_file_that_is_changed_only_in_place_or_near_its_end_stays_plain(
         splice(content, *change)
         with metered(world, file) as meter:
             await file.replace(content)
-        assert not file.header.tags and meter.sent < 8 * CHUNK_SENT
+        assert not file.header.section(Tag.EXTENTS) and meter.sent < 8 * CHUNK_SENT
     await file.splice(len(content) - 5000, 1)
-    assert not file.header.tags and await file.read() == content[:-5000] + content[-4999:]
+    assert not file.header.section(Tag.EXTENTS) and await file.read() == content[:-5000] + content[-4999:]
 
 
 @pytest.mark.parametrize("insertions", [1, 400])

@@ -110,7 +110,7 @@ async def test_random_changes_from_two_devices(world, chunks):
         assert await reader.read(offset, length) == content[offset : offset + length]
         assert (await reader.stat()).size == len(content)
         assert reader.header.chunks <= MAX_SPACE * chunk_count(len(content))
-        tables += bool(reader.header.tags)
+        tables += bool(reader.header.section(Tag.EXTENTS))
         if random.random() < 0.2:
             assert await reader.read_like(before) == content
     assert tables > 10
@@ -143,7 +143,7 @@ async def test_a_table_grows_into_pages_and_shrinks_out_of_them(world):
         await change_somehow(world.random, world.random.choice([file, other]), content)
     assert await (await opened(world, file.cap)).read() == content
     await file.truncate(10_000)
-    assert not file.header.tags and await other.read() == content[:10_000]
+    assert not file.header.section(Tag.EXTENTS) and await other.read() == content[:10_000]
 
 
 @simulated(seeds=range(3))
@@ -203,7 +203,7 @@ async def test_removed_text_is_in_no_chunk(world):
         splice(content, offset, length, b"")
         await (file.splice(offset, length) if turn % 2 else file.replace(content))
     reader = await opened(world, file.cap.read_cap())
-    assert await reader.read() == content and reader.header.tags
+    assert await reader.read() == content and reader.header.section(Tag.EXTENTS)
     assert b"secret" not in await stored_plaintext(reader)
 
 
@@ -219,7 +219,7 @@ async def test_a_large_removal_gives_the_space_back(world):
     assert file.header.chunks <= MAX_SPACE * 210 and await file.read() == content
     assert meter.sent < 60 * 15_000
     await file.splice(0, len(content))
-    assert (file.header.size, file.header.chunks, file.header.tags) == (0, 0, b"")
+    assert (file.header.size, file.header.chunks, file.header.section(Tag.EXTENTS)) == (0, 0, b"")
 
 
 @simulated()
@@ -233,7 +233,7 @@ async def test_hundreds_of_removals_in_one_version(world):
     await file.edit(apply)
     for chunk in reversed(range(5, 3000, 10)):
         splice(content, chunk * CHUNK_BYTES, CHUNK_BYTES, b"")
-    assert file.header.tags and await (await opened(world, file.cap)).read() == content
+    assert file.header.section(Tag.EXTENTS) and await (await opened(world, file.cap)).read() == content
 
 
 @simulated()

@@ -24,6 +24,7 @@ from unittest import mock
 from msgspec.structs import replace
 from nacl import bindings
 
+from tenfold.format.authors import make_badge
 from tenfold.format.crypto import Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
 from tenfold.protocol.membership.balance import balanced
@@ -50,7 +51,8 @@ _REMEMBERED = {name: functools.lru_cache(8192)(getattr(bindings, name)) for name
 @functools.cache
 def identity(name, role):
     signer = Signer(tagged_hash("simulation", name.encode()))
-    return Identity(signer, Pass.issue(COOPERATIVE, role, signer.key, 1 << 40))
+    badge = make_badge(COOPERATIVE, signer.key, name) if role == Role.MEMBER else b""
+    return Identity(signer, Pass.issue(COOPERATIVE, role, signer.key, 1 << 40), badge=badge)
 
 
 class World:

@@ -13,7 +13,7 @@ from tenfold.client.api.grid import connect
 from tenfold.client.api.usage import usage_of
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
-from tenfold.config.keys import KEYS_FILE, Keys, check_unused, keep_roster, read_roster
+from tenfold.config.keys import KEYS_FILE, Keys, add_badge, check_unused, keep_roster, read_roster
 from tenfold.config.records import write_record
 from tenfold.errors import RefusedError, TenfoldError, UnavailableError
 from tenfold.format.deed import Role
@@ -45,6 +45,8 @@ async def _join(arguments: argparse.Namespace) -> None:
         new = read_invitation([arguments.rekey], Role.MEMBER)
         invitation = Invitation(invitation.keys.rekeyed(new.keys), new.contacts)
     keys = invitation.keys
+    if add_badge(arguments.home, keys):
+        return print(f"This device had already joined. From now on its saves show the name {keys.identity().name}.")
     check_unused(arguments.home)
     if arguments.roster:
         book = AddressBook(*read_roster(arguments.roster, keys.cooperative))

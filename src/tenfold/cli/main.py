@@ -30,6 +30,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "append": ("files", "add to the end of a file"),
     "truncate": ("files", "set a file's size"),
     "stat": ("files", "show a file's size and version"),
+    "history": ("history", "show when a file was saved, and by whom"),
     "check": ("health", "show which servers hold a file, or how healthy a tree is"),
     "repair": ("health", "have the servers restore a file's or a tree's shares now"),
     "revive": ("reviving", "save anew a file or tree that lost disks have left unavailable"),

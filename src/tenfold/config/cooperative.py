@@ -12,11 +12,12 @@ from msgspec.structs import replace
 
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
-from tenfold.config.members import Applicant, Member, Members, read_members, write_members
+from tenfold.config.members import Applicant, Member, Members, read_members, without_mail, write_members
 from tenfold.config.moves import read_book, write_moves
 from tenfold.config.private import locked, make_folder, make_private_folder, write_private
 from tenfold.config.records import damaged, read_record, write_record
 from tenfold.errors import BadInputError, RefusedError
+from tenfold.format.authors import make_badge
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
@@ -158,6 +159,7 @@ class Cooperative:
         if Signer(self._seed(Role.MEMBER, member.name)).key != member.key:
             raise damaged(self.path / MEMBERS_FILE, f"the key of {member.name!r} does not follow from the name")
         keys = self._keys(Role.MEMBER, member.name, member.quota_bytes)
+        keys = replace(keys, badge=make_badge(self._signer, member.key, without_mail(member.name)))
         if serial := self._rekeyed_at(self.roster, member.key):
             keys = replace(keys, device_seed=self._device_seed(member.key, serial))
         return Invitation.for_member(keys, self.book)

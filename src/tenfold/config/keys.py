@@ -31,10 +31,12 @@ class Keys(msgspec.Struct, frozen=True, omit_defaults=True):
     """A member's own, made on joining. The cooperative made the seed, so nothing private may derive from that."""
     device_seed: bytes = b""
     """From the cooperative, for the devices that a member still has after losing one."""
+    badge: bytes = b""
+    """A member's name, as the cooperative has signed it. Codes from before 0.6.0 have none."""
 
     def identity(self) -> Identity:
         device = Signer(self.device_seed) if self.device_seed else None
-        return Identity(Signer(self.seed), Pass.parse(self.admission), device)
+        return Identity(Signer(self.seed), Pass.parse(self.admission), device, self.badge)
 
     def rekeyed(self, new: "Keys") -> "Keys":
         """These keys, with the device key from the cooperative's new code."""
@@ -42,7 +44,7 @@ class Keys(msgspec.Struct, frozen=True, omit_defaults=True):
             raise BadInputError("the new key is another member's")
         if not new.device_seed:
             raise BadInputError("that code has no new key in it; the cooperative makes one with 'tenfold coop rekey'")
-        return msgspec.structs.replace(self, device_seed=new.device_seed)
+        return msgspec.structs.replace(self, device_seed=new.device_seed, badge=new.badge or self.badge)
 
     def __repr__(self) -> str:
         return "<Keys>"
@@ -90,6 +92,15 @@ def add_checksum(folder: Path) -> None:
         if not has_checksum(folder / KEYS_FILE):
             with locked(folder):
                 write_record(folder / KEYS_FILE, read_keys(folder, Role.MEMBER))
+
+
+def add_badge(folder: Path, new: Keys) -> bool:
+    """Whether the folder is this member's, and has got the badge that it lacked."""
+    with suppress(BadInputError):
+        if new.badge and not (keys := read_keys(folder, Role.MEMBER)).badge and keys.seed == new.seed:
+            write_record(folder / KEYS_FILE, msgspec.structs.replace(keys, badge=new.badge))
+            return True
+    return False
 
 
 def read_roster(path: Path, cooperative_key: bytes) -> tuple[Roster, bytes]:

@@ -48,6 +48,10 @@ def full_name(name: str, mail: str) -> str:
     return f"{name} <{mail}>" if mail else name
 
 
+def without_mail(full: str) -> str:
+    return match[1] if (match := _WITH_MAIL.fullmatch(full)) else full
+
+
 def _name_and_mail(full: str) -> tuple[str, str]:
     match = _WITH_MAIL.fullmatch(full := full.casefold())
     return (match[1], match[2]) if match else (full, "")

@@ -36,14 +36,30 @@ class Tag(IntEnum):
     TRASH = 140
     EMPTIED = 141
     SEAL = 142
+    AUTHOR = 143
     COPIED = 145
     LEASE = 150
     SIDE = 151
 
 
+OF_ONE_VERSION = Tag.UNCHANGED, Tag.AUTHOR
+"""The optional sections that are not copied into the next version."""
+
+
+def has_room(sections: Mapping[int, bytes], body: bytes) -> bool:
+    return sum(map(len, sections.values())) + len(body) + _FRAME.size * (len(sections) + 1) <= MAX_BYTES
+
+
 def pack(sections: Mapping[int, bytes]) -> bytes:
     """An empty section is left out."""
     return b"".join(_FRAME.pack(tag, len(body)) + body for tag, body in sorted(sections.items()) if body)
+
+
+def find(raw: bytes, at: int, wanted: int) -> bytes:
+    """Among sections that begin at this offset, have been unpacked before, and do not all have lower tags."""
+    while (tag := raw[at]) < wanted:
+        at += _FRAME.size + (raw[at + 1] << 8 | raw[at + 2])
+    return raw[at + _FRAME.size : at + _FRAME.size + (raw[at + 1] << 8 | raw[at + 2])] if tag == wanted else b""
 
 
 def unpack(raw: bytes) -> dict[int, bytes]:

@@ -7,6 +7,7 @@ from typing import Annotated, Any, Self
 import msgspec
 from msgspec.structs import replace
 
+from tenfold.format.authors import name_in
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer, tagged_hash, verify
 from tenfold.format.deed import Pass
@@ -26,6 +27,13 @@ class Identity(msgspec.Struct, frozen=True):
     admission: Pass
     device: Signer | None = None
     """The member's device key, if the cooperative has given them one. See `Roster.device_keys`."""
+    badge: bytes = b""
+    """The member's name, as the cooperative has signed it. See `format/authors.py`."""
+
+    @property
+    def name(self) -> str:
+        """Empty on a device that joined before release 0.6.0."""
+        return name_in(self.badge)
 
 
 class ServerEntry(msgspec.Struct, frozen=True):

@@ -1,0 +1,1 @@
+"""Earlier versions of files and trees: listing, reading, restoring and erasing them."""

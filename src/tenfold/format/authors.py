@@ -1,0 +1,75 @@
+"""Who saved a version. Every writer has the file's key, so a header also has the signature of the member's own.
+
+A *credit* is a member's key, their signature over a digest, and their *badge*: the cooperative's signed word of their
+name. It is sealed under the file's read key, and servers do not check it. A credit that is missing, false, or copied
+from another version names nobody, so a writer can stay unknown but cannot pass for someone else.
+"""
+
+import hashlib
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tenfold.format.crypto import KEY_BYTES, SIGNATURE_BYTES, Signer, tagged_hash, verify, xor
+from tenfold.format.refusal import Refusal
+from tenfold.format.sections import Tag, pack
+from tenfold.format.statements import Header
+
+MAX_NAME_BYTES = 64
+_NAME_STEP_BYTES = 16
+"""Names are padded to a multiple of this, so that a credit's length tells few members apart."""
+_BADGE_AT = KEY_BYTES + SIGNATURE_BYTES
+
+
+class Member(NamedTuple):
+    key: bytes
+    name: str
+    """Empty for one whose device has no badge."""
+
+    def __str__(self) -> str:
+        return self.name or f"member {self.key[:8].hex()}"
+
+
+def make_badge(cooperative: Signer, member_key: bytes, name: str) -> bytes:
+    text = name.encode()[:MAX_NAME_BYTES].decode(errors="ignore").encode()
+    return cooperative.sign("badge", member_key + text) + text + bytes(-len(text) % _NAME_STEP_BYTES)
+
+
+def name_in(badge: bytes) -> str:
+    return badge[SIGNATURE_BYTES:].rstrip(b"\0").decode(errors="replace")
+
+
+def make_credit(member: Signer, badge: bytes, read_key: bytes, digest: bytes) -> bytes:
+    """No two members may seal the same digest, so it must cover something that this one drew at random."""
+    return _veil(member.key + member.sign("credit", digest) + badge, read_key, digest)
+
+
+def credited(credit: bytes, read_key: bytes, digest: bytes, cooperative_key: bytes) -> Member | None:
+    plain = _veil(credit, read_key, digest)
+    key, signature, badge = plain[:KEY_BYTES], plain[KEY_BYTES:_BADGE_AT], plain[_BADGE_AT:]
+    try:
+        verify(key, "credit", digest, signature)
+        if badge:
+            verify(cooperative_key, "badge", key + name_in(badge).encode(), badge[:SIGNATURE_BYTES])
+    except Refusal:
+        return None
+    return Member(key, name_in(badge))
+
+
+def version_digest(
+    index: bytes, sequence: int, session: bytes, parent: bytes, size: int, root: bytes, sections: Mapping[int, bytes]
+) -> bytes:
+    """What an author signs. The `sections` are all but the editors and the author."""
+    fixed = index, sequence.to_bytes(8), session, parent, size.to_bytes(8), root
+    return tagged_hash("authored", b"".join(fixed) + pack(sections))
+
+
+def author_of(header: Header, read_key: bytes, cooperative_key: bytes) -> Member | None:
+    sections = header.sections()
+    credit = sections.pop(Tag.AUTHOR, b"")
+    fields = header.index, header.sequence, header.session, header.parent, header.size, header.root
+    return credited(credit, read_key, version_digest(*fields, sections), cooperative_key)
+
+
+def _veil(data: bytes, read_key: bytes, digest: bytes) -> bytes:
+    """Hides or reveals it."""
+    return xor(data, hashlib.shake_256(b"tenfold/1/credit\0" + read_key + digest).digest(len(data)))

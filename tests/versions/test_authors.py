@@ -1,0 +1,72 @@
+"""A version names the member who saved it, or nobody."""
+
+import json
+
+import msgspec
+
+from tenfold.config.keys import KEYS_FILE, read_keys
+from tenfold.config.records import write_record
+from tenfold.format.authors import author_of, credited, make_badge, make_credit
+from tenfold.format.deed import Role
+from tenfold.format.sections import MAX_BYTES, Tag
+from tenfold.format.statements import Header
+from tests.live_grid import tenfold
+from tests.simulation.by_hand import Hand
+from tests.simulation.world import COOPERATIVE, identity, simulated
+
+KEY = DIGEST = bytes(32)
+
+
+def author(header, file):
+    return author_of(header, file.cap.read_cap().read_key, COOPERATIVE.key)
+
+
+@simulated()
+async def test_each_save_names_its_member_to_readers_and_not_to_servers(world):
+    file = await world.device("Ann Okafor").create(b"one")
+    assert author(Header.parse((await file.stat()).header), file).name == "Ann Okafor"
+    other = await world.device("Bo Lindqvist").open(file.cap)
+    header = Header.parse((await other.append(b"two")).header)
+    assert author(header, file) == (other.device.identity.signer.key, "Bo Lindqvist")
+    assert b"Lindqvist" not in header.raw and other.device.identity.signer.key not in header.raw
+    assert author_of(header, KEY, COOPERATIVE.key) is None
+
+
+@simulated(converges=False)
+async def test_a_credit_that_is_missing_or_copied_from_another_version_names_nobody(world):
+    file = await world.device("ann").create(b"one")
+    base = Header.parse((await file.stat()).header)
+    for sections in {}, base.sections(), {Tag.AUTHOR: b"x"}:
+        assert author(Hand(world, file).sign(base, b"forged", sections=sections).header, file) is None
+
+
+@simulated()
+async def test_a_header_with_no_room_for_its_author_is_saved_without(world):
+    async def fill(draft):
+        draft.sections[200] = bytes(MAX_BYTES - 100)
+
+    file = await world.device().create(b"one")
+    await file.device.run(file.device.grid.file(file.cap).edit(fill))
+    assert author(Header.parse((await file.append(b"two")).header), file) is None
+
+
+def test_nobody_can_sign_under_a_name_that_the_cooperative_has_not_given_them():
+    ann, eve = identity("ann", Role.MEMBER), identity("eve", Role.MEMBER)
+    for badge in ann.badge, make_badge(eve.signer, eve.signer.key, "ann"), eve.badge.replace(b"eve", b"ann"):
+        assert credited(make_credit(eve.signer, badge, KEY, DIGEST), KEY, DIGEST, COOPERATIVE.key) is None
+
+
+def test_history_shows_the_name_and_a_device_from_before_badges_can_get_one(shared_grid, tmp_path):
+    def saved_by():
+        tenfold("append", cap, "-", "--home", home, stdin=b"more")
+        return json.loads(shared_grid.cli("history", cap, "--json").stdout)[0]["author"]
+
+    home, cap = tmp_path / "jun", shared_grid.cli("put", "-", stdin=b"text").text
+    code = tenfold("coop", "invite", "Jun Itō <jun@example.org>", "--dir", shared_grid.folder / "cooperative").text
+    tenfold("join", code, "--home", home)
+    assert saved_by() == "Jun Itō"
+    keys = read_keys(home, Role.MEMBER)
+    write_record(home / KEYS_FILE, msgspec.structs.replace(keys, badge=b""))
+    assert saved_by().startswith("member ")
+    tenfold("join", code, "--home", home)
+    assert saved_by() == "Jun Itō" and read_keys(home, Role.MEMBER) == keys
