@@ -25,6 +25,7 @@ A survivor gets its name back, so its directory is not empty, and survives in it
 - A register that was empty told each of a file's names that it was the last, so two could both keep it as their own. It now records the last.
   Doing that for directories too left rings from 0.3.0 unfreed after a kill, so it is only for files.
 - At first, emptied inner trashes stayed charged: their freed rows still had fingerprints, and so looked unfinished.
+- Fresh random histories found that a tree which had been unshared came back empty. The entry for its earlier trash passed for a later removal.
 
 **Cost.** The tree is read once more. All names of a directory go in one edit, not 256 at a time. A tree that is saved to after its deletion has begun comes back with only what had changed.
 In memory, by one run each on a loaded machine, 20,000 files expire in 11.9 s, from 11.3. A chain of 200 directories takes 1.2 s, from 0.2, since each level hashes all that is under it.

@@ -207,3 +207,9 @@ async def test_an_abandoned_upload_gives_way_with_its_removed_tree():
     home.world.quotas["ann"] = 3_500_000
     await home.do("fill new 2000000")
     assert not await home.trash()
+
+
+async def test_an_earlier_trash_goes_with_its_tree_though_it_was_added_after_the_last_removal():
+    home, _, _ = await due(0, "rm t/d/f", "unshare t", "rm-r t")
+    await in_the_end(home)
+    assert (await home.entries(), await home.trash()) == ({}, [])

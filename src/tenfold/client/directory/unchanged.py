@@ -36,7 +36,7 @@ from tenfold.client.directory.removing import Before, Removal, for_good, unless_
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import Label, entry_for, is_bound_for_trash, trash_cap
+from tenfold.client.directory.trashed import EARLIER, Label, entry_for, is_bound_for_trash, trash_cap
 from tenfold.client.write.draft import Draft
 from tenfold.errors import DeletedError
 from tenfold.format.caps import Cap, WriteCap
@@ -101,6 +101,7 @@ class _Expiry(Removal):
     def __init__(self, session: Session, holder: Cap, row: Entry, seen: Seen) -> None:
         super().__init__(session)
         self._holder, self._row, self._seen = Table(session, holder), row, seen
+        self._freed_in: dict[Cap, set[Entry]] = {}
 
     async def run(self, above: frozenset[Cap]) -> None:
         await self.free(self._row, above, _before_deleting)
@@ -122,6 +123,7 @@ class _Expiry(Removal):
             with suppress(DeletedError):
                 await self._holder.edit(lambda rows: rows.swap(self._row.name, voided))
             await file.edit(touch)
+            await self._drop_freed(cap)
             raise
         await self.delete_companions(cap)
 
@@ -145,11 +147,7 @@ class _Expiry(Removal):
             else:
                 freed.add(row)
 
-        async def drop_freed(rows: Rows) -> None:
-            for row in freed:
-                await rows.set(row.name, None)
-
-        table, freed = Table(self._session, cap), set[Entry]()
+        table, freed = Table(self._session, cap), self._freed_in.setdefault(cap, set())
         version, entries, hidden = await table.without_moves()
         if judged := await self._judge_each(cap, entries, hidden, is_trash=is_trash):
             with suppress(SavedSince):
@@ -160,11 +158,19 @@ class _Expiry(Removal):
             if discarded := [row for row in hidden if row.state is State.DISCARDED]:
                 await each(discarded, free, 64)
             elif entries or hidden:
-                await table.edit(drop_freed)
+                await self._drop_freed(cap)
                 raise SavedSince
         if freed and is_trash and self._row.fingerprint != _A_TRASH:  # It is deleted later, if it has no such rows.
-            await table.edit(drop_freed)
+            await self._drop_freed(cap)
         return version
+
+    async def _drop_freed(self, cap: WriteCap) -> None:
+        async def drop(rows: Rows) -> None:
+            for row in freed:
+                await rows.set(row.name, None)
+
+        if freed := self._freed_in.pop(cap, set()):
+            await Table(self._session, cap).edit(drop)
 
     async def _judge_each(
         self, cap: WriteCap, entries: list[Entry], hidden: list[Entry], *, is_trash: bool
@@ -173,7 +179,8 @@ class _Expiry(Removal):
 
         async def judge_removed(row: Entry) -> int | None:
             entry = entry_for(row, cap) if row.hidden else row
-            is_later = (split := Label.split(entry.name)) and split[0].removed_us > self._row.judged_us
+            split = Label.split(entry.name)
+            is_later = split and split[1] != EARLIER and split[0].removed_us > self._row.judged_us
             return None if is_later else await judge(self._session, entry)
 
         removed = [*filter(is_bound_for_trash, hidden), *entries * is_trash]
