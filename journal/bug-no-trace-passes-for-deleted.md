@@ -36,6 +36,7 @@ That misses disks that go during the removal, and a directory in an inner trash 
 The dead `mkdir` needed only a flag: a directory's row that goes from expected to discarded says that it never had a name. A trash that its directory's header vouches for had been passed over too, and now stops the freeing alike.
 The look beforehand stays, so that the usual case changes nothing, and no longer depends on what the device has heard. It shares its reads with the search for hard links,
 and a trash that was never made is not looked for a second time, so the deep tree is within its limit.
+Random histories then found one more way to delete a directory unread: a final removal deleted an unfinished copy of it, and `unshare` then closed the original. Now the original goes first, and if it is found closed, its copy is emptied.
 
 **Cost:** Such a file can be removed by the command, but no longer on a mount, and a detailed listing of its directory by fsspec or WebDAV fails, as with any unavailable file.
 

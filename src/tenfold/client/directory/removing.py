@@ -84,7 +84,9 @@ class Removal:
             await self._delete(register.copy_cap(row.token), missing_ok=True)
         if not register or await register.remove() or await leaves_a_ring(self._session, row):
             await LinkCopies(self._session, row, Ending.DELETED).make()
-            if before and row.next_cap and not is_closed:  # Until it is deleted, an unsharing may yet close it.
+            if cap.directory:
+                await self._free_directory(row, above, rescuer)
+            elif before and row.next_cap and not is_closed:  # Until it is deleted, an unsharing may yet close it.
                 try:
                     await self._delete(cap, missing_ok=True, before=partial(_unless_closed, before))
                 except _Closed:
@@ -93,9 +95,7 @@ class Removal:
                 await self._delete(row.next_cap, missing_ok=True)
             if row.next_cap and register:
                 await self._delete(Register(self._session, row.superseded()).file.cap, missing_ok=True)
-            if cap.directory:
-                await self._free_directory(row, above)
-            else:
+            if not cap.directory:
                 await self.delete_file(cap, missing_ok=True, before=before)
             if register:
                 await self._delete(register.file.cap, missing_ok=True)
@@ -185,7 +185,7 @@ class Removal:
                 await self._free_each(freed, above)
         raise NotEmptyError(f"{name} is not empty")
 
-    async def _free_directory(self, row: Entry, above: frozenset[Cap]) -> None:
+    async def _free_directory(self, row: Entry, above: frozenset[Cap], rescuer: Rescuer) -> None:
         cap = row.write_cap
         for _ in range(PASSES):
             with suppress(ConflictError):
@@ -195,6 +195,8 @@ class Removal:
                     if isinstance(error, UnvouchedError) and not row.never_named:
                         raise BygoneError("a removed directory", "'tenfold revive -r'") from None
                     before = None if isinstance(error, DeletedError) else _unless_made
+                if await is_superseded(self._session, row):  # An unsharing has closed it meanwhile.
+                    await self._free_copy(row, above, rescuer)
                 await self._delete(cap, missing_ok=True, before=before)
                 return await self.delete_companions(cap)
         raise NotEmptyError("a directory is not empty")
