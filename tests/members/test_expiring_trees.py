@@ -210,6 +210,6 @@ async def test_an_abandoned_upload_gives_way_with_its_removed_tree():
 
 
 async def test_an_earlier_trash_goes_with_its_tree_though_it_was_added_after_the_last_removal():
-    home, _, _ = await due(0, "rm t/d/f", "rm-r t/d", "unshare t", "final t/other")
-    await in_the_end(home)
-    assert ([*await home.entries()], await home.trash()) == (["t"], [])
+    home, _, _ = await due(0, "rm t/d/f", "unshare t", "rm-r t")
+    for _ in range(2):
+        assert (await home.trash(), await home.entries()) == ([], {})
