@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.directory.missing_trash import has_trash
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
@@ -286,7 +287,11 @@ async def test_a_device_that_dies_in_the_middle_of_a_save_leaves_nothing_behind(
         running.cancel()
         rule.lift()
     heir = world.device()
-    await assert_nothing_leaks(world, heir, top, final)
+    try:
+        await assert_nothing_leaks(world, heir, top, final)
+    except NoSuchEntryError as error:  # The last save had no outcome yet, and the heir's first one has completed it.
+        assert str(error) == "'a' does not exist" and not await heir.run(heir.grid.directory(top).get("a"))
+        await assert_nothing_leaks(world, heir, top, final)
 
 
 @pytest.mark.parametrize("final", [True, False])
