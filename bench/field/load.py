@@ -15,6 +15,7 @@ from bench.field.site import Field
 from bench.field.workload import File, Operation
 
 _STARTING_S = 12
+LONG_AGO_S = 24 * 3600
 
 
 def on_device(made: Field, household: int, home: Path, job: str, *arguments: object) -> list:
@@ -34,10 +35,18 @@ def _in_households(made: Field, job: str, arguments: Callable[[int], tuple]) -> 
 def fill(made: Field, files: list[File]) -> None:
     """Makes the files and notes their caps. It adds a few, through which devices get their connections."""
     files += [File("document", 1, [], made.households[0]) for _ in range(WARMING_FILES)]
-    by_maker = {n: [file for file in files if file.maker == n] for n in made.households}
-    for n, caps in _in_households(made, "make", lambda n: (by_maker[n],)).items():
-        for file, cap in zip(by_maker[n], caps, strict=True):
-            file.cap = cap
+
+    def make(chosen: list[File], household_of: Callable[[File], int | None], ago_s: int) -> None:
+        own = {n: [file for file in chosen if household_of(file) == n] for n in made.households}
+        if any(own.values()):
+            for n, caps in _in_households(made, "make", lambda n: (own[n], ago_s)).items():
+                for file, cap in zip(own[n], caps, strict=True):
+                    file.cap = cap
+
+    for ago_s in LONG_AGO_S, 0:
+        chosen = [file for file in files if file.is_old == bool(ago_s)]
+        make(chosen, lambda file: file.maker, 2 * ago_s)
+        make(chosen, lambda file: file.finisher, ago_s)
 
 
 def run(

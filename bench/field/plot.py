@@ -4,29 +4,12 @@ python -m bench.field.plot new=FILE [old=FILE ...] [--png PICTURE]
 """
 
 import argparse
-import itertools
 import json
-import math
 import pickle
-from collections import Counter
 from pathlib import Path
 
+from bench.field.causes import groups_of, steps_ms
 from bench.field.rows.peak import rows
-
-
-def steps_ms(saves):
-    """The mean time in each step. What comes before the first is the wait behind earlier edits."""
-    spent = Counter()
-    for save in saves:
-        marks = [("QUEUED", 0.0), *(mark for mark in save.steps if mark[1] <= save.wait_s), ("", save.wait_s)]
-        for (step, began), (_, ended) in itertools.pairwise(marks):
-            spent[step] += 1e3 * (ended - began) / len(saves)
-    return {step: round(ms, 1) for step, ms in spent.items()}
-
-
-def groups_of(saves):
-    ranked = sorted((save for save in saves if save.wait_s < math.inf), key=lambda save: save.wait_s)
-    return {"faster half": ranked[: len(ranked) // 2], "all": ranked, "slowest 1%": ranked[-len(ranked) // 100 :]}
 
 
 def draw(runs, picture):
@@ -42,7 +25,7 @@ def draw(runs, picture):
     curves.legend()
     groups = {name: steps_ms(chosen) for name, chosen in groups_of(saves).items()}
     left = [0.0] * len(groups)
-    for step in "QUEUED", "BEGIN", "CLAIM", "BUILD", "WRITE", "YIELD", "PAUSE":
+    for step in dict.fromkeys(step for spent in groups.values() for step in spent):
         widths = [spent.get(step, 0) for spent in groups.values()]
         bars.barh(list(groups), widths, left=left, label=step.lower())
         left = [start + width for start, width in zip(left, widths, strict=True)]
