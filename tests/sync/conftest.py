@@ -38,8 +38,8 @@ class Device:
                         found[str(path.relative_to(self.top))] = path.read_bytes()
         return found
 
-    def once(self, code=0):
-        return run("sync", self.cap, self.top, "--once", "--home", self.home, code=code).stderr.decode()
+    def once(self, *options, code=0):
+        return run("sync", self.cap, self.top, "--once", "--home", self.home, *options, code=code).stderr.decode()
 
     async def once_in_process(self):
         """For a test that patches something. Gives the status."""
@@ -67,6 +67,9 @@ class Device:
         result = run("sync", "--status", self.top, "--json", code=None)
         return json.loads(result.stdout) if not result.returncode else {"waiting": {}, "problems": {}, "conflicts": []}
 
+    def wait_until_synced(self, count):
+        wait_for(lambda: (status := self.status()).get("state") == "synced" and status["files"] == count)
+
     def wait_until_it_has(self, files):
         with contextlib.suppress(AssertionError):
             wait_for(lambda: self.files() == files)
@@ -88,7 +91,11 @@ def root(live):
 @pytest.fixture
 def on_grid(root):
     """`on_grid()` gives the directory's files."""
-    return lambda: {
+    return lambda: files_under(root)
+
+
+def files_under(root):
+    return {
         str(path).removeprefix("CAP/"): path.open().read()
         for path, entry in root.walk()
         if entry.kind is tenfold.Kind.FILE

@@ -131,14 +131,6 @@ def test_the_conflict_copy_of_a_file_that_a_line_lets_in_is_synced(a, b):
     assert b"b's" in a.files().values() and len(a.status()["conflicts"]) == 1
 
 
-def test_a_link_to_a_share_fails_only_if_something_waits_behind_it(a, root, live):
-    with tenfold.connect_blocking(live.home) as grid:
-        (root / "theirs").link(grid.path(grid.create(directory=True).cap))
-    assert "lives elsewhere" in a.once()
-    a.write({"theirs/x": b"x"})
-    assert "lives elsewhere" in a.once(code=1)
-
-
 @pytest.fixture
 def edit_unseen(a, monkeypatch):
     """Edits `f` on a disk that, like FAT, has no time of the last change."""

@@ -199,13 +199,6 @@ def test_a_file_that_is_renamed_to_the_other_form_of_a_synced_name_is_not_delete
     assert on_grid() == {"é": b"1", "final": b"2"}
 
 
-def test_a_link_to_someone_elses_directory_is_not_entered(a, root, live):
-    with tenfold.connect_blocking(live.home) as grid:
-        (root / "theirs").link(grid.path(grid.create(directory=True).cap))
-    assert "lives elsewhere" in a.once()
-    assert not (a / "theirs").exists()
-
-
 def test_the_devices_keys_are_never_synced(a, on_grid):
     a.home = a.home.rename(a / "keys")
     a.write({"x": b"x"})

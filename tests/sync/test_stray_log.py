@@ -2,12 +2,9 @@
 
 import shutil
 
-import pytest
-
 from tests.sync.test_databases import connect, insert, make
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step that it holds up says to wait for a program")
 def test_a_folder_whose_edit_it_holds_up_is_told_how_to_remove_it(a, root, tmp_path):
     make(a, "WAL")
     with connect(shutil.copyfile(a / "db", tmp_path / "theirs"), "WAL") as bob:

@@ -5,42 +5,63 @@ import asyncio
 import os
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
 
 from tenfold.base import system
 from tenfold.base.tasks import until_one_ends
-from tenfold.cli.options import folder
+from tenfold.cli.options import checked, folder
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.names import fold
+from tenfold.config.units import parse_rate, show_size
 from tenfold.errors import BadInputError
-from tenfold.frontends.sync.choices import changing_choices
+from tenfold.frontends.sync.choices import Choices, changing_choices
 from tenfold.frontends.sync.exclusions import ask_to_release
-from tenfold.frontends.sync.health import LOST_S, State
+from tenfold.frontends.sync.health import LOST_S, State, printable
 from tenfold.frontends.sync.ignoring import OWN_FOLDER, Rules, read_lists
+from tenfold.frontends.sync.progress import Progress
 from tenfold.frontends.sync.running import sync, sync_once
-from tenfold.frontends.sync.status import IN_DOUBT, Status, read_status
+from tenfold.frontends.sync.status import IN_DOUBT, Status, is_running, read_status
 from tenfold.frontends.sync.system import identity_at
-from tenfold.frontends.sync.trees import TOP, above
+from tenfold.frontends.sync.trees import TOP, above, is_within
+from tenfold.net.cap import LEAST_BYTES_S
 
 MOST_LINES = 20
 """Of each kind. `--json` gives all."""
 RELEASE_S = 10.0
 """A running folder that is busy for longer takes a release up after the command has ended."""
+LEAST_LIMIT_BYTES_S = 10 * LEAST_BYTES_S
+"""Each of a file's ten servers needs a tenth of that."""
+_HERE = Path()
+"""Stands for the synced folder that holds the working directory, or else `~/Tenfold`."""
 
 
 def add_sync(parser: argparse.ArgumentParser) -> None:
-    forms = "PATH FOLDER [--once] [--home FOLDER]", "--status FOLDER [--json]", "--release FILE..."
+    forms = (
+        "PATH FOLDER [--once] [--skip DIR] [--unskip DIR] [--limit RATE] [--home FOLDER]",
+        "--status [FOLDER] [--json]",
+        "--pause [FOLDER] | --resume [FOLDER]",
+        "--release FILE...",
+    )
     parser.usage = "\n       ".join(f"%(prog)s {form}" for form in forms)
     parser.add_argument("place", nargs="?", metavar="PATH", help=f"the directory: {PLACE}")
     parser.add_argument("folder", nargs="?", type=_folder, metavar="FOLDER", help="the local folder; made if need be")
     parser.add_argument("--once", action="store_true", help="make one pass and exit")
+    for option, meaning in (("--skip", "leave this directory off this device"), ("--unskip", "fetch it again")):
+        parser.add_argument(option, action="append", default=[], metavar="DIR", help=f"{meaning}; remembered")
     parser.add_argument(
-        "--status", type=_folder, metavar="FOLDER", help="show what is waiting, conflicted, failed or left out"
+        "--limit", type=checked(_rate), metavar="RATE", help="each way, such as '5 Mbit/s', or 'none'; remembered"
     )
+    for option, meaning in (
+        ("--status", "show what is waiting, conflicted, failed or left out"),
+        ("--pause", "sync nothing until --resume"),
+        ("--resume", "end a pause"),
+    ):
+        parser.add_argument(option, nargs="?", const=_HERE, type=_folder, metavar="FOLDER", help=meaning)
     parser.add_argument(
         "--release",
         nargs="+",
@@ -53,15 +74,27 @@ def add_sync(parser: argparse.ArgumentParser) -> None:
     connected = parser.get_default("run")
 
     def run(arguments: argparse.Namespace) -> object:
-        if arguments.release and not (arguments.place or arguments.once or arguments.status):
+        forms = (
+            arguments.place or arguments.once,
+            arguments.status,
+            arguments.pause,
+            arguments.resume,
+            arguments.release,
+        )
+        has_choices = arguments.skip or arguments.unskip or arguments.limit is not None
+        if sum(map(bool, forms)) != 1 or ((forms[0] or has_choices) and not arguments.folder):
+            raise BadInputError(
+                "give either PATH and FOLDER, or --status, --pause, --resume or --release (see 'tenfold sync --help')"
+            )
+        if arguments.folder:
+            return connected(arguments)
+        if arguments.release:
             _release(arguments.release)
-            return 0
-        if arguments.status and not (arguments.place or arguments.once or arguments.release):
-            _show(read_status(arguments.status), arguments)
-            return 0
-        if arguments.status or arguments.release or not arguments.folder:
-            raise BadInputError("give either PATH and FOLDER, or --status, or --release (see 'tenfold sync --help')")
-        return connected(arguments)
+        elif arguments.status:
+            _show(read_status(_synced_folder(arguments.status)), arguments)
+        else:
+            _pause(_synced_folder(arguments.pause or arguments.resume), is_paused=bool(arguments.pause))
+        return 0
 
     parser.set_defaults(run=run)
 
@@ -81,18 +114,92 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
         raise BadInputError(f"{top} is not a folder")
     if top.is_relative_to(arguments.home.resolve()):
         raise BadInputError(f"{top} is part of this device's own folder, which has its keys")
+    choose = _chooser(top, arguments)
+    if choose and not arguments.once and is_running(top):
+        with changing_choices(top) as choices:
+            choose(choices)
+        print(f"{top} is already being synced, and that process takes this up.")
+        return 0
     if not arguments.once:
         stop = asyncio.Event()
         system.on_stop_signals(stop.set)
-        await until_one_ends(sync(grid, place, top, announce), stop.wait())
+        with _progress_line() as show:
+            await until_one_ends(sync(grid, place, top, announce, choose, show), stop.wait())
         return 0
-    status, code = await sync_once(grid, place, top)
+    with _progress_line() as show:
+        status, code = await sync_once(grid, place, top, choose, show)
     if arguments.json:
         _show(status, arguments)
     else:
         for line in _details(status, left_out=False):
             print(line, file=sys.stderr)
     return code
+
+
+def _chooser(top: Path, arguments: argparse.Namespace) -> Callable[[Choices], None] | None:
+    def choose(choices: Choices) -> None:
+        for path in unskipped:
+            choices.skipped = {at: one for at, one in choices.skipped.items() if not is_within(at, [path])}
+        for path in unskipped:
+            if outer := next((at for at in above(path) if at in choices.skipped), None):
+                raise BadInputError(f"{shown(path)} is inside {shown(outer)}, which is skipped; unskip that")
+        choices.skipped = dict.fromkeys(skipped, "") | choices.skipped
+        if arguments.limit is not None:
+            choices.limit_bytes_s = arguments.limit
+
+    skipped, unskipped = ([_directory_in(top, text) for text in texts] for texts in (arguments.skip, arguments.unskip))
+    return choose if skipped or unskipped or arguments.limit is not None else None
+
+
+def _directory_in(top: Path, text: str) -> str:
+    """It is given from the folder's top, or in full."""
+    place = Path(os.path.normpath(top / text))
+    place = place.parent.resolve() / place.name
+    if top not in place.parents or OWN_FOLDER in place.parts or printable(text) != text:
+        raise BadInputError(f"{shown(text)} is not a directory inside {top}")
+    if place.is_symlink() or place.is_file():
+        raise BadInputError(f"{shown(text)} is not a directory; a line in .tenfoldignore leaves a file out")
+    return fold(place.relative_to(top).as_posix())
+
+
+def _rate(text: str) -> int:
+    if text == "none":
+        return 0
+    if (bytes_s := parse_rate(text)) < LEAST_LIMIT_BYTES_S:
+        raise BadInputError(f"the lowest limit is {show_size(LEAST_LIMIT_BYTES_S)}/s; --pause stops all transfers")
+    return bytes_s
+
+
+@contextmanager
+def _progress_line() -> Iterator[Callable[[Progress], None]]:
+    """On a terminal only. The cursor stays at the line's start, so that any other message writes over it."""
+    width = 0
+
+    def show(progress: Progress) -> None:
+        nonlocal width
+        if sys.stderr.isatty() and ((text := str(progress)) or width):
+            print(text.ljust(width), end="\r", file=sys.stderr, flush=True)
+            width = len(text)
+
+    try:
+        yield show
+    finally:
+        show(Progress())
+
+
+def _synced_folder(given: Path) -> Path:
+    if given is not _HERE:
+        return given
+    for place in (Path.cwd(), *Path.cwd().parents, Path.home() / "Tenfold"):
+        if (place / OWN_FOLDER).is_dir():
+            return place
+    raise BadInputError("this is not inside a synced folder, so name one")
+
+
+def _pause(top: Path, *, is_paused: bool) -> None:
+    read_status(top)
+    with changing_choices(top) as choices:
+        choices.is_paused = is_paused
 
 
 def _release(places: list[Path]) -> None:
@@ -151,6 +258,8 @@ def _show(status: Status, arguments: argparse.Namespace) -> None:
     running = "running" if status.running else f"not running; this is from {_when(status.time_s)}"
     print(f"{status.files} file{'s' * (status.files != 1)}, {state} ({running})")
     print(f"last contact {_when(status.last_contact_s)}, last full check {_when(status.last_check_s)}")
+    if status.running and (progress := str(status.progress)):
+        print(progress)
     for line in _details(status, left_out=True):
         print(line)
 

@@ -80,6 +80,8 @@ class Checks:
                 entry = await holder.get(entry.name) or entry
             if not entry:
                 raise ChangedError
+            if not entry.counted:  # What is removed through a link is meant to go where that leads.
+                return
             if await holder.has_other_names(entry):
                 raise PathError(f"the directory {entry.name!r} has another name, under which this would go too")
 

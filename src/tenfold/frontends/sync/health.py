@@ -15,7 +15,9 @@ import msgspec
 
 from tenfold.client.api.file import File
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
+from tenfold.frontends.sync.choices import PausedError
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.progress import Progress
 from tenfold.frontends.sync.system import write_in_place
 
 log = logging.getLogger(__name__)
@@ -34,6 +36,7 @@ class State(enum.StrEnum):
     BEHIND = "behind"
     OFFLINE = "offline"
     REFUSED = "refused"
+    PAUSED = "paused"
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -44,6 +47,7 @@ class Health(msgspec.Struct, frozen=True):
     checked_s: int = 0
     time_s: int = 0
     swept_s: int = 0
+    progress: Progress = Progress()
 
 
 def read_health(top: Path, *, running: bool) -> Health:
@@ -66,6 +70,7 @@ class Pulse:
         self.health = read_health(top, running=False)
         self.error: TenfoldError | None = None
         """Why the last attempt to reach the grid failed, if it did."""
+        self.progress = Progress()
         self.swept_s = 0.0
         """Every file on the grid has been checked since then."""
         self._contact_s, self._round_s = float(self.health.contact_s), 0.0
@@ -98,7 +103,15 @@ class Pulse:
         cause = printable(str(error or behind))[:_CAUSE_LETTERS]
         state = _state_of(error) if error else State.BEHIND if behind else State.SYNCED
         checked_s = int(min(self.swept_s, scanned_s)) or was.checked_s
-        now = Health(state, cause, int(self._contact_s), checked_s, int(time.time()), int(self.swept_s) or was.swept_s)
+        now = Health(
+            state,
+            cause,
+            int(self._contact_s),
+            checked_s,
+            int(time.time()),
+            int(self.swept_s) or was.swept_s,
+            self.progress,
+        )
         if (
             msgspec.structs.replace(now, contact_s=was.contact_s, time_s=was.time_s) != was
             or abs(now.time_s - was.time_s) >= BEAT_S
@@ -111,6 +124,8 @@ class Pulse:
 
 
 def _state_of(error: TenfoldError) -> State:
+    if isinstance(error, PausedError):
+        return State.PAUSED
     if isinstance(error, RefusedError | NotFoundError):
         return State.REFUSED
     return State.OFFLINE if isinstance(error, UnavailableError) else State.BEHIND

@@ -24,6 +24,12 @@ Where identities do not last, or the record has none, a directory may be either.
 is then *in doubt*, and changes nothing there until the member vouches for it. It is not in doubt if it holds just what
 was synced, or has its old inode and a file that has not been touched since.
 
+A *link* leads to a directory that lives elsewhere, and is synced like one. But if the folder has removed it, only the
+link goes, and what is moved into or out of it is copied and removed, so that no key changes hands.
+
+A directory that the member has *skipped* is left out, unless it is in the record. Then it first sends its changes, but
+for deletions, and after that its files are *evicted* from the folder.
+
 A change to the grid is noted as an *attempt* before it begins. If the grid shows an attempt's effect, the agreement
 that it would have recorded is recorded first. Otherwise it would pass for a colleague's change, and undo what the
 member has done since. A fetch notes both files that the folder may be left with, so that neither passes for the
@@ -39,7 +45,7 @@ import itertools
 import operator
 import re
 import zlib
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -49,6 +55,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync.trees import (
     DELETED,
     LEFT_OUT,
+    LITTER,
     MOUNTED,
     TOP,
     UNKNOWN,
@@ -77,7 +84,7 @@ class Do(enum.Enum):
     RECORD = "record"
     FORGET = "forget"
     REFILL = "fetch everything again, because the folder was emptied"
-    MERGE = "compare it afresh, because it was revived or unmounted"
+    MERGE = "compare it afresh, because it was revived, unmounted or skipped"
     SEND = "send the change"
     CONFIRM = "check whether the last change arrived"
     FETCH = "fetch"
@@ -94,10 +101,11 @@ class Do(enum.Enum):
     TIME_REMOTE = "set the time on the grid"
     TIME_LOCAL = "set the time in the folder"
     SET_ASIDE = "give it a conflict name"
+    EVICT = "take it off this device"
     ASK = "ask whether it is the directory that was shared"
 
 
-_TO_GRID = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE
+TO_GRID = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE
 
 
 class Step(NamedTuple):
@@ -124,6 +132,8 @@ def plan(
     is_another: Callable[[str, str], bool] = operator.ne,
     is_same: Callable[[str, str], bool] = operator.eq,
     shared: Container[str] = (),
+    links: Collection[str] = (),
+    skipped: Collection[str] = (),
 ) -> list[Step]:
     """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied.
 
@@ -131,15 +141,20 @@ def plan(
     `is_same` says whether it must be the old one. `shared` are the grid's directories for which, or for one of whose
     files, someone may have been given a cap.
     """
-    planning = _Planning(local, remote, synced, attempts, is_another)
+    planning = _Planning(local, remote, synced, attempts, is_another, links)
     if lost := planning.revived() + planning.unmounted():
         return [Step(Do.MERGE, path) for path in lost]
+    if forgotten := planning.missing_from(skipped):
+        return [Step(Do.FORGET, path) for path in forgotten]
     if planning.is_emptied(arrivals):
         return [Step(Do.REFILL, TOP)]
     # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
     steps = planning.steps(hopeless=())
     steps = planning.steps(hopeless) if (hopeless := planning.hopeless(steps)) else steps
-    return planning.sparing(doubted, steps) if (doubted := planning.in_doubt(shared, is_same)) else steps
+    steps = planning.sparing(doubted, steps) if (doubted := planning.in_doubt(shared, is_same)) else steps
+    for top in sorted(at for at in skipped if at in synced and not is_within(parent_of(at), skipped)):
+        steps = planning.evicting(top, steps)
+    return steps
 
 
 class _Held(NamedTuple):
@@ -161,6 +176,10 @@ def has_changed(node: Local | Remote, was: Local | Remote | None) -> bool:
 def lies_in_replaced(path: str) -> bool:
     """Whether it is, or is under, a directory that has given up its name to a new one."""
     return bool(_REPLACED.search(path))
+
+
+def is_litter(path: str, node: Local | Remote | None) -> bool:
+    return isinstance(node, Local) and node.skip == LEFT_OUT and node.kind is Kind.FILE and name_of(path) in LITTER
 
 
 def is_revived(node: Remote, was: Remote) -> bool:
@@ -226,7 +245,7 @@ class _Side:
 
     @cached_property
     def parents(self) -> set[str]:
-        return {parent_of(path) for path in self.tree}
+        return {parent_of(path) for path, node in self.tree.items() if not is_litter(path, node)}
 
     @cached_property
     def identities(self) -> set[str]:
@@ -304,8 +323,9 @@ class _Planning:
         synced: Mapping[str, Synced],
         attempts: Attempts,
         is_another: Callable[[str, str], bool],
+        links: Collection[str],
     ) -> None:
-        self._is_another = is_another
+        self._is_another, self._links = is_another, links
         self._local, self._remote, self._synced, self._attempts = local, remote, synced, attempts
         self._here, self._there = _Side(local, synced, is_local=True), _Side(remote, synced, is_local=False)
         self._sides = (self._here, self._there), (self._there, self._here)
@@ -361,10 +381,32 @@ class _Planning:
             had += 1
         return had > 1 or (had == 1 and not has_any and not any(is_within(at, unseen) for at in here.was))
 
+    def missing_from(self, skipped: Collection[str]) -> list[str]:
+        """What has left a skipped directory, other than by a move of that, stays on the grid."""
+        missing = [path for path in self._here.gone if is_within(path, skipped)] if skipped else []
+        moved = {source for source, _ in self._here.moves()} if missing else set()
+        return sorted(path for path in missing if not is_within(path, moved))
+
+    def evicting(self, top: str, steps: list[Step]) -> list[Step]:
+        def is_inside(step: Step) -> bool:
+            return is_within(step.path, [top]) or is_within(step.to, [top])
+
+        steps = [one for one in steps if one.local or one.do not in (Do.FETCH, Do.ADD_LOCAL) or not is_inside(one)]
+        troubled = self._skipped - self._left_out
+        if is_within(top, troubled) or any(is_inside(step) or (step.to and step.path in above(top)) for step in steps):
+            return steps
+        paths = [at for at in self._local if is_within(at, [top]) and not is_within(at, self._left_out)]
+        agreed = (at for at in paths if at not in self._here.kept and not is_within(at, troubled))
+        evictions = [self._step(Do.EVICT, at) for at in agreed if at in self._remote and at not in self._here.parents]
+        is_done = not evictions and all(self._here.is_directory(at) and at not in troubled for at in paths)
+        return steps + evictions + [Step(Do.MERGE, top)] * is_done
+
     def in_doubt(self, shared: Container[str], is_same: Callable[[str, str], bool]) -> set[str]:
         here, doubted = self._here, set()
-        for path in (at for at in here.unlike if at and at in shared and here.is_directory(at)):
-            was, now = here.was[path].identity if path in here.was else "", here.tree[path].identity
+        relinked = {at for at in self._links if at in here.was and not _is_same(self._remote[at], self._there.was[at])}
+        for path in (at for at in {*here.unlike, *relinked} if at and at in shared and here.is_directory(at)):
+            was = here.was[path].identity if path in here.was and path not in relinked else ""
+            now = here.tree[path].identity
             if was == now or is_same(was, now):
                 continue
             files = [at for at in here.was if at.startswith(f"{path}/") and here.was[at].kind is Kind.FILE]
@@ -386,7 +428,7 @@ class _Planning:
                 unknown = replace(node, identity="")
                 if step.path in self._attempts or step.synced != Synced(unknown, self._remote[step.path]):
                     left.append(step._replace(local=unknown))
-            elif step.do in _TO_GRID and (reached := doubted & {*above(step.path), *above(step.to)}):
+            elif step.do in TO_GRID and (reached := doubted & {*above(step.path), *above(step.to)}):
                 asked |= reached
             else:
                 left.append(step)
@@ -409,6 +451,7 @@ class _Planning:
         held, self._held_moves = set(self._skipped), []
         steps = self._moves(held, hopeless)
         leaving = {step.path for step in steps} | {move.source for move in self._held_moves if move.lacks}
+        steps += self._unlinking(held, leaving | {move.source for move in self._held_moves if move.source in held})
         steps += (confirming := self._confirmations(held))
         # Whether their directories are still wanted depends on the outcome.
         unsure = [step.path for step in confirming] + [path for path in self._attempts if is_within(path, leaving)]
@@ -427,6 +470,21 @@ class _Planning:
             if do is Do.SET_ASIDE:
                 held.add(path)
         return self._with_whole_trees(steps, held | waiting)
+
+    def _unlinking(self, held: set[str], moving: set[str]) -> list[Step]:
+        """Adds to `held` all that has left the folder with a link. That goes first, even if it leads nowhere now."""
+        steps = []
+        gone = {path for path in self._links if path in self._synced and not self._here.is_directory(path)}
+        for path in sorted(gone):
+            is_unseen = is_within(parent_of(path), self._skipped) or (path in self._local and self._local[path].skip)
+            is_known = _is_same(self._remote[path], self._synced[path].remote)
+            if not (is_unseen or is_within(path, moving) or is_within(parent_of(path), gone)):
+                steps.append(self._step(Do.REMOVE_REMOTE if is_known else Do.MERGE, path))
+                held.update([path], self._here.gone.intersection(above(path)))
+        return steps
+
+    def _crosses_link(self, source: str, to: str) -> bool:
+        return any(at in self._links for at in {*above(source)} ^ {*above(to)})
 
     def _with_whole_trees(self, steps: list[Step], held: set[str]) -> list[Step]:
         """Puts one step in the place of all the removals from under a directory that is to go too."""
@@ -520,7 +578,7 @@ class _Planning:
                         below = tuple(at for at in sorted(side.gone) if source in above(at))
                         step = self._step(side.move_there, source, spare)._replace(below=below, is_replaced=True)
                     else:
-                        is_ready = is_free and other.is_directory(parent_of(to))
+                        is_ready = is_free and other.is_directory(parent_of(to)) and not self._crosses_link(source, to)
                         step = self._step(side.move_there, source, to if is_ready else spare)
                     steps.append(step)
                     ends.add(step.to)
@@ -550,6 +608,7 @@ class _Planning:
             # The grid has both names after a move that release 0.5.0 left unfinished, and then the move is repeated.
             to_do = not new and other.still_has(source)
             to_do = to_do or (other is self._there and _is_same(old, was) and _is_same(new, was))
+            to_do = to_do and not (side is self._here and self._crosses_link(source, to))
             if any(is_within(path, self._skipped) or is_within(path, moving) for path in (source, to)):
                 held |= {source, to}
                 self._held_moves.append(_Held(source, to))

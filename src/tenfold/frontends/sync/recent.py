@@ -74,6 +74,15 @@ class Recent:
     def owed(self) -> dict[str, Note]:
         return {note.key: note for note in self._owed}
 
+    def deletions_up_to(self, time_s: float, pause_s: float) -> dict[str, Note]:
+        """Those that left the folder before that time, with no longer pause since."""
+        found = {}
+        for note in sorted((note for note in self._run if not note.version_of), key=lambda note: -note.made_s):
+            if note.made_s < time_s - pause_s:
+                break
+            found[note.key], time_s = note, min(time_s, note.made_s)
+        return found
+
     def wanted_copies(self) -> set[bytes]:
         """The indexes of those that must not give way to the folder's own saves, which may be the same restore's."""
         self._end_after_pause()

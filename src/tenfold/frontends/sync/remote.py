@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Container, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from stat import S_IXUSR
 
@@ -90,6 +90,9 @@ class RemoteTree:
         self.entries: dict[str, Entry] = {}
         self.shared: set[str] = set()
         """The directories that, or one of whose files, have had their caps asked for, or may have other names."""
+        self.links: set[str] = set()
+        """The paths of those that lead to directories, and are synced."""
+        self._off: Mapping[str, str] = {}
         self.caps: dict[str, Cap] = {}
         """By identity, as are the next two."""
         self.stats = dict.fromkeys(self._above, Stat(0, 0, ""))
@@ -117,13 +120,18 @@ class RemoteTree:
         return not (self._stale or self._unchecked or self._hints or self._outdated)
 
     @property
-    def is_checked(self) -> bool:
-        return not self._unchecked
+    def unchecked(self) -> int:
+        return len(self._unchecked)
 
     def suspect(self, identity: str, *, unannounced: bool = False) -> None:
         self._stale.add(identity)
         if unannounced:
             self._unannounced.add(identity)
+
+    def leave_off(self, off: Mapping[str, str]) -> None:
+        """The directories with these paths, or these identities, are not entered."""
+        self._outdated |= off != self._off
+        self._off = off
 
     def take_hints(self, hints: set[str] | None) -> None:
         if hints is None:
@@ -359,8 +367,12 @@ class RemoteTree:
         known = {was.remote.identity: was.remote for was in self._synced.values()}
         attempted = {self._synced[path].remote.identity for path in self._attempted if path in self._synced}
         waiting = [(TOP, Entry.for_cap("", self.top, owned=True))]
-        for path, entry in waiting:
+        links: set[str] = set()
+        for path, entry in _links_last(waiting, self._synced):
             identity = identity_of(entry.cap) if entry.cap else ""
+            if path and entry.kind is Kind.DIRECTORY and (path in self._off or identity in self._off.values()):
+                nodes[path] = Remote(entry.kind, identity=identity, skip=LEFT_OUT)
+                continue
             if identity in self._deleted and path != TOP:
                 self._stale.add(nodes[parent_of(path)].identity)  # Only the directory can say what has become of it.
             if skip := LEFT_OUT if (path, entry.cap) in self._side_files else _reason_to_skip(path, entry, rules):
@@ -369,7 +381,11 @@ class RemoteTree:
                     caps[identity], logs[identity] = entry.cap, path
                     unlisted += [entry.cap] * (identity not in self.stats and identity not in self.failures)
                 continue
+            if entry.kind is Kind.DIRECTORY and identity in caps and (_is_link(entry) or is_within(path, links)):
+                nodes[path] = Remote(entry.kind, skip=LINKED)
+                continue
             entries[path] = entry
+            links.update([path] * _is_link(entry))
             if identity in self.failures:
                 nodes[path] = Remote(entry.kind, identity=identity, skip=str(self.failures[identity]))
             elif entry.kind is Kind.FILE and (identity in self.stats or identity not in attempted):
@@ -392,6 +408,10 @@ class RemoteTree:
             self._wals = logs
             marked = (path for path, entry in entries.items() if entry.given or entry.pointers or entry.register)
             self.shared = {path if entries[path].kind is Kind.DIRECTORY else parent_of(path) for path in marked}
+            self.shared |= {
+                at for at, entry in entries.items() if entry.kind is Kind.DIRECTORY and is_within(at, links)
+            }
+            self.links = links
             self._deleted.clear()
             for table in self._listings, self.stats, self.failures, self._revivals:
                 for identity in table.keys() - caps.keys():
@@ -409,6 +429,22 @@ class RemoteTree:
         return node_of(entry, version, self._revivals.get(identity, was.revival if was else b""))
 
 
+def _is_link(entry: Entry) -> bool:
+    return entry.kind is Kind.DIRECTORY and not entry.counted
+
+
+def _links_last(waiting: list[tuple[str, Entry]], synced: Container[str]) -> Iterator[tuple[str, Entry]]:
+    """Empties a list that the caller adds to. So a directory is met by its own name first, or else a synced link's."""
+    links: list[tuple[str, Entry]] = []
+    while waiting or links:
+        level, waiting[:] = waiting[:], []
+        links += (pair for pair in level if _is_link(pair[1]))
+        yield from (pair for pair in level if not _is_link(pair[1]))
+        if links and not waiting:
+            links.sort(key=lambda pair: (pair[0] not in synced, pair[0]))
+            yield links.pop(0)
+
+
 def _reason_to_skip(path: str, entry: Entry, rules: Rules) -> str:
     if path == TOP:
         return ""
@@ -416,7 +452,4 @@ def _reason_to_skip(path: str, entry: Entry, rules: Rules) -> str:
         return LEFT_OUT
     if fault := system.fault_in_name(entry.name):
         return f"the grid has it, but it cannot be a name here: {fault}"
-    if entry.kind is Kind.DIRECTORY and not entry.counted:
-        # Deleting it here would otherwise delete someone else's files.
-        return LINKED
     return ""

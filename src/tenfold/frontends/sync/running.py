@@ -13,11 +13,13 @@ from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, DeletedError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
+from tenfold.frontends.sync.choices import Choices, PausedError, changing_choices, read_choices
 from tenfold.frontends.sync.copies import MissingError, RestoredError, mark_of
 from tenfold.frontends.sync.engine import RETRY_S, Engine
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.health import LOOKING, Pulse
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.progress import Progress
 from tenfold.frontends.sync.record import DamagedError, UnwritableError
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.share import ElsewhereError
@@ -30,22 +32,39 @@ LOOK_S = 1.0
 """How often a folder that has gone is looked for."""
 
 
-async def sync_once(grid: Grid, place: GridPath, top: Path) -> tuple[Status, int]:
+Choose = Callable[[Choices], None] | None
+OnProgress = Callable[[Progress], None]
+
+
+async def sync_once(
+    grid: Grid, place: GridPath, top: Path, choose: Choose = None, on_progress: OnProgress = lambda _: None
+) -> tuple[Status, int]:
     """Returns what is left, and the exit code that goes with it."""
     trail = await _locate_unless_known(place, top, grid.folder)
     with _opened(top, grid.folder) as folder:
         trail = trail or await _locate(place)
         await _bind(folder, grid, trail[-1])
-        return await Engine(grid, place, trail, folder).once()
+        _note(top, choose)
+        return await Engine(grid, place, trail, folder, on_progress).once()
 
 
-async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], None]) -> None:
+async def sync(
+    grid: Grid,
+    place: GridPath,
+    top: Path,
+    on_ready: Callable[[], None],
+    choose: Choose = None,
+    on_progress: OnProgress = lambda _: None,
+) -> None:
     """Until it is cancelled. It outlasts the loss of the network, and of the folder."""
     trail = await _locate_unless_known(place, top, grid.folder)
     has_run = is_damaged = False
     while True:
         try:
             with _opened(top, grid.folder) as folder:
+                _note(top, choose)
+                choose = None
+                await _wait_while_paused(folder)
                 Pulse(top).beat(behind=LOOKING)
                 with suppress(OSError):  # The last run's status no longer holds.
                     write_status(top, Status(waiting={TOP: CHECKING}))
@@ -53,7 +72,9 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
                 await _bind(folder, grid, trail[-1])
                 on_ready()
                 has_run, is_damaged = True, False
-                await Engine(grid, place, trail, folder).forever()
+                await Engine(grid, place, trail, folder, on_progress).forever()
+        except PausedError:  # Steps may be cut off at any moment, so a pause just ends the engine.
+            continue
         except DeletedError:
             if not trail or trail[-1] == (trail := await _locate(place))[-1]:
                 raise
@@ -72,6 +93,22 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
         await asyncio.sleep(LOOK_S)
         while not (top / OWN_FOLDER).is_dir():
             await asyncio.sleep(LOOK_S)
+
+
+def _note(top: Path, choose: Choose) -> None:
+    if choose:
+        with changing_choices(top) as choices:
+            choose(choices)
+
+
+async def _wait_while_paused(folder: Folder) -> None:
+    pulse, paused = Pulse(folder.top), PausedError(folder.top)
+    if read_choices(folder.top).is_paused:
+        log.warning("paused: %s", paused)
+    while read_choices(folder.top).is_paused:
+        pulse.beat(paused)
+        await asyncio.sleep(LOOK_S)
+        folder.check_present()
 
 
 @contextmanager

@@ -64,6 +64,8 @@ class LocalTree:
         self.top, self._is_being_written = top, is_being_written
         self.nodes: dict[str, Local] = {}
         self.exclusions = Exclusions(top, synced, self._has_unseen, spare)
+        self.off: Container[str] = ()
+        """The skipped directories that are not, or no longer, in the record."""
         self.scanned_s = 0.0
         """When the last full scan began."""
         self._watcher = watcher or Watcher(top)
@@ -246,6 +248,8 @@ class LocalTree:
             if kind is Kind.DIRECTORY and self._is_private(place, found):
                 self.exclusions.keep_out(path, identity := identity_of(place, found), self.nodes, PRIVATE)
                 return Local(kind, identity=identity, skip=LEFT_OUT)
+            if kind is Kind.DIRECTORY and path in self.off:
+                return Local(kind, identity=identity_of(place, found), skip=LEFT_OUT)
             known = self.nodes.get(path) or (
                 was.local if (was := self._synced.get(path)) and self._trusts_record else None
             )

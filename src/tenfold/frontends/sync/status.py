@@ -19,6 +19,7 @@ from tenfold.frontends.sync.folder import LOCK_FILE
 from tenfold.frontends.sync.health import LOOKING, Health, State, printable, read_health
 from tenfold.frontends.sync.ignoring import CONFLICT, OWN_FOLDER
 from tenfold.frontends.sync.planner import Do, has_changed
+from tenfold.frontends.sync.progress import Progress
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_within
 
@@ -26,6 +27,7 @@ CHECKING = "check both sides"
 UNSEEN = "the folder has changed since it was last scanned"
 PUT_OFF = "a release waits until the list and every directory can be read, and no name has a Unicode twin"
 IN_DOUBT = "this may not be the directory that was shared under its name, so no change in it is sent"
+SKIPPED = "it is skipped on this device; see --unskip"
 _FILE = "status.json"
 _NO_RULE = "it is a socket, a pipe, a database's side file, or this device's own folder"
 
@@ -55,6 +57,7 @@ class Status(msgspec.Struct):
     """Every file on both sides has been checked since then. 0 means never, as for the last contact."""
     last_sweep_s: int = 0
     """Every file on the grid has."""
+    progress: Progress = Progress()
     fingerprint: int = 0
     """Of the folder, if nothing waits."""
 
@@ -74,14 +77,19 @@ def read_status(top: Path) -> Status:
         status.kept_directories = [
             path for path in status.kept_out if os.path.isdir(top / path) and not os.path.islink(top / path)
         ]
-    with open(top / OWN_FOLDER / LOCK_FILE, "ab") as lock:
-        try:
-            system.lock_or_raise(lock.fileno())
-        except OSError:
-            status.running = True
+    status.running = is_running(top)
     if status.fingerprint and not _is_as_left(top, status):
         status.waiting = {TOP: UNSEEN}
     return with_health(status, read_health(top, running=status.running))
+
+
+def is_running(top: Path) -> bool:
+    with suppress(FileNotFoundError), open(top / OWN_FOLDER / LOCK_FILE, "ab") as lock:
+        try:
+            system.lock_or_raise(lock.fileno())
+        except OSError:
+            return True
+    return False
 
 
 def _is_as_left(top: Path, status: Status) -> bool:
@@ -110,6 +118,7 @@ def with_health(status: Status, health: Health) -> Status:
         last_contact_s=health.contact_s,
         last_check_s=health.checked_s,
         last_sweep_s=health.swept_s,
+        progress=health.progress,
     )
 
 
@@ -148,6 +157,7 @@ def describe(
     keeps = tree.exclusions.rule_that_keeps
     kept = {at: rule for at, kind in out.items() if (rule := keeps(at, kind is Kind.DIRECTORY))}
     left_out = {path: rules.rule_for(path, kind is Kind.DIRECTORY) or _NO_RULE for path, kind in out.items()}
+    left_out |= {path: SKIPPED for path in out if path in tree.off}
     inner = sorted(path for path, rule in kept.items() if rule == INNER and tree.is_synced_folder(path))
     left_out |= {path: kept.pop(path) for path in inner}
     warnings = rules.warnings + [f"{path!r} is not synced with this folder, because {INNER}" for path in inner]

@@ -39,23 +39,29 @@ from tenfold.frontends.sync.checks import Checks, MountsDatabaseError
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.ignoring import BY_RSYNC, is_list
+from tenfold.frontends.sync.patience import MUCH_S
 from tenfold.frontends.sync.planner import (
     Do,
     Step,
     after_comparing,
     has_changed,
+    is_litter,
     is_recreated,
     is_revived,
     lies_in_replaced,
 )
+from tenfold.frontends.sync.progress import Meter
 from tenfold.frontends.sync.recent import key_of
 from tenfold.frontends.sync.remote import OutdatedError, RemoteTree, identity_of, node_of
+from tenfold.frontends.sync.room import Disk, Quota
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.system import make_durable
+from tenfold.frontends.sync.throttle import Throttle
 from tenfold.frontends.sync.time_steps import TimeSteps
 from tenfold.frontends.sync.trashing import Trashing
 from tenfold.frontends.sync.trees import (
+    LITTER,
     TOP,
     UNKNOWN,
     Attempt,
@@ -63,6 +69,7 @@ from tenfold.frontends.sync.trees import (
     Remote,
     Synced,
     Times,
+    child_of,
     parent_of,
 )
 from tenfold.frontends.sync.undoing import Suspicion, Suspicions
@@ -75,12 +82,14 @@ WRITER_S = 2.0
 """How long a file that is open for writing is given to be closed. A log never is, and is then sent as it stands."""
 _NOT_SAVED = UnavailableError, RefusedError, ChangedError
 _FROM_FOLDER = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE, Do.MODE_REMOTE, Do.MOVE_RECORD
-_IN_FOLDER = Do.ADD_LOCAL, Do.REMOVE_LOCAL, Do.MOVE_LOCAL, Do.MODE_LOCAL, Do.SET_ASIDE, Do.MOVE_ASIDE
+_IN_FOLDER = Do.ADD_LOCAL, Do.REMOVE_LOCAL, Do.EVICT, Do.MOVE_LOCAL, Do.MODE_LOCAL, Do.SET_ASIDE, Do.MOVE_ASIDE
 """A fetch may turn out to change nothing, so it is checked later."""
 
 
 class Steps:
     def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
+        self.meter, self.throttle = Meter(), Throttle(remote.grid.peers.host)
+        self._quota, self._disk = Quota(remote.grid), Disk(folder.own)
         self._folder, self._local, self._remote = folder, local, remote
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
@@ -94,6 +103,7 @@ class Steps:
             Do.ADD_LOCAL: self._add_local,
             Do.REMOVE_REMOTE: self._remove_remote,
             Do.REMOVE_LOCAL: self._remove_local,
+            Do.EVICT: self._evict,
             Do.MOVE_REMOTE: self._move_remote,
             Do.MOVE_LOCAL: self._move_local,
             Do.MOVE_RECORD: self._move_record,
@@ -107,6 +117,7 @@ class Steps:
         }
 
     async def run(self, step: Step) -> None:
+        await self.throttle.admit(step)
         self._folder.check_present()
         if step.do in _FROM_FOLDER:
             await _make_durable(*map(self._local.on_disk, paths_of(step)))
@@ -114,7 +125,8 @@ class Steps:
             self._check.unmounted(path)
         try:
             with suppress(OutdatedError):
-                await self._methods[step.do](step)
+                async with self._quota.spending(step):
+                    await self._methods[step.do](step)
         except MountsDatabaseError as error:
             await self._leave_to_mounts(error.step)
 
@@ -161,7 +173,13 @@ class Steps:
                 await check_names()
                 with self._remote.doubting(step.remote.identity):
                     version = step.remote.content.decode()
-                    saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=after_upload)
+                    saved = await file.replace(
+                        data,
+                        if_version=version,
+                        mtime_ns=mtime_ns,
+                        after_upload=after_upload,
+                        progress=partial(self.meter.note_sent, step),
+                    )
         unfinished.note_saved(step.path, step.remote.identity, step.local.content, is_unfinished=is_part)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         self._suspicions.note_sent(step.remote.identity, saved.last_change.encode(), is_open=is_open)
@@ -281,7 +299,9 @@ class Steps:
             elif step.local.kind is Kind.DIRECTORY:
                 entry = await holder.add_empty(name, Kind.DIRECTORY, system.mode_of(found))
             else:
-                new = Upload(name, opened, system.mode_of(found), mtime_ns)
+                new = Upload(
+                    name, opened, system.mode_of(found), mtime_ns, progress=partial(self.meter.note_sent, step)
+                )
                 if size > RESUMABLE_BYTES and self._grid.folder:
                     entry = await create_resumably(holder, new, self._grid.folder, replace=False)
                 else:
@@ -303,6 +323,8 @@ class Steps:
         await self._check.movable_on_grid(step, entry)
         await self._check.only_name(parent_of(step.path))
         await self._remote.check_shared(step.path, entry)
+        if is_link := entry.kind is Kind.DIRECTORY and not entry.counted:
+            await self._undo_deletions_in(step.path)
         with self._remote.changing(holder), self._remote.doubting(step.remote.identity):
             now = await holder.get(entry.name)
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
@@ -321,8 +343,15 @@ class Steps:
                 elif entry.kind is Kind.FILE and entry.counted:  # A link's file lives on elsewhere, with any edit.
                     await remove_unless_changed(holder, entry, step.remote.content.decode())
                 else:
-                    await holder.remove(entry.name, seen=entry)
+                    await holder.remove(entry.name, seen=entry, recursive=is_link)  # It never enters a link.
+        if is_link:
+            self._record.move(step.path, None)
         self._record.put(dict.fromkeys((step.path, *step.below)))
+
+    async def _undo_deletions_in(self, link: str) -> None:
+        """A slow `rm -r` of a link looks at first like the deletion of some of its files, and that was followed."""
+        if followed := self._folder.origin.recent.deletions_up_to(self._local.gone_by_s(link), MUCH_S):
+            await undoing.bring_back(self._remote, followed, self._folder, self._local, link)
 
     async def _move_remote(self, step: Step) -> None:
         assert step.remote
@@ -467,11 +496,16 @@ class Steps:
             with suppress(FileNotFoundError):
                 os.unlink(incoming)
             with ExitStack() as stack:
+                self.meter.note_fetched(path, 0, snapshot.size)
+                note_written = stack.enter_context(self._disk.taking(snapshot.size))
+                self.throttle.note_fetched(snapshot.size)
                 out = stack.enter_context(open(incoming, "xb", opener=_creating(entry.mode & 0o777 | 0o600)))
                 parts = stream_like(snapshot, stack.enter_context(open_file(like))) if like else snapshot.stream()
                 async with aclosing(parts):
                     async for part in parts:
                         await asyncio.to_thread(out.write, part)
+                        note_written(len(part))
+                        self.meter.note_fetched(path, out.tell(), snapshot.size)
                 node = await asyncio.to_thread(_finish, out, entry.modified_ns(snapshot.stat))
             remote = node_of(entry, snapshot.stat.last_change, snapshot.header.section(Tag.REVIVAL))
             self._remote.note(identity, snapshot.stat, remote.revival)
@@ -559,6 +593,9 @@ class Steps:
         if step.local.kind is Kind.FILE:
             self._folder.replace(place, step.local)
         elif step.local.kind is Kind.DIRECTORY:
+            for path in (child_of(step.path, name) for name in LITTER):
+                if is_litter(path, self._local.nodes.get(path)):
+                    os.unlink(self._local.on_disk(path))
             os.rmdir(place)
         elif os.fsencode(os.readlink(place)) == step.local.content:
             os.unlink(place)
@@ -566,6 +603,18 @@ class Steps:
             raise ChangedError
         await _make_durable(place)
         self._record.put({step.path: None})
+
+    async def _evict(self, step: Step) -> None:
+        """The folder's copy goes only while the grid has that very version."""
+        assert step.remote
+        if (entry := self._remote.entry(step.path, step.remote)).kind is Kind.FILE and entry.cap:
+            with self._remote.doubting(step.remote.identity):
+                if (await self._grid.file(entry.cap).stat()).last_change != step.remote.content.decode():
+                    raise ChangedError
+        if step.synced:  # If this is cut off and the skip is then taken back, the gap must not pass for a deletion.
+            self._record.put({step.path: Synced(step.synced.local, replace(step.remote, content=UNKNOWN))})
+            await self._flush()
+        await self._remove_local(step)
 
     async def _move_local(self, step: Step) -> None:
         if (entry := self._remote.entries.get(step.to)) and await self._check.left_out(step.to, entry):

@@ -18,11 +18,13 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError, preparing
+from tenfold.client.directory.names import split_path
 from tenfold.client.directory.restoring import Restoring
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import ConflictError, NotFoundError, RefusedError
+from tenfold.format.caps import WriteCap
 from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, digest_of, modified_ns, shares_block
 from tenfold.frontends.sync.folder import Folder, conflict_name
 from tenfold.frontends.sync.patience import goes_back
@@ -31,7 +33,7 @@ from tenfold.frontends.sync.recent import PAUSE_S, Note, key_of, mark_of
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.remote import RemoteTree, node_of
 from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.trees import Local
+from tenfold.frontends.sync.trees import TOP, Local, is_within
 from tenfold.frontends.sync.uploading import upload
 
 _AT_ONCE = 16
@@ -127,8 +129,10 @@ async def keep(grid: Grid, holder: Directory, entry: Entry, place: str, suspicio
     return copy
 
 
-async def bring_back(remote: RemoteTree, owed: Mapping[str, Note], folder: Folder, local: LocalTree) -> None:
-    """Takes these out of the trash. One whose name is in use again stays there. It may be cut off and repeated."""
+async def bring_back(
+    remote: RemoteTree, owed: Mapping[str, Note], folder: Folder, local: LocalTree, top: str = TOP
+) -> None:
+    """Takes these out of the trashes under `top`, unless a name is in use again. It may be cut off and repeated."""
 
     async def holder_of(item: Item) -> Directory:
         place = grid.path(remote.top) / "/".join(item.place.names)
@@ -144,7 +148,9 @@ async def bring_back(remote: RemoteTree, owed: Mapping[str, Note], folder: Folde
             else:
                 await Restoring(grid, item).run(partial(holder_of, item))
 
-    walk = await Walk(grid := remote.grid).through([Place.of(remote.top.write_cap())])
+    tops = {at: remote.entries[at].cap for at in {top, *remote.links} if is_within(at, [top])}
+    places = (Place.of(cap)._replace(names=split_path(at, ())) for at, cap in tops.items() if isinstance(cap, WriteCap))
+    walk = await Walk(grid := remote.grid).through(places)
     by_age = sorted((item for item in walk.items if item.label), key=lambda item: item.removed_us)
     latest = {(*item.place.names, item.name): item for item in by_age if _key_in_trash(item) in owed}
     for depth in sorted({len(names) for names in latest}):

@@ -105,7 +105,7 @@ class Workers:
         await until_one_ends(*(self._serve(self._queues[lane]) for lane, count in LANES.items() for _ in range(count)))
 
     def _lane_of(self, step: Step) -> str:
-        if step.do in (Do.REMOVE_LOCAL, Do.REMOVE_REMOTE):
+        if step.do in (Do.REMOVE_LOCAL, Do.REMOVE_REMOTE, Do.EVICT):
             return "removals"
         if step.do in (Do.SEND, Do.ADD_REMOTE) and step.path in self._open_files:
             return "open"

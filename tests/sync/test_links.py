@@ -1,0 +1,100 @@
+"""A link to a colleague's directory is synced in place. Removing it from the folder drops only the link."""
+
+import pytest
+
+import tenfold
+from tests.sync.conftest import files_under
+
+THEIRS = {"sums": b"sums", "2026/old": b"old", "2026/older": b"older"}
+MINE = {"notes": b"notes", "work/plan": b"plan"}
+ALL = MINE | {f"work/ledgers/{path}": content for path, content in THEIRS.items()}
+
+
+@pytest.fixture
+def theirs(live):
+    with tenfold.connect_blocking(live.home) as grid:
+        ((top := grid.path(grid.create(directory=True).cap)) / "2026").mkdir()
+        for path, content in THEIRS.items():
+            (top / path).create(content)
+        yield top
+
+
+@pytest.fixture
+def link(a, root, live, theirs):
+    def link(cap=None):
+        a.write(MINE), a.once(), live.cli("ln", str(cap or theirs.cap()), f"{a.cap}/work/ledgers"), a.once()
+        assert a.files() == ALL
+
+    return link
+
+
+def test_changes_go_both_ways(a, theirs, link):
+    link(), a.write({"work/ledgers/sums": b"mine", "work/ledgers/new/x": b"x"}), (theirs / "2026/old").put(b"theirs")
+    a.shell("cd work/ledgers && rm 2026/older && mv 2026 past"), a.once()
+    assert files_under(theirs) == {"sums": b"mine", "new/x": b"x", "past/old": b"theirs"}
+    assert a.files()["work/ledgers/past/old"] == b"theirs"
+
+
+def test_a_read_only_one_refuses_only_its_own_changes(a, theirs, link, on_grid):
+    link(theirs.cap().read_cap()), a.write({"work/ledgers/sums": b"mine", "notes": b"edited"}), a.once(code=4)
+    assert on_grid() == ALL | {"notes": b"edited"} and a.status()["problems"].keys() == {"work/ledgers/sums"}
+    a.shell("rm -r work/ledgers"), a.once()
+    assert on_grid() == MINE | {"notes": b"edited"}
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "rm -r work/ledgers",
+        "rm -r work",
+        "mv work/ledgers ..",
+        "mv work/ledgers/2026 . && rm -r work/ledgers",
+        "rm -r work/ledgers && echo private > work/ledgers",
+        "rm -r work/ledgers && mkdir work/ledgers && echo private > work/ledgers/sums",
+    ],
+)
+def test_removing_it_drops_only_the_link_whatever_has_changed_there(a, b, theirs, link, on_grid, command):
+    link(), b.once(), a.shell(command), (theirs / "sums").put(b"edited")
+    files = a.files()
+    a.once(), b.once()
+    assert files_under(theirs) == THEIRS | {"sums": b"edited"} and not theirs.trash()
+    assert a.files() == b.files() == on_grid() == files
+
+
+def test_so_does_a_removal_that_passes_have_followed_in_part(a, theirs, link, on_grid):
+    link(), a.shell("rm -r work/ledgers/sums work/ledgers/2026/old"), a.once(), a.shell("rm -r work/ledgers/2026")
+    a.once(), a.shell("rm -r work/ledgers"), a.once()
+    assert files_under(theirs) == THEIRS and a.files() == on_grid() == MINE
+
+
+def test_renaming_it_moves_only_the_link(a, root, theirs, link):
+    link(), a.shell("mkdir new && mv work/ledgers new/accounts"), a.once()
+    assert (root / "new/accounts").cap() == theirs.cap() and files_under(theirs) == THEIRS and not theirs.trash()
+
+
+def test_no_key_moves_into_or_out_of_it(a, root, theirs, link, on_grid):
+    link()
+    caps = {(root / "notes").cap(), (theirs / "sums").cap()}
+    a.shell("mv notes work/ledgers && mv work/ledgers/sums ."), a.once()
+    assert a.files() == on_grid() and not caps & {(root / "sums").cap(), (theirs / "notes").cap()}
+
+
+def test_one_that_leads_nowhere_any_more_keeps_its_files_and_can_be_removed(a, live, theirs, link, on_grid):
+    link(), live.cli("rm", "-r", str(theirs.cap()))
+    assert "work/ledgers" in a.once(code=None) and a.files() == ALL
+    a.shell("rm -r work/ledgers"), a.once()
+    assert on_grid() == MINE
+
+
+@pytest.mark.parametrize("was_synced", [False, True])
+def test_a_private_directory_of_its_name_is_not_poured_into_it(a, root, theirs, was_synced):
+    a.write(MINE), was_synced and (a.once(), (root / "work").remove(recursive=True))
+    (root / "work").link(theirs), a.write({"work/salaries": b"private"})
+    assert "--release" in a.once(code=1) and files_under(theirs) == THEIRS
+
+
+def test_a_second_way_to_a_directory_is_not_entered(a, root, theirs, link):
+    link(), (root / "again").link(theirs), (root / "alias").link(root / "work"), (theirs / "back").link(root)
+    assert a.once().count("under another name") == 3 and a.files() == ALL
+    a.write({"again/x": b"x"})
+    assert "under another name" in a.once(code=1)
