@@ -11,10 +11,11 @@ import pytest
 from tenfold import connect, connect_blocking
 from tenfold.cli import reviving
 from tenfold.client.directory.belongings import LEASE, visit_parts
+from tenfold.client.directory.change_log import change_log_cap
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.recounting import disown_moved, name_arrivals
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.removing import change_log_cap, lease_cap
+from tenfold.client.directory.removing import lease_cap
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import KEPT_S, trash_cap
 from tenfold.errors import BygoneError, TenfoldError, UnavailableError, UnvouchedError

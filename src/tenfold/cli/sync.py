@@ -254,7 +254,7 @@ def _show(status: Status, arguments: argparse.Namespace) -> None:
         state = f"synced except for {len(status.kept_out)} kept out"
     if status.running and status.state is State.SYNCED and time.time() - status.last_sweep_s > LOST_S:
         state = state.removeprefix("all ")
-        state += f", but what was changed outside a synced folder since {_when(status.last_sweep_s)} may be missing"
+        state += f", but what was changed by a bare cap since {_when(status.last_sweep_s)} may be missing"
     running = "running" if status.running else f"not running; this is from {_when(status.time_s)}"
     print(f"{status.files} file{'s' * (status.files != 1)}, {state} ({running})")
     print(f"last contact {_when(status.last_contact_s)}, last full check {_when(status.last_check_s)}")

@@ -7,6 +7,7 @@ import time
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.leaving import HOME
 from tenfold.errors import BadInputError
 
 
@@ -15,8 +16,8 @@ def add_trash(parser: argparse.ArgumentParser) -> None:
     listing = verbs.add_parser("list", help="show what has been removed from a directory and from under it")
     restore = verbs.add_parser("restore", help="put back what last had a path")
     empty = verbs.add_parser("empty", help="delete for good all that 'list' shows")
-    for verb in (listing, empty):
-        verb.add_argument("path", metavar="DIR", help=PLACE)
+    listing.add_argument("path", metavar="DIR", nargs="?", default=f"{HOME}:", help=f"{PLACE} (default: {HOME}:)")
+    empty.add_argument("path", metavar="DIR", help=PLACE)
     listing.add_argument("--json", action="store_true", help="print one JSON list")
     restore.add_argument("paths", metavar="PATH", nargs="+", help="CAP/name or alias:name, as it was")
     restore.add_argument("--all", action="store_true", help="also all that was removed from under it, at any time")

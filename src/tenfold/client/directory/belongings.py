@@ -5,11 +5,12 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from tenfold.client.api.conflicts import Conflicts
+from tenfold.client.directory.change_log import change_log_cap
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.legacy.strays import strays_cap
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.removing import change_log_cap, lease_cap
+from tenfold.client.directory.removing import lease_cap
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import Label, trash_cap

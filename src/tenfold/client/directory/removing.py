@@ -16,6 +16,7 @@ from functools import partial
 
 from tenfold.base.waiting import together
 from tenfold.client.directory.asking import Presence, is_closed, is_superseded, presence
+from tenfold.client.directory.change_log import change_log_cap
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NotEmptyError
@@ -51,11 +52,6 @@ class _Closed(Exception):
 def lease_cap(cap: WriteCap) -> WriteCap:
     """The file in which mounts record who has this one locked. It goes when this one does."""
     return WriteCap(tagged_hash("lease", cap.body))
-
-
-def change_log_cap(cap: WriteCap) -> WriteCap:
-    """The file in which the devices that sync this directory announce changes. It goes when this one does."""
-    return WriteCap(tagged_hash("change-log", cap.body))
 
 
 class Removal:

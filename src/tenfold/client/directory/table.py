@@ -79,7 +79,9 @@ class Table:
         async def get_each(snapshot: Snapshot) -> tuple[list[Entry | None], list[Entry]]:
             tree = BTree(snapshot)
             found = [(key, await tree.get(key)) for key in keys]
-            return [self._entry(key, raw) if raw else None for key, raw in found], self._hidden(tree.loaded())
+            entries = [self._entry(key, raw) if raw else None for key, raw in found]
+            self.session.hints.note_read(self.cap, snapshot.header, entries)
+            return entries, self._hidden(tree.loaded())
 
         return await self.file.look(get_each)
 
@@ -87,6 +89,7 @@ class Table:
         async def listing(snapshot: Snapshot) -> Listing:
             items = await scan(snapshot)
             entries = [self._entry(key, raw) for key, raw in items if HIDDEN not in key]
+            self.session.hints.note_read(self.cap, snapshot.header, entries)
             return Listing(snapshot.stat.version, entries, self._hidden(items))
 
         return await self.file.look(listing)
@@ -104,9 +107,11 @@ class Table:
         `check` sees the draft first, and may raise.
         """
         cap = self.cap.write_cap()
+        hints, is_visible = self.session.hints, False
         marks: Sections = {Tag.TRASH: b"\1"} if cap in self.session.chores.filed else {}
 
         async def edit(sections: Sections, draft: Draft) -> tuple[T, list[Entry], list[Entry]]:
+            nonlocal is_visible
             if check:
                 await check(draft)
             tree = BTree(draft)
@@ -116,6 +121,9 @@ class Table:
             if is_emptied and any(row.state <= State.EXPECTED for row in rows.written):
                 raise DeletedError("the directory has been removed; 'tenfold trash restore' can bring it back")
             await tree.flush(draft)
+            if draft.snapshot:
+                hints.note_read(cap, draft.snapshot.header, rows.written)
+            is_visible |= rows.names_changed or not all(row.hidden for row in rows.written)
             draft.sections |= sections | marks
             if take_over:
                 draft.take_over = True
@@ -128,6 +136,8 @@ class Table:
             return result, rows.written, self._hidden(tree.loaded())
 
         saved = await overdrawing(lambda sections: self.file.edit(partial(edit, sections)))
+        if is_visible and hints.is_automatic:
+            hints.note_saved(cap)
         if marks:
             self.session.chores.filed.discard(cap)
         return saved

@@ -1,37 +1,39 @@
-"""The change log, by which devices that sync one directory tell each other where to look.
+"""Listening to change logs (`client/directory/change_log.py`): the synced directory's, and those of directories in it.
 
-A save never touches its directory, and watching every file would take a connection to nearly every server. So each
-device watches one small file, whose key follows from the directory's. It holds a count, and the latest records: who
-wrote each, and how the index of a changed file or directory starts. These are only hints. A wrong or missing one costs
-time, since the reader asks the file's own servers, and since the sweep finds the change anyway.
+A colleague who has only the cap of a directory in the folder cannot reach any log above that. So the folder listens
+there too, and gives a log to each directory that it knows to be shared. Watching a log takes about a request a second,
+so only the busiest are watched, and the others are read in turn.
 
-A section of the directory's header says that it has a log, and gives its read cap to those who may only read.
+A section of a directory's header says that it has a log, and gives its read cap to those who may only read.
 """
 
 import asyncio
-import struct
-from collections.abc import Callable, Iterable
+import itertools
+from collections.abc import Callable, Mapping
 from contextlib import aclosing, suppress
 from functools import partial
+from typing import NamedTuple
 
+from tenfold.base.tasks import stop
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.removing import change_log_cap
+from tenfold.client.directory.change_log import EMPTY, HINT_BYTES, WRITER_BYTES, change_log_cap, count_of, hints_since
+from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, ReadCap, WriteCap
-from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.sections import Tag
 from tenfold.frontends.masked_caps import CHANGE_LOG, masked, revealed
 
-HINT_DIGITS = 16
+HINT_DIGITS = 2 * HINT_BYTES
 RETRY_S, REFUSED_S = 3.0, 30.0
-_WRITER_BYTES = 4
-_COUNT, _RECORD = struct.Struct(">Q"), struct.Struct(f">{_WRITER_BYTES}s{HINT_DIGITS // 2}s")
-_WHOLE = 0, CHUNK_BYTES
-"""All that is ever read, since any writer of the directory can make the log larger."""
-KEPT_RECORDS = (CHUNK_BYTES - _COUNT.size) // _RECORD.size
+MOST_WATCHED, POLL_S = 8, 10.0
+
+
+class Position(NamedTuple):
+    records: int
+    revival: bytes = b""
+    """A revived log begins its count anew."""
 
 
 def log_of(directory: File) -> ReadCap | None:
@@ -41,103 +43,106 @@ def log_of(directory: File) -> ReadCap | None:
 
 
 class ChangeLogs:
-    """One device's use of them: it listens to that of `top`, and announces in any."""
+    """`on_hints` is given what other devices announce in a directory's log. None means that some has been missed."""
 
-    def __init__(self, grid: Grid, top: Cap) -> None:
-        self._grid, self._top = grid, grid.file(top)
-        self.watched: File | None = None
-        self._writer = grid.peers.host.random.randbytes(_WRITER_BYTES)
-        self._position: int | None = None
-        self._unsent: dict[WriteCap, set[str]] = {}
-        self._due = asyncio.Event()
+    def __init__(
+        self, grid: Grid, top: Cap, on_hints: Callable[[Cap, set[str] | None], None] = lambda *_: None
+    ) -> None:
+        self._grid, self._top, self._on_hints = grid, top, on_hints
+        grid.hints.writer = grid.peers.host.random.randbytes(WRITER_BYTES)
+        self.positions: dict[bytes, Position] = {}
+        """By its directory's index, how far each log has been read. Any other is read from its beginning."""
+        self._followed = {top}
+        self._logs: dict[Cap, File] = {}
+        self._written_ns: dict[Cap, int] = {}
+        self._watching: dict[Cap, asyncio.Task[None]] = {}
+        self._reordered = asyncio.Event()
 
-    def announce(self, identity: str, directories: Iterable[Cap]) -> None:
-        for directory in directories:
-            if isinstance(directory, WriteCap):
-                self._unsent.setdefault(directory, set()).add(identity[:HINT_DIGITS])
-                self._due.set()
+    @property
+    def watched(self) -> Mapping[Cap, File]:
+        return {directory: self._logs[directory] for directory in self._watching.keys() & self._logs.keys()}
 
-    async def flush(self) -> None:
-        async def send(directory: WriteCap) -> None:
-            hints = self._unsent.pop(directory)
-            try:
-                with suppress(NotFoundError, RefusedError):  # Trying again would not help, so the sweep has to.
-                    await self._grid.file(change_log_cap(directory)).commit(
-                        partial(_extend, self._writer, hints), _WHOLE
-                    )
-            except BaseException:
-                self._unsent.setdefault(directory, set()).update(hints)
-                raise
+    async def start(self, directory: Cap) -> None:
+        """Makes its log if need be, and notes where that stands. Call this before the directory is read."""
 
-        await each(list(self._unsent), send)
+        async def note(log: Snapshot) -> None:
+            self.positions[directory.index] = await _end_of(log)
 
-    async def keep_sending(self) -> None:
-        while True:
-            await self._due.wait()
-            self._due.clear()
-            try:
-                await self.flush()
-            except TenfoldError:
-                await asyncio.sleep(RETRY_S)
-                self._due.set()
-
-    async def start(self) -> None:
-        """Makes the log if need be, and notes where it stands. Call this before the directory is read."""
+        self.positions[directory.index] = Position(0, b"unknown")
         with suppress(TenfoldError):
-            self._position, _ = _parse(await (await self._open()).read(*_WHOLE))
+            await (await self._open(directory)).look(note)
 
-    async def listen(self, on_hints: Callable[[set[str] | None], None]) -> None:
-        """Passes on what other devices announce, for ever. None means that some of it has been missed."""
+    def follow(self, directories: set[Cap]) -> None:
+        """These, besides the top."""
+        if (followed := directories | {self._top}) != self._followed:
+            for directory in self._followed - followed:
+                self._logs.pop(directory, None)
+                self._written_ns.pop(directory, None)
+            self._followed = followed
+            self._reordered.set()
+
+    async def listen(self) -> None:
+        def rank(directory: Cap) -> tuple[bool, int, bytes]:
+            return directory != self._top, -self._written_ns.get(directory, 0), directory.index
+
+        try:
+            for turn in itertools.count():
+                self._reordered.clear()
+                for task in filter(asyncio.Task.done, self._watching.values()):
+                    task.result()
+                ranked = sorted(self._followed, key=rank)
+                watched, polled = ranked[:MOST_WATCHED], ranked[MOST_WATCHED:]
+                await stop([self._watching.pop(directory) for directory in self._watching.keys() - {*watched}])
+                for directory in (one for one in watched if one not in self._watching):
+                    self._watching[directory] = asyncio.create_task(self._watch(directory))
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(POLL_S):
+                        await self._reordered.wait()
+                if polled and not self._reordered.is_set():
+                    with suppress(TenfoldError):
+                        await self.read(polled[turn % len(polled)])
+        finally:
+            await stop(list(self._watching.values()))
+
+    async def read(self, directory: Cap) -> None:
+        await (await self._open(directory)).look(partial(self._take, directory))
+
+    async def _watch(self, directory: Cap) -> None:
         while True:
             try:
-                log = await self._open()
-                async with aclosing(log.watch()) as versions:
+                async with aclosing((await self._open(directory)).watch()) as versions:
                     async for _ in versions:
-                        self._take(await log.read(*_WHOLE), on_hints)
+                        await self.read(directory)
             except BygoneError:
                 with suppress(TenfoldError):  # Disks were lost, and the log holds nothing worth waiting for.
-                    await self._grid.file(change_log_cap(self._top.cap.write_cap())).revive(_COUNT.pack(0))
-                self._position = None
+                    await self._grid.file(change_log_cap(directory.write_cap())).revive(EMPTY)
                 await asyncio.sleep(REFUSED_S)
             except TenfoldError as error:
                 await asyncio.sleep(REFUSED_S if isinstance(error, NotFoundError | RefusedError) else RETRY_S)
 
-    async def _open(self) -> File:
-        if not self.watched:
-            await self._top.stat()
-            if not log_of(self._top) and isinstance(self._top.cap, WriteCap):
-                await self._make(change_log_cap(self._top.cap))
-            if not (cap := log_of(self._top)):
-                raise NotFoundError("nobody who can write the directory has synced it")
-            self.watched = self._grid.file(cap)
-        return self.watched
-
-    async def _make(self, cap: WriteCap) -> None:
+    async def _open(self, directory: Cap) -> File:
         async def point(draft: Draft) -> None:
-            draft.sections[Tag.CHANGE_LOG] = masked(CHANGE_LOG, cap.read_cap().body, self._top.cap)
+            draft.sections[Tag.CHANGE_LOG] = masked(CHANGE_LOG, log.cap.read_cap().body, directory)
             draft.modified_us = draft.base.modified_ns // 1000
 
-        await self._grid.create(_COUNT.pack(0), cap=cap)
-        await self._top.edit(point)
+        if directory not in self._logs:
+            await (file := self._grid.file(directory)).stat()
+            if not log_of(file) and isinstance(directory, WriteCap):
+                log = await self._grid.create(EMPTY, cap=change_log_cap(directory))
+                await file.edit(point)
+            if not (cap := log_of(file)):
+                raise NotFoundError("nobody who can write the directory has synced it")
+            self._grid.hints.logged.add(directory)
+            self._logs[directory] = self._grid.file(cap)
+        return self._logs[directory]
 
-    def _take(self, raw: bytes, on_hints: Callable[[set[str] | None], None]) -> None:
-        count, records = _parse(raw)
-        new, self._position = -1 if self._position is None else count - self._position, count
-        if not 0 <= new <= len(records):
-            on_hints(None)
-        elif hints := {hint.hex() for writer, hint in records[len(records) - new :] if writer != self._writer}:
-            on_hints(hints)
+    async def _take(self, directory: Cap, log: Snapshot) -> None:
+        was, now = self.positions.get(directory.index, Position(0)), await _end_of(log)
+        hints = await hints_since(log, was.records, self._grid.hints.writer) if was.revival == now.revival else None
+        self.positions[directory.index], self._written_ns[directory] = now, log.stat.modified_ns * bool(now.records)
+        if hints != set():
+            self._on_hints(directory, None if hints is None else {hint.hex() for hint in hints})
 
 
-def _parse(raw: bytes) -> tuple[int, list[tuple[bytes, bytes]]]:
-    body = raw[_COUNT.size : CHUNK_BYTES]
-    return int.from_bytes(raw[: _COUNT.size]), list(_RECORD.iter_unpack(body[: len(body) - len(body) % _RECORD.size]))
-
-
-async def _extend(writer: bytes, hints: set[str], draft: Draft) -> None:
-    count, records = _parse(await draft.read(*_WHOLE))
-    records += [(writer, bytes.fromhex(hint)) for hint in sorted(hints)]
-    packed = (_RECORD.pack(*record) for record in records[-KEPT_RECORDS:])
-    raw = _COUNT.pack((count + len(hints)) % (1 << 64)) + b"".join(packed)
-    await draft.truncate(0)
-    await draft.write(0, raw)
+async def _end_of(log: Snapshot) -> Position:
+    return Position(await count_of(log), log.header.section(Tag.REVIVAL))

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import Counter
-from collections.abc import Collection, Container, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from stat import S_IXUSR
 
@@ -81,10 +81,11 @@ class RemoteTree:
         self._side_files: set[tuple[str, Cap | None]] = set()
         self._wals: dict[str, str] = {}
         """By identity, the paths of those that may hold commits. They are watched, though they are never fetched."""
-        self.logs = ChangeLogs(grid, self.top)
-        self._trail = [grid.file(cap) for cap in trail]
+        self.logs = ChangeLogs(grid, self.top, self._on_hints)
+        self.wake: Callable[[], None] = lambda: None
+        """Is called when a log has brought news."""
+        self._trail, grid.hints.is_automatic = trail, False
         self._paths: dict[str, str] = {}
-        self._with_logs: set[str] = set()
         self._revivals: dict[str, bytes] = {}
         self.nodes: dict[str, Remote] = {}
         self.entries: dict[str, Entry] = {}
@@ -133,6 +134,10 @@ class RemoteTree:
         self._outdated |= off != self._off
         self._off = off
 
+    def _on_hints(self, directory: Cap, hints: set[str] | None) -> None:
+        self.take_hints(hints)
+        self.wake()
+
     def take_hints(self, hints: set[str] | None) -> None:
         if hints is None:
             self._stale.update(self._listings)
@@ -151,8 +156,8 @@ class RemoteTree:
         """Tells every folder that has this file or directory, also those that sync a directory above or below."""
         path = self._paths.get(identity, TOP)
         around = (self.entries[at].cap for at in (path, *above(path)) if at in self.entries)
-        inside = [cap for cap in around if cap and identity_of(cap) in self._with_logs]
-        self.logs.announce(identity, [self.top, *inside, *(file.cap for file in self._trail if log_of(file))])
+        hints = self.grid.hints
+        hints.announce(bytes.fromhex(identity), {self.top} | hints.logged.intersection([*around, *self._trail]))
 
     def entry(self, path: str, seen: Remote) -> Entry:
         entry = self.entries.get(path)
@@ -324,8 +329,11 @@ class RemoteTree:
             self.failures[identity], self._outdated = error, True
             return
         self._revivals[identity] = file.latest.header.section(Tag.REVIVAL) if file.latest else b""
-        if log_of(file):
-            self._with_logs.add(identity)
+        if log_of(file) and cap.index not in self.logs.positions:
+            self._outdated = True
+            if not before:  # All under it is about to be read, and so is it again, after its log.
+                await self.logs.start(cap)
+                self._stale.add(identity)
         if not cap.directory:
             changed = not before or before.last_change != stat.last_change
         elif stat.version != listed:
@@ -412,6 +420,9 @@ class RemoteTree:
                 at for at, entry in entries.items() if entry.kind is Kind.DIRECTORY and is_within(at, links)
             }
             self.links = links
+            directories = ((one, one.cap) for one in entries.values() if one.cap and one.kind is Kind.DIRECTORY)
+            logged = self.grid.hints.logged
+            self.logs.follow({cap for one, cap in directories if one.given or _is_link(one) or cap in logged})
             self._deleted.clear()
             for table in self._listings, self.stats, self.failures, self._revivals:
                 for identity in table.keys() - caps.keys():

@@ -87,8 +87,8 @@ class Sweep:
         while True:
             await asyncio.sleep(GAP_S)
             if self._is_idle():
-                groups, log = self._peers.groups, self._remote.logs.watched
-                needed = groups.holders(log.cap.index).servers if log else ()
+                groups, logs = self._peers.groups, self._remote.logs.watched.values()
+                needed = {key for log in logs for key in groups.holders(log.cap.index).servers}
                 links = (self._peers.link(server.key) for server in groups.roster.servers if server.key not in needed)
                 for link in [link for link in links if link.connected and not link.backlog][KEPT_CONNECTIONS:]:
                     link.reset()
