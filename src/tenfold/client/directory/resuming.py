@@ -12,6 +12,7 @@ from pathlib import Path
 
 from tenfold.client.directory.arriving import merge_upload, name_upload
 from tenfold.client.directory.asking import Presence, presence
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import HIDDEN, Entry, State, check_time
 from tenfold.client.directory.errors import preparing
@@ -30,12 +31,46 @@ async def create_resumably(directory: Directory, upload: Upload, folder: Path, *
     """As `Directory.create_one`. The upload must be of a seekable file."""
     check_time(upload.mtime_ns or 0)
     _forget_old_tickets(folder)
-    subject = directory.cap.index + fold(upload.name).encode(errors="surrogatepass")
-    if ticket := Ticket.take(folder / (ticket_name(folder, subject) + SUFFIX)):
+    if ticket := Ticket.take(_ticket_for(directory, upload.name, folder)):
         with closing(ticket):
             async with AsyncExitStack() as opened:
                 return await _create(directory, upload, opened, ticket, replace)
     return await directory.create_one(upload, replace=replace)
+
+
+async def free_abandoned(top: Directory) -> None:
+    """Frees what interrupted uploads have left in a tree that was just removed, where no repeat would find them."""
+
+    async def visit(directory: Directory) -> list[Entry]:
+        _, entries, hidden = await directory.table.listing()
+        for row in hidden:
+            if row.state is State.EXPECTED and _forget_ticket(directory, row):
+                directory.give_up(row)
+        if hidden:
+            await directory.entries()  # That starts the chores for rows that are discarded or have run out.
+            await top.session.chores.finished(directory.cap)
+        return entries
+
+    level, entered = {top.cap}, {top.cap}
+    while level:
+        listings = await each([Directory(top.session, cap) for cap in level], visit)
+        below = (entry.write_cap for entries in listings for entry in entries if entry.sole_name)
+        entered |= (level := {cap for cap in below if cap.directory and cap not in entered})
+
+
+def _ticket_for(directory: Directory, name: str, folder: Path) -> Path:
+    return folder / (ticket_name(folder, directory.cap.index + fold(name).encode(errors="surrogatepass")) + SUFFIX)
+
+
+def _forget_ticket(directory: Directory, row: Entry) -> bool:
+    """Returns whether a process of this device, which has ended, had left one for this row."""
+    (name, _, ending), folder = row.name.partition(HIDDEN), directory.session.folder
+    if folder and (ticket := Ticket.take(_ticket_for(directory, name, folder), create=False)):
+        with closing(ticket):
+            if ticket.text == ending:
+                ticket.forget()
+                return True
+    return False
 
 
 async def _create(directory: Directory, upload: Upload, opened: AsyncExitStack, ticket: Ticket, replace: bool) -> Entry:
