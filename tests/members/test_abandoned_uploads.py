@@ -7,6 +7,7 @@ import pytest
 
 import tenfold
 from tenfold.client.directory import resuming
+from tenfold.errors import DeletedError
 
 
 @pytest.mark.parametrize("has_ended", [True, False])
@@ -32,4 +33,4 @@ async def test_one_that_was_kept_for_a_repeat_is_freed_but_not_one_under_way(sha
         await (later.path(top) / "tree").remove(recursive=True)
         (found,) = await asyncio.gather(later.file(caps[0]).stat(), return_exceptions=True)
         copy.cancel()
-    assert isinstance(found, tenfold.DeletedError) == has_ended
+    assert isinstance(found, DeletedError) == has_ended

@@ -163,7 +163,7 @@ def test_deleting_it_there_deletes_it(a, on_grid):
     a.once()
     for command, code in ("mkdir old.tmp && mv z old.tmp/", 1), ("sed -i s/z/Z/ old.tmp/z", 1), ("rm old.tmp/z", 0):
         a.shell(command)
-        a.once(code)
+        a.once(code=code)
     assert on_grid().keys() == {"d/x", "d/y"}
 
 

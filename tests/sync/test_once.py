@@ -281,7 +281,7 @@ async def test_folders_that_sync_a_directory_above_or_below_are_told_of_their_fi
     b.write({"e/large": b"from below"})
     b.once()
     async with tenfold.connect(a.home) as grid:
-        above, below = (grid.file(change_log_cap(path.cap())) for path in (root, root / "d"))
+        above, below = (grid.file(change_log_cap(path.entry().cap)) for path in (root, root / "d"))
         assert (await above.read()).endswith(hint("d/e/large"))
         a.once()
         before = await below.read()

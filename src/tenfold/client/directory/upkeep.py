@@ -141,13 +141,19 @@ class Upkeep:
     async def expecting_each(self, entries: list[Entry], *, replace: bool) -> AsyncIterator[list[Arrival]]:
         """The same for several, in one edit. If the block ends well, each must have been received or given up."""
 
-        async def expect(rows: Rows) -> list[Entry]:
+        async def expect(rows: Rows) -> None:
             for entry in entries:
                 await rows.check(entry, replace=replace)
-            return [await rows.hide(entry.without_caps(), State.EXPECTED) for entry in entries]
+            expected[:] = [await rows.hide(entry.without_caps(), State.EXPECTED) for entry in entries]
 
-        with preparing():
-            expected = await self.edit(expect)
+        expected: list[Entry] = []
+        try:
+            with preparing():
+                await self.edit(expect)
+        except asyncio.CancelledError:  # The edit may be on its way.
+            for row in expected:
+                self.give_up(row)
+            raise
         try:
             pairs = zip(entries, expected, strict=True)
             yield [Arrival(entry, row, self.session.file(entry.write_cap)) for entry, row in pairs]
