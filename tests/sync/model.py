@@ -15,7 +15,9 @@ from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync import planner
 from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.trees import (
+    LEFT_OUT,
     TOP,
+    UNKNOWN,
     Attempt,
     Local,
     Remote,
@@ -138,12 +140,20 @@ def remote_node(thing):
     return Remote(thing.kind, content, "" if thing.kind is Kind.SYMLINK else thing.identity, thing.executable)
 
 
+def skip(tree, top, why):
+    for path in [path for path in tree if path != top and is_within(path, [top])]:
+        del tree[path]
+    tree[top] = replace(tree[top], content=b"", skip=why)
+
+
 class Device(Disk):
     def __init__(self, world, name):
         super().__init__(world)
         self.name, self.grid = name, world.grid
         self.synced, self.attempts, self.steps = {}, {}, []
         self.online, self.dying = True, False
+        self.facts, self.links = dict, []
+        """`facts()` gives the planner's further arguments."""
 
     def look(self, rng=None):
         """With `rng`, some of either side cannot be read."""
@@ -152,11 +162,14 @@ class Device(Disk):
         self.seen = self.grid.all()
         for tree in local, remote:
             if rng and rng.random() < 0.15:
-                top = rng.choice(sorted(tree))
-                for path in [path for path in tree if path != top and is_within(path, [top])]:
-                    del tree[path]
-                tree[top] = replace(tree[top], content=b"", skip="it cannot be read")
-        self.steps = self.world.plan(local, remote, self.synced, self.attempts)
+                skip(tree, rng.choice(sorted(tree)), "it cannot be read")
+        facts = self.facts()
+        for top, tree in itertools.product({*facts.get("skipped", ())} - self.synced.keys(), (local, remote)):
+            if top in tree and tree[top].kind is Kind.DIRECTORY:
+                skip(tree, top, LEFT_OUT)
+        if "links" in facts:
+            self.links = facts["links"] = [path for path in facts["links"] if path in remote]
+        self.steps = self.world.plan(local, remote, self.synced, self.attempts, **facts)
         return self.steps
 
     def step(self, rng):
@@ -271,6 +284,10 @@ class Device(Disk):
     def remove_remote(self, step):
         thing, now = self.theirs(step), self.all().get(step.path)
         need((now and now.kind) is (step.local and step.local.kind))
+        if step.path in self.links:
+            names, name = self.holder(step.path)
+            del names[name]
+            return self.merge(step)
         need(remote_node(thing).content == step.remote.content and (step.below or not thing.names))
         if step.below:
             self.begin(step, trashed=True)
@@ -285,6 +302,16 @@ class Device(Disk):
         need(not self.mine(step).names)
         self.take(step.path)
         self.forget(step)
+
+    def evict(self, step):
+        need(remote_node(self.theirs(step)).content == step.remote.content)
+        if step.synced:
+            self.synced[step.path] = Synced(step.synced.local, replace(step.remote, content=UNKNOWN))
+        self.remove_local(step)
+
+    def merge(self, step):
+        self.put({})
+        self.forget_under(step.path)
 
     def move_remote(self, step):
         thing, (old, name), (new, new_name) = self.theirs(step), self.holder(step.path), self.holder(step.to)

@@ -1,12 +1,14 @@
 """The planner alone: random histories of several devices, and what it chooses where more than one end would be safe."""
 
 import random
+from contextlib import suppress
 from functools import partial
 
 import pytest
 
 from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync.planner import Do, has_changed, plan
+from tenfold.frontends.sync.trees import is_within, parent_of
 from tests.sync import model
 
 EARLIER_FINDS = (630, 150), (1540, 150), (10774, 350), (11688, 350), (23137, 550), (30438, 550)
@@ -103,3 +105,54 @@ def test_an_emptied_folder_deletes_nothing_even_with_a_hidden_or_a_new_file_in_i
     pair.a.take("x"), pair.a.take("d")
     pair.a.add("new", pair.a.new(Kind.FILE, b"new"))
     assert pair.settle().keys() == {"x", "d/y", ".hidden", "new"}
+
+
+TREE = "top", "d/", "d/own", "d/s/", "d/s/x", "d/s/y", "d/s/e/", "d/s/e/z"
+
+
+def stumble(device, rng):
+    for _ in range(rng.randrange(25)):
+        if device.steps or device.look(rng):
+            device.dying = rng.random() < 0.4
+            device.step(rng)
+
+
+def test_a_device_that_skips_a_directory_while_others_work_loses_nothing_and_gets_it_all_back():
+    evicted = 0
+    for seed in range(300):
+        rng, pair = random.Random(seed), Pair(*TREE)
+        pair.world.written |= {path.encode() for path in TREE if not path.endswith("/")}
+        for _ in range(6):
+            pair.a.facts = partial(dict, skipped=rng.choice([[], ["d/s"], ["d/s"], ["d"]]))
+            with suppress(model.Refused):
+                rng.choice([pair.a, pair.b]).use(rng)
+            stumble(pair.a, rng), stumble(pair.b, rng)
+        evicted += any("EVICT" in line for line in pair.world.story)
+        pair.a.facts = dict
+        pair.settle()
+    assert evicted > 200
+
+
+@pytest.mark.parametrize("knows_links", [True, False])
+def test_however_a_link_is_moved_or_removed_between_kills_what_it_leads_to_stays_whole(knows_links):
+    def is_whole(seed):
+        rng, pair = random.Random(seed), Pair(*TREE)
+        (theirs := model.Disk(pair.world)).top = pair.world.grid.all()["d/s"]
+        before, mine = theirs.picture(), pair.a.all()["d/s"]
+        if knows_links:
+            pair.a.facts = lambda: {"links": [at for at, thing in pair.a.seen.items() if thing is theirs.top]}
+        for _ in range(4):
+            inside = [path for path, thing in pair.a.all().items() if thing is mine]
+            paths = [path for path in pair.a.all() if path and not is_within(parent_of(path), inside)]
+            path, to = rng.choice(paths), f"{rng.choice(['', *paths])}/{rng.choice('ds')}".lstrip("/")
+            with suppress(model.Refused):
+                pair.a.take(path) if rng.random() < 0.3 or is_within(to, inside) else pair.a.move(path, to)
+                model.need(rng.random() < 0.4)
+                pair.a.add(path, pair.a.new(rng.choice([Kind.FILE, Kind.DIRECTORY])))
+            stumble(pair.a, rng)
+            if mine not in pair.a.all().values():
+                break
+        pair.settle()
+        return theirs.picture() == before
+
+    assert ([seed for seed in range(300) if not is_whole(seed)] == []) == knows_links
