@@ -24,7 +24,8 @@ A second way to one directory is not entered, since moves are recognised by iden
 | Show the directory to the planner as deleted on the grid | An edited file would be sent as new, into a directory that is "not there". An unsent edit could never leave |
 | Two phases, told apart by whether the record has the directory (**chosen**) | While it does, changes are sent and then files are evicted, each after asking the grid for its version. Afterwards it is left out on both sides. No further state is kept, so a kill is no special case |
 
-What is missing from a skipped directory is forgotten before any other rule runs, so deleting it by hand and then skipping it deletes nothing.
+What is missing from a skipped directory is forgotten before any other rule runs, so deleting it by hand and then skipping it deletes nothing. A file is forgotten before it is evicted, too. At first it was only marked, and one of 4,000 histories in the
+planner's model died in between, made a new file of that name, and saved it over the grid's.
 
 ## Pause, limit and time left
 

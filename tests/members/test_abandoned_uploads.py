@@ -30,7 +30,7 @@ async def test_one_that_was_kept_for_a_repeat_is_freed_but_not_one_under_way(sha
         monkeypatch.undo()
         if has_ended:
             copy.cancel(), await asyncio.wait([copy])
-        await (later.path(top) / "tree").remove(recursive=True)
+        await asyncio.to_thread(shared_grid.cli, "rm", "-r", f"{top}/tree")
         (found,) = await asyncio.gather(later.file(caps[0]).stat(), return_exceptions=True)
         copy.cancel()
     assert isinstance(found, DeletedError) == has_ended

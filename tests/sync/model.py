@@ -17,7 +17,6 @@ from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     TOP,
-    UNKNOWN,
     Attempt,
     Local,
     Remote,
@@ -305,8 +304,8 @@ class Device(Disk):
 
     def evict(self, step):
         need(remote_node(self.theirs(step)).content == step.remote.content)
-        if step.synced:
-            self.synced[step.path] = Synced(step.synced.local, replace(step.remote, content=UNKNOWN))
+        self.mine(step)
+        self.forget_under(step.path)
         self.remove_local(step)
 
     def merge(self, step):

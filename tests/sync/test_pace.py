@@ -8,6 +8,7 @@ import pytest
 
 from tenfold import Kind
 from tenfold.client.read.snapshot import Snapshot
+from tenfold.config.device import load_device
 from tenfold.errors import RefusedError
 from tenfold.frontends.sync import room
 from tenfold.frontends.sync.planner import Do, Step
@@ -92,3 +93,9 @@ def test_a_file_managers_litter_does_not_keep_a_deleted_directory(a, root):
     a.write({"old/x": b"x", "old/deep/.DS_Store": b"", "old/Thumbs.db": b"", "other": b""}), a.once()
     (root / "old").remove(recursive=True), a.once()
     assert not (a / "old").exists()
+
+
+def test_a_conflict_copy_names_the_member(a, root):
+    a.write({"plan": b"mine"}), (root / "plan").put(b"theirs"), a.once()
+    member = load_device(a.home).identity.name
+    assert member and f"from {member} on" in a.status()["conflicts"][0]

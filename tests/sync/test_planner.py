@@ -119,7 +119,7 @@ def stumble(device, rng):
 
 def test_a_device_that_skips_a_directory_while_others_work_loses_nothing_and_gets_it_all_back():
     evicted = 0
-    for seed in range(300):
+    for seed in range(400):
         rng, pair = random.Random(seed), Pair(*TREE)
         pair.world.written |= {path.encode() for path in TREE if not path.endswith("/")}
         for _ in range(6):

@@ -39,7 +39,8 @@ class Folder:
     The device's `home` has only what `copies.py` needs to notice a bare mount point or a restore.
     """
 
-    def __init__(self, top: Path, home: Path | None) -> None:
+    def __init__(self, top: Path, home: Path | None, member: str = "") -> None:
+        self._member = member
         self.top, self.own = top, top / OWN_FOLDER
         self._incoming = self.own / "incoming"
         check_not_bare(top, home)
@@ -129,7 +130,7 @@ class Folder:
         directory, name = os.path.split(place or source)
         for number in itertools.count(1):
             with suppress(FileExistsError):
-                self._rename(source, target := os.path.join(directory, conflict_name(name, number)))
+                self._rename(source, target := os.path.join(directory, conflict_name(name, self._member, number)))
                 break
         return target
 
@@ -159,12 +160,12 @@ class Folder:
             yield is_opened
 
 
-def conflict_name(name: str, number: int = 1) -> str:
-    """It keeps the ending, so that the same program opens it."""
+def conflict_name(name: str, member: str, number: int = 1) -> str:
+    """It keeps the ending, so that the same program opens it. A device that joined before 0.6.0 knows no `member`."""
     user = "someone"
     with suppress(OSError, KeyError, ImportError):  # A container's user may have no name.
         user = getpass.getuser()
-    who = re.sub(r"[^\w -]", "_", f"{user[:20]} on {socket.gethostname().partition('.')[0][:20]}")
+    who = re.sub(r"[^\w -]", "_", f"{(member or user)[:20]} on {socket.gethostname().partition('.')[0][:20]}")
     stem, ending = os.path.splitext(name)
     stem, ending = (stem, ending) if len(ending) <= 16 and ")" not in ending else (name, "")
     tail = f" (conflict from {who} {time.strftime('%Y-%m-%d %H.%M.%S')}{f' {number}' * (number > 1)}){ending}"

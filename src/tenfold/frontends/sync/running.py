@@ -41,7 +41,7 @@ async def sync_once(
 ) -> tuple[Status, int]:
     """Returns what is left, and the exit code that goes with it."""
     trail = await _locate_unless_known(place, top, grid.folder)
-    with _opened(top, grid.folder) as folder:
+    with _opened(top, grid) as folder:
         trail = trail or await _locate(place)
         await _bind(folder, grid, trail[-1])
         _note(top, choose)
@@ -61,7 +61,7 @@ async def sync(
     has_run = is_damaged = False
     while True:
         try:
-            with _opened(top, grid.folder) as folder:
+            with _opened(top, grid) as folder:
                 _note(top, choose)
                 choose = None
                 await _wait_while_paused(folder)
@@ -112,9 +112,9 @@ async def _wait_while_paused(folder: Folder) -> None:
 
 
 @contextmanager
-def _opened(top: Path, home: Path | None) -> Iterator[Folder]:
+def _opened(top: Path, grid: Grid) -> Iterator[Folder]:
     """Its status keeps the reason why syncing ended, unless that was a slip in the command."""
-    with closing(Folder(top, home)) as folder:
+    with closing(Folder(top, grid.folder, grid.peers.identity.name)) as folder:
         try:
             yield folder
         except TenfoldError as error:

@@ -611,10 +611,8 @@ class Steps:
             with self._remote.doubting(step.remote.identity):
                 if (await self._grid.file(entry.cap).stat()).last_change != step.remote.content.decode():
                     raise ChangedError
-        if step.synced:  # If this is cut off and the skip is then taken back, the gap must not pass for a deletion.
-            self._record.put({step.path: Synced(step.synced.local, replace(step.remote, content=UNKNOWN))})
-            await self._flush()
-        await self._remove_local(step)
+        with self._forgetting(step):
+            await self._remove_local(step)
 
     async def _move_local(self, step: Step) -> None:
         if (entry := self._remote.entries.get(step.to)) and await self._check.left_out(step.to, entry):

@@ -110,7 +110,7 @@ def worked_s(step: Step, record: Record) -> float:
 
 async def keep(grid: Grid, holder: Directory, entry: Entry, place: str, suspicion: Suspicion) -> Entry:
     """Puts the file at `place` in the trash, as a conflict copy of the entry that never has a name. Returns that."""
-    copy = holder.new_entry(conflict_name(entry.name), Kind.FILE, entry.mode)
+    copy = holder.new_entry(conflict_name(entry.name, grid.peers.identity.name), Kind.FILE, entry.mode)
     trash = partial(Rows.trash, as_precaution=suspicion is Suspicion.WEAK)
     if suspicion is Suspicion.WEAK:
         grid.trash.precautions.add(copy.write_cap.index)
