@@ -1,7 +1,6 @@
 """Bugs of saving and reading that are known and open. The README's known issues describe each."""
 
 import asyncio
-import random
 
 import pytest
 
@@ -222,15 +221,3 @@ async def test_what_four_holders_show_stays_although_one_of_them_loses_its_disk(
         server.start()
     await asyncio.sleep(30)
     assert shown in (None, await read_afresh(world, file.cap))
-
-
-@known("a turn lasts at most a minute, and a rival's line shifts every part that has been sent")
-@simulated(packets=True, converges=False)
-async def test_an_append_that_takes_over_a_minute_to_send_lands_between_a_colleagues_lines(world):
-    file = await world.device().create(b"head\n")
-    theirs = await world.device().open(file.cap)
-    file.device.set_line(20, 0.5)
-    large = asyncio.ensure_future(outcome(file.append(random.Random(1).randbytes(1_500_000))))
-    while not (await asyncio.wait([large], timeout=20))[0]:
-        await theirs.append(b"line\n")
-    assert not isinstance(large.result(), TenfoldError)

@@ -38,7 +38,7 @@ class ChunkDraft:
             chunk, within = divmod(start + done, CHUNK_BYTES)
             if not within and not chunk % MAX_RUN_CHUNKS and len(data) - done >= MAX_RUN_CHUNKS * CHUNK_BYTES:
                 part = bytes(data[done : done + MAX_RUN_CHUNKS * CHUNK_BYTES])
-                await self._spool(chunk, part)
+                await self.store_run(chunk, part)
             else:
                 part = bytes(data[done : done + CHUNK_BYTES - within])
                 self._put(chunk, within, part)
@@ -80,7 +80,7 @@ class ChunkDraft:
         """Move everything from memory to the spool."""
         await self.resolve()
         for first, count in self.spans():
-            await self._spool(first, b"".join(self.whole[at] for at in range(first, first + count)))
+            await self.store_run(first, b"".join(self.whole[at] for at in range(first, first + count)))
 
     async def run(self, first: int, count: int) -> bytes:
         found = await self._content(range(first, first + count))
@@ -95,7 +95,8 @@ class ChunkDraft:
         else:
             self.patches[chunk] = (*self.patches.get(chunk, ()), (within, data))
 
-    async def _spool(self, first: int, plaintext: bytes) -> None:
+    async def store_run(self, first: int, plaintext: bytes) -> None:
+        """Puts whole chunks straight into the spool."""
         stop = first + len(plaintext) // CHUNK_BYTES
         slot = await self.spool.add(first, plaintext)
         self.slots.frombytes(bytes(max(0, stop - len(self.slots)) * self.slots.itemsize))

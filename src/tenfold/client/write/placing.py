@@ -84,7 +84,19 @@ def plan_moves(layout: Layout, stretch: Stretch, moves: Sequence[Move], size: in
     """
     placer = _Placer(min(layout.chunks, limit), size)
     stop = stretch.offset + length_of(stretch.extents) + size - layout.size
-    entries = placer.place_all(placer.rearrange(stretch, moves, stop), stretch.offset)
+    return _plan(layout, stretch, placer, placer.rearrange(stretch, moves, stop), size)
+
+
+def plan_end(layout: Layout, stretch: Stretch, extents: Sequence[Extent]) -> Plan:
+    """For more bytes at the end of the file, in chosen chunks past the end of its tree. Those between are free."""
+    used = tree.merge((extent.chunk, chunk_count(extent.length)) for extent in extents)
+    chunks, size = sum(used[-1]), layout.size + length_of(extents)
+    free = [Extent(first, 0, count) for first, count in tree.subtract([(layout.chunks, chunks - layout.chunks)], used)]
+    return _plan(layout, stretch, _Placer(chunks, size), [*stretch.extents, *extents, *free], size)
+
+
+def _plan(layout: Layout, stretch: Stretch, placer: "_Placer", entries: list[Extent], size: int) -> Plan:
+    entries = placer.place_all(entries, stretch.offset)
     depth = layout.depth
     is_whole = not any(level.before or level.after for level in stretch.levels)
     for level in reversed(stretch.levels):

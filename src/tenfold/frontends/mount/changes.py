@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import IO
 
 from tenfold.client.local.scratch import ScratchFile
-from tenfold.client.local.source import WINDOW_BYTES
+from tenfold.client.local.source import windows_of
 from tenfold.client.write.draft import Draft
 
 
@@ -49,13 +49,11 @@ class Changes:
         """The file's bytes, if every one of them has been written."""
         return self._file.rewound() if self._edges == [0, self.size] else None
 
-    async def write_to(self, draft: Draft, start: int = 0, shift: int = 0) -> None:
-        """Copies what was written from `start` on, `shift` bytes further along."""
-        for offset, stop in self.ranges(start, self.size):
-            while offset < stop:
-                end = min(stop, offset + WINDOW_BYTES - (offset + shift) % WINDOW_BYTES)
-                await draft.write(offset + shift, self.read(offset, end))
-                offset = end
+    async def write_to(self, draft: Draft) -> None:
+        """Copies what was written."""
+        for start, stop in self.ranges(0, self.size):
+            for offset, length in windows_of(start, stop):
+                await draft.write(offset, self.read(offset, offset + length))
 
     def close(self) -> None:
         self._file.close()

@@ -1,0 +1,60 @@
+"""An append that takes longer to send than a turn lasts, while a colleague keeps changing the file's end."""
+
+import asyncio
+import random
+
+import pytest
+
+from tenfold.format.statements import Header
+from tests.simulation.world import simulated
+
+
+async def beside_lines(world, file, size, uplink_mbit_s, line=b"line\n"):
+    """Returns the append's result, and how many times its bytes were sent."""
+    theirs, data = await world.device().open(file.cap), random.Random(1).randbytes(size)
+    before, sent_before, lines = await theirs.read(), file.device.sent_bytes, 0
+    file.device.set_line(20, uplink_mbit_s)
+    large = file.append(data)
+    while not (await asyncio.wait([large], timeout=20))[0]:
+        await theirs.append(line)
+        lines += 1
+    content, stat = await (await world.device().open(file.cap)).read(), large.result()
+    assert content[stat.offset : stat.offset + size] == data
+    assert content[: stat.offset] + content[stat.offset + size :] == before + lines * line
+    return stat, (file.device.sent_bytes - sent_before) / (3.7 * size)
+
+
+@pytest.mark.parametrize(("size", "uplink_mbit_s"), [(1_500_000, 0.5), (700_000, 0.2)])
+@simulated(packets=True, converges=False)
+async def test_an_append_that_takes_over_a_minute_to_send_lands_between_a_colleagues_lines(world, size, uplink_mbit_s):
+    file = await world.device().create(b"head\n")
+    _, sendings = await beside_lines(world, file, size, uplink_mbit_s)
+    assert sendings < 2.5
+
+
+@simulated(packets=True, converges=False)
+async def test_only_the_parts_whose_chunks_a_colleague_has_reached_are_sent_again(world):
+    file = await world.device().create(bytes(1_000_000))
+    _, sendings = await beside_lines(world, file, 4_000_000, 1.5, b"line\n" * 4000)
+    assert sendings < 1.6
+
+
+@simulated(packets=True, converges=False)
+async def test_one_that_fits_into_a_turn_leaves_the_file_plain(world):
+    file = await world.device().create(b"head\n")
+    stat, _ = await beside_lines(world, file, 1_500_000, 1.4)
+    assert stat.offset > 5 and Header.parse(stat.header).plain
+
+
+@simulated(packets=True, converges=False)
+async def test_it_lands_in_a_file_that_is_emptied_meanwhile_and_later_appends_fill_the_gap(world):
+    file, data = await world.device().create(bytes(900_000)), random.Random(1).randbytes(1_200_000)
+    theirs = await world.device().open(file.cap)
+    file.device.set_line(20, 0.3)
+    large = file.append(data)
+    await asyncio.sleep(30)
+    await theirs.truncate(0)
+    gapped = await large
+    filled = await theirs.append(b"more" * 50_000)
+    assert await theirs.read() == data + b"more" * 50_000
+    assert Header.parse(filled.header).chunks == Header.parse(gapped.header).chunks
