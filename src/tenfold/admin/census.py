@@ -16,6 +16,7 @@ from tenfold.config.running import running_pid
 from tenfold.config.server import ServerFolder
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.net import names, udp
 from tenfold.net.host import Host
 from tenfold.net.knock import Ports, knock
 from tenfold.net.link import Links
@@ -157,7 +158,8 @@ class Census:
                 answering.append(server)
 
         answering: list[ServerEntry] = []
-        asking = {asyncio.create_task(greet(server)) for server in self._open_first(book)[:ENOUGH_FOR_NEWS]}
+        servers = [server for server in self._open_first(book)[:ENOUGH_FOR_NEWS] if not _is_elsewhere(server)]
+        asking = {asyncio.create_task(greet(server)) for server in servers}
         try:
             while asking and len(answering) <= LIARS:
                 _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
@@ -249,6 +251,12 @@ class Census:
 def listed_servers(book: AddressBook) -> list[ServerEntry]:
     """Every server that is not revoked, at its present address."""
     return [server for entry in book.roster.servers if (server := book.find(entry.key))]
+
+
+def _is_elsewhere(server: ServerEntry) -> bool:
+    """Whether it has a private address, and this machine is in no private network."""
+    endpoint = names.numeric(server.address)
+    return bool(endpoint and names.is_private(endpoint.address[0]) and not names.is_private(udp.source_host(endpoint)))
 
 
 def _would_take(status: Status | None, roster: Roster) -> bool:

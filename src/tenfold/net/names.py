@@ -6,6 +6,8 @@ often an absent server is dialled, its name is looked up only now and then.
 """
 
 import asyncio
+import contextlib
+import ipaddress
 import math
 import socket
 import threading
@@ -18,6 +20,7 @@ from tenfold.base import system
 FRESH_S = 60.0
 _FIRST_RETRY_S = 1.0
 """After a lookup has failed. It doubles with each failure, up to FRESH_S."""
+_PRIVATE = tuple(map(ipaddress.ip_network, ("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10")))
 
 
 class Endpoint(NamedTuple):
@@ -61,6 +64,13 @@ _lock = threading.Lock()
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)
+
+
+def is_private(host: str) -> bool:
+    """Whether it is an IPv4 address that means something only inside one home, or one provider's network."""
+    with contextlib.suppress(ValueError):
+        return any(ipaddress.ip_address(host) in network for network in _PRIVATE)
+    return False
 
 
 def numeric(address: str) -> Endpoint | None:
