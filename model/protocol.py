@@ -29,6 +29,12 @@ RULES = {
     "announce": "a handover publishes the new council before it drops the old",
     "cold-start": "seven stored states can stand in for four witnesses",
     "old-disks": "a disk that is behind its key folder counts as an empty one",
+    "file-first": "a stand-in that holds early adopts a file before it answers for it",
+    "predecessor": "until it has adopted the group, it is a source only together with the holder before it",
+    "successor": "and that holder only together with it",
+    "pairs": "but the two together are a source",
+    "new-run": "going into debt counts as a restart, so that nobody adopts from it by an earlier answer",
+    "relied-on": "a server goes into debt only once a later holder of its last slot has caught up",
 }
 
 _BID = "record", "verify"
@@ -52,6 +58,25 @@ def is_polled(setup, view, informed, spare=0):
 
 
 def _sources(setup, view, answers):
+    """For each slot whose past is known, the answers of those that know it between them."""
+    whole = [(seen,) for seen in _whole_sources(setup, view, answers)]
+    by_server = {seen.server: seen for seen in answers}
+    lines = (_line(setup, slot, by_server.get(key), by_server) for slot, (_, key) in enumerate(view.holders))
+    return whole + list(filter(None, lines)) if setup.early and setup.without != "pairs" else whole
+
+
+def _line(setup, slot, seen, by_server):
+    line = ()
+    while seen and seen.debt[:1] == (slot,) and seen not in line:
+        line, seen = (*line, seen), by_server.get(seen.debt[1])
+    if setup.without == "predecessor":
+        return line
+    if not (line and seen and seen.kept != NONE):
+        return ()
+    return (seen,) if setup.without == "successor" else (*line, seen)
+
+
+def _whole_sources(setup, view, answers):
     if setup.without == "current-sources":
         return list({seen.kept: seen for seen in sorted(answers) if seen.kept != NONE}.values())
     if setup.without == "empty-disk":
@@ -61,11 +86,12 @@ def _sources(setup, view, answers):
 
 def _may_adopt(setup, view, answers):
     sources = _sources(setup, view, answers)
-    if sum(seen.witness or setup.without == "witness-sources" for seen in sources) >= setup.read:
+    if sum(all(seen.witness for seen in line) or setup.without == "witness-sources" for line in sources) >= setup.read:
         return True
     everyone = {holder[1] for holder in view.holders} <= {
         s.server for s in answers if s.listed or setup.without == "listed"
     }
+    everyone &= {seen.debt[1] for seen in answers if seen.debt} <= {seen.server for seen in answers}
     return setup.without != "cold-start" and len(sources) >= setup.read + (0 if everyone else setup.outvoted)
 
 
@@ -95,14 +121,18 @@ def _round_is_over(setup, server):
             return _may_adopt(setup, job.sent, told)
 
 
+def _seeks_sources(job):
+    return job.rounds[1:2] in (("adopt",), ("owe",))
+
+
 def _has_sources(setup, server):
-    return server.job.rounds[1:2] != ("adopt",) or _may_adopt(setup, _heard(server), server.job.answers)
+    return not _seeks_sources(server.job) or _may_adopt(setup, _heard(server), server.job.answers)
 
 
 def steps(state):
     left = state.left
     for n, server in enumerate(state.servers):
-        if server.witness and not state.saved and (server.view.stamp, server.kept) not in state.acks:
+        if server.witness and not state.saved and (server.view.stamp, server.slot) not in state.acks:
             yield "acknowledge", n
         if job := server.job:
             answered = {seen.server for seen in job.answers}
@@ -113,6 +143,10 @@ def steps(state):
             own = server.view.slot_of(n)
             if left.joins and not server.witness and n < left.servers - left.bystanders:
                 yield from (("join", n, slot) for slot in (range(left.slots) if own == NONE else [own]))
+                if left.early and own == NONE and is_free(state, n):
+                    yield from (("stand_in", n, slot) for slot in range(left.slots))
+            if server.debt and server.term:
+                yield "finish", n
             if left.renewals and server.witness:
                 yield "renew", n
             if left.polls and not server.informed:
@@ -132,12 +166,21 @@ def steps(state):
         yield ("power_cut",)
 
 
+def is_free(state, n):
+    """Whether no stand-in needs this server's disk in order to be a source."""
+    server = state.servers[n]
+    if server.slot == NONE or state.left.without == "relied-on":
+        return True
+    successor = server.view.holders[server.slot]
+    return server.view.bids[server.slot][:2] == successor and state.servers[successor[1]].kept == server.slot
+
+
 def asked_by(setup, server):
     job = server.job
     if job.rounds[0] == "adopt" and job.earlier:
         return sorted(seen.server for seen in job.earlier)
     view = _heard(server)
-    holders = () if job.rounds[0] != "adopt" and job.rounds[1:2] != ("adopt",) else view.holders
+    holders = () if job.rounds[0] != "adopt" and not _seeks_sources(job) else view.holders
     return sorted({*(holder[1] for holder in holders), *(m for c in view.councils for m in setup.councils[c])})
 
 
@@ -146,7 +189,7 @@ def apply(state, step):
     if not state.saved:
         return state
     changed = [(n, s) for n, s in enumerate(state.servers) if not before.saved or s[:-1] != before.servers[n][:-1]]
-    denials = {(s.view.stamp, s.kept) for _, s in changed if s.witness and not s.has}
+    denials = {(s.view.stamp, s.slot) for _, s in changed if s.witness and not s.has}
     answers = ((n, s.view._replace(bids=()), s.informed) for n, s in changed)
     polled = {
         new for new in answers if new not in state.polled and not any(_misleads_more(old, new) for old in state.polled)
@@ -205,7 +248,7 @@ def _with(state, n, server, spend=None):
 
 def _acknowledge(state, n):
     server, setup = state.servers[n], state.left
-    acks = state.acks | {(server.view.stamp, server.kept)}
+    acks = state.acks | {(server.view.stamp, server.slot)}
     if setup.without == "highest-bid":
         saved = len({slot for _, slot in acks}) >= setup.write
     else:
@@ -213,14 +256,27 @@ def _acknowledge(state, n):
     return _with(state, n, server._replace(has=True))._replace(acks=frozenset() if saved else acks, saved=saved)
 
 
-def _join(state, n, slot):
+def _join(state, n, slot, early=False):
     server, without = state.servers[n], state.left.without
     highest = server.view.bids[slot]
     term = (*highest[:2], highest[2] + 1, server.boot) if highest[1] == n else (highest[0] + 1, n, 1, server.boot)
     rounds = ("adopt", "bid", *_BID) if without == "bid-first" else ("bid", *_BID, "adopt")
-    if server.view.holders[slot] != term[:2]:
+    if early:
+        rounds = ("bid", *_BID, "owe", *_TAKE, *(() if without == "file-first" else ("recall", "adopt")))
+    elif server.view.holders[slot] != term[:2]:
         rounds += ("take",) if without == "take" else _TAKE
     return _with(state, n, _begin(server, Job((*rounds, "enter"), slot, term)), "joins")
+
+
+def _stand_in(state, n, slot):
+    """Hold the slot first, and adopt the file when it is asked for."""
+    return _join(state, n, slot, early=True)
+
+
+def _finish(state, n):
+    """The group's other files have been adopted too."""
+    server = state.servers[n]
+    return _with(state, n, server._replace(kept=server.slot, debt=()))
 
 
 def _renew(state, n):
@@ -250,18 +306,22 @@ def _hand_over(state, n, council):
 def _begin(server, job):
     """Do what needs no messages, up to the next round."""
     view = server.view
-    while job.rounds and job.rounds[0] in ("bid", "take", "enter", "drop"):
+    while job.rounds and job.rounds[0] in ("bid", "owe", "take", "recall", "enter", "drop"):
         kind, slot = job.rounds[0], job.slot
         if kind == "bid":
             view = view.merged(view._replace(bids=put(view.bids, slot, job.term)))
         elif kind == "take":
             view = view.merged(view._replace(holders=put(view.holders, slot, job.term[:2])))
+        elif kind == "recall":
+            job = job._replace(earlier=job.told[1])
         elif kind == "enter":
             server = server._replace(term=job.term)
-        else:
+        elif kind == "drop":
             view = view.merged(view._replace(councils=(slot,)))
         job = job._replace(rounds=job.rounds[1:])
     sent = job.sent if job.rounds[:1] == ("verify",) else view
+    if job.told and job.rounds[:1] == ("adopt",):
+        sent = job.told[0]
     return server._replace(
         view=view, job=job._replace(sent=sent, heard=sent, answers=frozenset()) if job.rounds else None
     )
@@ -279,10 +339,11 @@ def _ask(state, n, other):
         state = _with(state, other, peer)
     # Leaving out of a reply what its round does not use keeps equivalent states equal.
     informed = kind in ("poll", "verify") and (peer.informed or peer.memory >= VIEW)
-    seen = Seen(other, peer.boot, informed=informed, has=kind == "adopt" and peer.has)
-    if job.rounds[1:2] == ("adopt",) or (kind == "adopt" and not job.earlier):
-        sure = peer.caught_up or peer.memory == FILES
-        seen = seen._replace(kept=peer.kept, witness=sure, listed=peer.view.slot_of(other) != NONE)
+    boot = ~peer.boot if peer.debt and setup.without != "new-run" else peer.boot
+    seen = Seen(other, boot, informed=informed, has=kind == "adopt" and peer.has)
+    if _seeks_sources(job) or (kind == "adopt" and not job.earlier):
+        sure = (peer.caught_up and not peer.debt) or peer.memory == FILES
+        seen = seen._replace(kept=peer.kept, witness=sure, listed=peer.view.slot_of(other) != NONE, debt=peer.debt)
     heard = job.heard if kind == "adopt" and job.earlier else job.heard.merged(peer.view)
     server = state.servers[n]._replace(job=job._replace(heard=heard, answers=job.answers | {seen}))
     state = _with(state, n, server)
@@ -296,27 +357,36 @@ def _advance(state, n):
     if state.left.key_notes and server.informed:
         server = server._replace(memory=max(server.memory, VIEW))
     earlier = frozenset()
-    unbroken = server.caught_up or (server.term and state.left.without == "unbroken")
+    unbroken = (server.caught_up and not server.debt) or (server.term and state.left.without == "unbroken")
     if job.rounds[1:2] == ("adopt",) and unbroken and server.kept == job.slot:
         job = job._replace(rounds=job.rounds[1:])
     elif kind == "record":
         earlier = frozenset((seen.server, seen.boot) for seen in job.answers)
     elif job.rounds[1:2] == ("adopt",):
         earlier = frozenset(seen._replace(informed=False) for seen in job.answers)
+    elif job.rounds[1:2] == ("owe",):
+        if server.view.bids[job.slot] > job.term or server.view.slot_of(n) != NONE:
+            return _with(state, n, server._replace(job=None))
+        job = job._replace(told=(server.view, frozenset(seen._replace(informed=False) for seen in job.answers)))
+        debt, memory = (job.slot, server.view.holders[job.slot][1]), FILES if state.left.key_notes else UNPROVEN
+        server = server._replace(kept=NONE, term=(), debt=debt, memory=memory)
     elif kind == "adopt":
-        sources = {seen.server for seen in _sources(state.left, job.sent, job.earlier or job.answers)}
+        sources = {seen.server for line in _sources(state.left, job.sent, job.earlier or job.answers) for seen in line}
         has = server.has or any(seen.has for seen in job.answers if seen.server in sources)
         if server.view.bids[job.slot] > job.term:
             return _with(state, n, server._replace(job=None))
-        server = server._replace(has=has, kept=job.slot, term=server.term if server.kept == job.slot else ())
-        server = server._replace(memory=FILES if state.left.key_notes else UNPROVEN)
+        server = server._replace(has=has)
+        if not job.told:
+            server = server._replace(kept=job.slot, term=server.term if server.kept == job.slot else (), debt=())
+            server = server._replace(memory=FILES if state.left.key_notes else UNPROVEN)
     return _with(state, n, _begin(server, job._replace(rounds=job.rounds[1:], earlier=earlier)))
 
 
-def _started(setup, server, view, kept, has, memory=None):
+def _started(setup, server, view, kept, has, memory=None, debt=None):
     resumes = setup.without == "rejoin" and kept != NONE
     memory = server.memory if memory is None else memory
-    return Server(view, kept, has, server.boot + 1, term=server.term if resumes else (), memory=memory)
+    debt = server.debt if debt is None else debt
+    return Server(view, kept, has, server.boot + 1, term=server.term if resumes else (), memory=memory, debt=debt)
 
 
 def _restart(state, n):
@@ -329,13 +399,13 @@ def _roll_back(state, n, whole):
     server = state.servers[n]
     disk = initial(state.left).servers[n] if whole else server
     noticed = state.left.key_notes and state.left.without != "old-disks"
-    kept, memory = (NONE, UNPROVEN) if noticed else (disk.kept, disk.memory)
-    return _with(state, n, _started(state.left, server, disk.view, kept, False, memory), "rollbacks")
+    kept, memory, debt = (NONE, UNPROVEN, ()) if noticed else (disk.kept, disk.memory, disk.debt)
+    return _with(state, n, _started(state.left, server, disk.view, kept, False, memory, debt), "rollbacks")
 
 
 def _wipe(state, n):
     view = initial(state.left).servers[n].view
-    return _with(state, n, _started(state.left, state.servers[n], view, NONE, False, UNPROVEN), "wipes")
+    return _with(state, n, _started(state.left, state.servers[n], view, NONE, False, UNPROVEN, ()), "wipes")
 
 
 def _power_cut(state):
@@ -351,7 +421,7 @@ def _gossip(state, n, other):
 _STEPS = {
     step.__name__[1:]: step
     for step in (
-        *(_acknowledge, _join, _renew, _hurry, _poll, _hand_over, _ask),
+        *(_acknowledge, _join, _stand_in, _finish, _renew, _hurry, _poll, _hand_over, _ask),
         *(_restart, _roll_back, _wipe, _power_cut, _gossip),
     )
 }

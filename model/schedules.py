@@ -1,6 +1,6 @@
-"""A schedule too long for the searches to find."""
+"""Schedules too long for the searches to find."""
 
-from model.protocol import stale_read
+from model.protocol import is_free, stale_read
 from model.search import Result, Schedule
 from model.state import Setup
 
@@ -34,3 +34,44 @@ def councillors_forget(without="", hasty=False):
     schedule.acknowledge([stand_in, other])
     stale = stale_read(schedule.state) == (old,)
     return Result(1, schedule.state.saved, "stale read" * stale, tuple(schedule.trace) * stale)
+
+
+def stand_ins_are_stranded(without="", flapping=False):
+    """Six are cut off and replaced early, a seventh loses its disk, and the six return. One lost disk must not matter.
+
+    If the link is `flapping`, the six first take their slots back from the stand-ins, early if the rules let them.
+    """
+    everyone = range(21)
+    schedule = Schedule(Setup(10, 7, 21, (tuple(everyone),), 7, 3, key_notes=True, early=True, without=without))
+
+    def take(n, slot, reachable):
+        schedule.do("stand_in" if is_free(schedule.state, n) else "join", n, slot)
+        schedule.finish(n, reachable)
+
+    for slot in range(6):
+        take(10 + slot, slot, everyone[6:])
+    schedule.acknowledge(range(15, 8, -1))
+    for slot in range(6) if flapping else ():
+        schedule.do("gossip", 6, slot)
+        take(slot, slot, [*everyone[:10], *everyone[16:]])
+    schedule.do("wipe", 9)
+    failure = "" if schedule.recover(everyone) else "never recovers"
+    return Result(1, schedule.state.saved, failure if stale_read(schedule.state) is None else "stale read")
+
+
+def a_source_goes_into_debt(without=""):
+    """A replaced holder misses a save, answers a joiner, and takes its slot back early. The joiner then adopts."""
+    source, other, stand_in, joiner, councillor = range(5)
+    schedule = Schedule(Setup(2, 2, 5, ((councillor,),), 1, 0, key_notes=True, early=True, without=without, hasty=True))
+    schedule.do("join", stand_in, 0)
+    schedule.finish(stand_in, [councillor, other])
+    schedule.acknowledge([stand_in, other])
+    schedule.do("gossip", councillor, source)
+    schedule.do("join", joiner, 1)
+    schedule.do("hurry", joiner)
+    schedule.do("ask", joiner, source)
+    schedule.do("stand_in", source, 0)
+    for _ in "record", "verify", "record", "verify":
+        schedule.round(source, [councillor, other])
+    schedule.finish(joiner, [councillor, source])
+    return Result(1, schedule.state.saved, "" if stale_read(schedule.state) is None else "stale read")

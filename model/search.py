@@ -139,7 +139,8 @@ def _random_schedule(setup, rng):
             if idle:
                 n = rng.choice(holders if holders and rng.random() < 0.6 else idle)
                 own = state.servers[n].view.slot_of(n)
-                schedule.do("join", n, rng.randrange(setup.slots) if own == NONE else own)
+                early = setup.early and own == NONE and protocol.is_free(state, n)
+                schedule.do("stand_in" if early else "join", n, rng.randrange(setup.slots) if own == NONE else own)
         else:
             knowing = rng.choice([n for n in line if state.servers[n].has] or line)
             faults = [("restart", n), ("gossip", n, rng.choice(line))]
@@ -148,6 +149,7 @@ def _random_schedule(setup, rng):
             faults += [("power_cut",)] * bool(left.power_cuts and rng.random() < 0.3)
             faults += [("poll", n)] * (not server.job)
             faults += [("renew", n)] * (server.witness and not server.job)
+            faults += [("finish", n)] * bool(server.debt and server.term and not server.job)
             if server.witness and not server.job and server.view.councils[-1] + 1 < len(setup.councils):
                 faults += [("hand_over", n, server.view.councils[-1] + 1)] * 3
             schedule.do(*rng.choice(faults))

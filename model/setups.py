@@ -14,6 +14,7 @@ SMALL = {
     "current disks": _PAIR._replace(joins=2, rollbacks=1, power_cuts=1, key_notes=True, bystanders=1),
     "new grid": _PAIR._replace(servers=2, councils=((0, 1),), joins=3, rollbacks=1, running=False),
     "two joins": _APART._replace(joins=2),
+    "early stand-ins": _APART._replace(joins=2, early=True, key_notes=True),
     "three slots": _THREE._replace(joins=1, rollbacks=1),
     "stand-in": _PAIR._replace(joins=1, rollbacks=1, polls=1, gossips=1),
     "renewal": _APART._replace(joins=1, renewals=1),
@@ -25,6 +26,8 @@ LARGER = {
     "two joins, old disk": _PAIR._replace(joins=2, rollbacks=1),
     "two joins in one round": _PAIR._replace(joins=2, hasty=True),
     "three joins": _APART._replace(servers=3, councils=((2,),), joins=3),
+    "three early joins": _APART._replace(servers=3, councils=((2,),), joins=3, early=True, key_notes=True),
+    "early, old disk": _PAIR._replace(joins=1, rollbacks=1, restarts=1, early=True, key_notes=True),
 }
 
 _TEN = Setup(
@@ -37,6 +40,7 @@ FULL = {
     "10 servers, key notes": _TEN._replace(key_notes=True),
     "14 servers, key notes": _TEN._replace(servers=14, councils=(tuple(range(14)),), key_notes=True),
     "14 servers": _TEN._replace(servers=14, councils=(tuple(range(14)),)),
+    "21 servers, early": _TEN._replace(servers=21, councils=(tuple(range(21)),), key_notes=True, early=True),
     "21 servers": _TEN._replace(servers=21, councils=(tuple(range(21)),)),
     "growing": _TEN._replace(servers=31, councils=(tuple(range(10)), tuple(range(5, 26)), tuple(range(10, 31)))),
 }

@@ -33,6 +33,8 @@ class Setup(NamedTuple):
     hasty: bool = False
     """Whether a join or a handover may also publish in one round."""
     renewals: int = 0
+    early: bool = False
+    """Whether a stand-in may hold its slot before it has adopted the group."""
     without: str = ""
     """The rule to leave out."""
 
@@ -80,6 +82,7 @@ class Seen(NamedTuple):
     witness: bool = False
     listed: bool = False
     """Its own view names it as a holder."""
+    debt: tuple = ()
 
 
 class Job(NamedTuple):
@@ -93,6 +96,8 @@ class Job(NamedTuple):
     answers: frozenset = frozenset()
     earlier: frozenset = frozenset()
     """Who answered the round before: (server, boot), with the whole reply where the next round needs it."""
+    told: tuple = ()
+    """For a stand-in that holds first: the view and the answers with which its bid was published."""
 
 
 class Server(NamedTuple):
@@ -104,15 +109,21 @@ class Server(NamedTuple):
     informed: bool = False
     term: tuple = ()
     memory: int = UNPROVEN
+    debt: tuple = ()
+    """On its disk, until it has adopted the whole group: the slot that it has taken, and the holder before it."""
     job: Job | None = None
 
     @property
+    def slot(self):
+        return self.debt[0] if self.debt else self.kept
+
+    @property
     def caught_up(self):
-        return bool(self.term) and self.view.holders[self.kept] == self.term[:2]
+        return bool(self.term) and self.view.holders[self.slot] == self.term[:2]
 
     @property
     def witness(self):
-        return self.caught_up and self.view.bids[self.kept] == self.term
+        return self.caught_up and self.view.bids[self.slot] == self.term
 
 
 class State(NamedTuple):

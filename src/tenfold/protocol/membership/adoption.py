@@ -18,10 +18,21 @@ from tenfold.protocol.membership.quorum import ROLLBACKS
 _UNKNOWN = FileState()
 
 
-def adopt(own: FileState, index: bytes, sources: Sequence[FileState], *, all_verified: bool = False) -> FileState:
-    """`sources` are what the holders say that they know of the file. Unless `all_verified`, some may be forged."""
+def adopt(
+    own: FileState,
+    index: bytes,
+    whole: Sequence[FileState],
+    parts: Sequence[FileState] = (),
+    *,
+    all_verified: bool = False,
+) -> FileState:
+    """`whole` is what the holders say that they know of the file. Unless `all_verified`, some of it may be forged.
+
+    `parts` are from servers that have only a part of their slot's past, and so can deny nothing.
+    """
+    sources = [*whole, *parts]
     # Nothing was ever saved or claimed of a file that seven have never heard of. A liar could invent any number.
-    if sources.count(_UNKNOWN) >= WRITE_QUORUM:
+    if whole.count(_UNKNOWN) >= WRITE_QUORUM:
         return own
     verified: set[bytes] = set()
 
@@ -42,7 +53,7 @@ def adopt(own: FileState, index: bytes, sources: Sequence[FileState], *, all_ver
             state = accept.with_notice(state, notice)
     for header in headers:
         doubting = accept.with_doubt(state, header)
-        if doubting is not state and (header.version == state.floor() or _may_be_saved(header, sources)):
+        if doubting is not state and (header.version == state.floor() or _may_be_saved(header, whole)):
             state = doubting if genuine(header) else state
     for claim in (source.claim for source in sources if source.claim):
         if (claiming := accept.with_claim(state, claim)) is not state and genuine(claim):

@@ -41,7 +41,8 @@ class _Case(msgspec.Struct, array_like=True):
 
 
 def open_case(seat: Seat, header: Header) -> None:
-    _keep(seat.local.store, _Case(header.index, header.id, _has_lost(seat, header.index, header.sequence)))
+    lost = _has_lost(seat, header.index, header.sequence)
+    _keep(seat.local.store, _Case(header.index, header.id, lost, (seat.debt,) if seat.debt else ()))
 
 
 def with_hearsay(seat: Seat, headers: Iterable[Header], state: FileState) -> FileState:
@@ -67,11 +68,17 @@ def open_lost_case(store: Store, header: Header) -> None:
     _keep(store, _Case(header.index, header.id, lost=True))
 
 
-def inherit(seat: Seat, slot: int, tenure: Tenure) -> None:
-    """Call it after adopting and before becoming the holder."""
+def takeover_of(seat: Seat, slot: int, tenure: Tenure) -> Takeover:
+    """A holder that is still in debt takes over from the same ten as at first."""
+    holders = seat.debt.holders if seat.debt and seat.debt.slot == seat.slot == slot else _configuration(seat.view)
+    return Takeover(slot, tenure.number, holders)
+
+
+def inherit(seat: Seat, new: Takeover) -> None:
+    """Call it before becoming the holder, and after adopting or going into debt."""
     for case in _cases(seat):
-        others = [old for old in case.takeovers if (old.slot, old.tenure) != (slot, tenure.number)]
-        case.takeovers = (*others, Takeover(slot, tenure.number, _configuration(seat.view)))[:MAX_TAKEOVERS]
+        others = [old for old in case.takeovers if (old.slot, old.tenure) != (new.slot, new.tenure)]
+        case.takeovers = (*others, new)[:MAX_TAKEOVERS]
         _keep(seat.local.store, case)
 
 
@@ -100,6 +107,8 @@ async def history(seat: Seat, request: AskHistory) -> History:
     if state.floor() >= version or (listed and not seat.local.files.is_rotten(request.index)):
         return History(stamp, Past.MAYBE)
     if all(header.version != version for header in state.headers()):
+        if seat.debt:  # It may have yet to adopt the file.
+            return History(stamp, Past.MAYBE, (seat.debt,))
         return History(stamp, Past.LOST if _has_lost(seat, request.index, request.sequence) else Past.NEVER)
     if listed or state.high == version:
         # Its share has rotted. A former holder may instead have handed it over.

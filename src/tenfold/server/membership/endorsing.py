@@ -2,6 +2,7 @@
 never on the word of the one who asks.
 """
 
+import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -15,9 +16,10 @@ from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
 
 PROBE_S = 2.0
+_RECHECK_S = 0.05
 
 
-async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callable[[bytes], bool]) -> Endorsed:
+async def endorse(seat: Seat, asker: bytes, request: Endorse, is_silent: Callable[[bytes], bool]) -> Endorsed:
     council = Council.of(seat.local.book.roster, seat.group)
     if request.slot == NO_SLOT:
         subject = certificates.about_council(council)
@@ -32,7 +34,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callabl
         agreed = is_next and (
             asker == seat.view.servers[request.slot]
             or (asker == bid.server and (tenure.era > bid.era or tenure.generation > bid.generation))
-            or (asker in council.members and await _may_take(seat, asker, request.slot, is_absent))
+            or (asker in council.members and await _may_take(seat, asker, request.slot, is_silent))
         )
     if not agreed:
         raise Refusal(Reason.STALE, "this server sees no need for that")
@@ -95,7 +97,7 @@ async def _may_hold(seat: Seat, request: Endorse, tenure: Tenure) -> bool:
     return False
 
 
-async def _may_take(seat: Seat, asker: bytes, slot: int, is_absent: Callable[[bytes], bool]) -> bool:
+async def _may_take(seat: Seat, asker: bytes, slot: int, is_silent: Callable[[bytes], bool]) -> bool:
     local, view = seat.local, seat.view
     if asker in (*view.servers, *view.bidders):
         return False
@@ -105,12 +107,12 @@ async def _may_take(seat: Seat, asker: bytes, slot: int, is_absent: Callable[[by
         incumbent not in order or asker in order[: order.index(incumbent)]
     ):
         return True
-    if is_absent(incumbent):  # Its heartbeats have been tried already.
+    if is_silent(incumbent):  # Its heartbeats have been tried already.
         return True
     unrenewed, left_s = seat.unrenewed()
     if slot in unrenewed and left_s <= 0:
         return True
-    seen = await local.ask(incumbent, Poll(seat.group, local.book.roster.serial, view.mark), Seen, PROBE_S)
+    seen = await _probe(seat, incumbent, is_silent)
     if not seen or seen.leaving or seen.room < 0 or (view.servers.count(incumbent) > 1 and seen.kept != slot):
         return True
 
@@ -118,3 +120,16 @@ async def _may_take(seat: Seat, asker: bytes, slot: int, is_absent: Callable[[by
         return incumbent in answers and eras.recalled(seat.view, answers).get(slot) == asker
 
     return 0 < seen.since <= view.era and is_recalled(await seat.poll(is_recalled))
+
+
+async def _probe(seat: Seat, key: bytes, is_silent: Callable[[bytes], bool]) -> Seen | None:
+    """A heartbeat that left earlier may have had its time before this question has."""
+    local = seat.local
+    request = Poll(seat.group, local.book.roster.serial, seat.view.mark)
+    asking = asyncio.create_task(local.ask(key, request, Seen, PROBE_S))
+    try:
+        while not (asking.done() or is_silent(key)):
+            await asyncio.wait([asking], timeout=_RECHECK_S)
+        return asking.result() if asking.done() else None
+    finally:
+        asking.cancel()

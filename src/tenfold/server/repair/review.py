@@ -87,7 +87,7 @@ class Reviews:
 
     def is_under_way(self, seat: Seat) -> bool:
         """A holder that cannot join, for want of a quorum, still repairs."""
-        joining = seat.adopting or self._now() < self._started_at + JOIN_FIRST_S
+        joining = seat.adopting or seat.invitation or self._now() < self._started_at + JOIN_FIRST_S
         return seat.slot != NO_SLOT and (seat.witness or not joining)
 
     def repeat(self, group: Group) -> None:

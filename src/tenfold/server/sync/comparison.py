@@ -55,6 +55,10 @@ class Comparison:
                 part for parts in await together(map(compare, ranges), min(at_once, len(ranges))) for part in parts
             ]
 
+    async def run_for(self, index: bytes) -> None:
+        """Compare the narrowest range that has one file."""
+        await self._compare(Range(MAX_RANGE_BITS, int.from_bytes(index[: MAX_RANGE_BITS // 8])))
+
     async def _compare(self, where: Range) -> list[Range]:
         """Returns the parts to compare instead, if the range has too many files."""
         sources = self._sources
