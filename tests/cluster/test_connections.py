@@ -93,7 +93,7 @@ async def test_a_later_release_that_still_speaks_this_protocol_is_served_and_ref
         return messages.encode(["Hello", PROTOCOL + 1, raw.identity.admission.raw, signature, None, PROTOCOL, "more"])
 
     async with opened(raw.device.roster.servers[0], greeting) as session:
-        assert int.from_bytes((await session.packet()).body) == PROTOCOL
+        assert int.from_bytes((await session.packet()).body[:2]) == PROTOCOL
         session.write(frame(1, messages.encode(["New"])) + frame(2, LOOK))
         assert [type((await session.reply())[1]) for _ in range(2)] == [Refused, Report]
 
