@@ -59,7 +59,7 @@ async def test_a_run_that_has_paused_goes_on_under_the_claim_that_a_command_has_
         await asyncio.sleep(1.1)
         with caplog.at_level("DEBUG", "tenfold.client.write.saver"):
             assert (await file.append(b"mount")).sequence == left.sequence + 1
-        assert caplog.messages == ["BEGIN", "BUILD", "WRITE"]
+        assert caplog.messages == ["BEGIN", "BUILD", "WRITE", "NOTICE"]
     assert await read(home, file.cap) == SECRET + b"commandmount"
 
 
