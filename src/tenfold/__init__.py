@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from tenfold.client.api.grid import Grid, connect
     from tenfold.client.directory.entry import Entry, Kind
     from tenfold.client.directory.path import GridPath
+    from tenfold.client.history.revision import Revision
     from tenfold.client.read.snapshot import Stat
     from tenfold.client.write.draft import Draft
 
@@ -34,6 +35,7 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "RefusedError",
+    "Revision",
     "Stat",
     "TenfoldError",
     "UnavailableError",
@@ -49,6 +51,7 @@ _LAZY = {
     "Grid": "api.grid",
     "GridPath": "directory.path",
     "Kind": "directory.entry",
+    "Revision": "history.revision",
     "Stat": "read.snapshot",
     "connect": "api.grid",
     "connect_blocking": "api.blocking",

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from tenfold.format import chunks, tree
-from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, RECORD_BYTES, SALT_BYTES, SEALED_BYTES
+from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, LATCH_BYTES, RECORD_BYTES, SALT_BYTES, SEALED_BYTES
 from tests.format import reference
 from tests.refusals import flipped
 
@@ -28,9 +28,9 @@ def sealed_chunks(count, first=0):
 def test_every_step_agrees_with_the_reference(first, count):
     plaintext, salts, sealed = sealed_chunks(count, first)
     pairs = enumerate(zip(split(plaintext, CHUNK_BYTES), split(salts, SALT_BYTES), strict=True), first)
-    assert sealed == b"".join(reference.seal(KEY, at, *pair) for at, pair in pairs)
+    assert sealed == b"".join(reference.seal(KEY, at, *pair) + bytes(LATCH_BYTES) for at, pair in pairs)
     assert chunks.unseal(KEY, first, sealed) == plaintext
-    expected = [reference.code(one) for one in split(sealed, SEALED_BYTES)]
+    expected = [reference.code(one[:-LATCH_BYTES]) for one in split(sealed, SEALED_BYTES)]
     coded = chunks.encode(sealed)
     assert len(coded) == count * CODED_BYTES
     leaves = b"".join(leaf for leaf, _ in expected)

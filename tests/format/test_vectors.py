@@ -51,7 +51,7 @@ def test_bad_caps(why):
 def test_a_chunk():
     salt, plaintext = material(CHUNK["label"])
     coded, leaf = chunks.code(unhex(CHUNK["read_key"]), CHUNK["position"], plaintext, salt)
-    assert coded[: chunks.SEALED_BYTES].hex() == CHUNK["sealed"]
+    assert coded[: chunks.SEALED_BYTES - chunks.LATCH_BYTES].hex() == CHUNK["sealed"]
     assert leaf.hex() == CHUNK["leaf"]
     assert [chunks.records(coded, share).hex() for share in range(10)] == CHUNK["records"]
 

@@ -118,6 +118,22 @@ class RecordedFile:
                 call.digest = digest_of(data)
                 return snapshot.stat, data
 
+    async def earlier(self, since_s, most=8):
+        """Read some of the file's history. Returns what was read, by version.
+
+        Each counts as a read that began at `since_s`, when the file had just been made. So the checker accepts only
+        what the file really held, under that number, and no edit that was reported as failed.
+        """
+        found, revisions = {}, await self.file.history()
+        for revision in revisions[1 :: len(revisions) // most + 1]:
+            with contextlib.suppress(UnavailableError):
+                data = found[revision.version] = await revision.read()
+                session = f"{self.session}/{revision.version[:8]}"
+                with self._recorder.call(self.cap.index.hex(), session, "read", since_s) as call:
+                    _note(call, revision.snapshot.stat)
+                    call.digest = digest_of(data)
+        return found
+
     async def stat(self):
         with self._call("stat") as call:
             return _note(call, await self.file.stat())

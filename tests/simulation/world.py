@@ -24,6 +24,7 @@ from unittest import mock
 from msgspec.structs import replace
 from nacl import bindings
 
+from tenfold.errors import UnavailableError
 from tenfold.format.authors import make_badge
 from tenfold.format.crypto import Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
@@ -31,6 +32,7 @@ from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.placement import RINGS, Group, bits_for, free_spot
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.membership.view import View
+from tenfold.protocol.wire.features import HISTORY
 from tenfold.store.errors import ForgottenError
 from tests.history.checker import check
 from tests.history.convergence import CALM_S, converge, eventually
@@ -60,6 +62,9 @@ class World:
 
     So a world has at most `2 ** group_bits` groups. Pass 16 for the product's own number.
     """
+
+    features = ()
+    """Those of its first roster."""
 
     def __init__(self, seed, group_bits=1, *, packets=False):
         self.group_bits = group_bits
@@ -119,7 +124,7 @@ class World:
         if self.roster:
             roster = self.roster.amended(**changes)
         else:
-            roster = Roster(COOPERATIVE.key, 1, rings=1 if self.one_ring else RINGS, **changes)
+            roster = Roster(COOPERATIVE.key, 1, rings=1 if self.one_ring else RINGS, features=self.features, **changes)
         self.roster = roster if self.one_ring else balanced(roster)
         self.roster_raw = self.roster.sign(COOPERATIVE)
 
@@ -207,10 +212,17 @@ class World:
 
         for cap in self.caps:
             self.found += await converge(await judge.open(cap), look, rotten, limit_s)
+            await self._read_history(await judge.open(cap))
             for server, state in (await self.states(cap.index)).items():
                 for copy in () if server.rotted else state.copies:
                     if not await server.is_intact(copy):
                         self.found.append(Violation("invalid share stored", f"on {server}"))
+
+    async def _read_history(self, file):
+        made = [call.end_s for call in self.history.calls if (call.file, call.kind) == (file.cap.index.hex(), "create")]
+        with contextlib.suppress(UnavailableError):
+            if made and HISTORY in self.roster.features:
+                await file.earlier(made[0] + 1e-10)
 
     # ---- Running ----
 

@@ -9,7 +9,7 @@ from typing import BinaryIO
 
 from tenfold.base.tasks import stop
 from tenfold.cli.options import add_home
-from tenfold.cli.places import PLACE, SALVAGE, on_grid, source_at
+from tenfold.cli.places import PLACE, SALVAGE, TIME, VERSION, on_grid, source_at
 from tenfold.cli.progress import progress_bar
 from tenfold.cli.unprinted import create_and_print, resume_and_print
 from tenfold.client.api.grid import Grid, connect
@@ -57,10 +57,15 @@ def add_get(parser: argparse.ArgumentParser) -> None:
     ending.add_argument("--length", type=_amount, metavar="N", help="read at most this many bytes")
     ending.add_argument("--follow", action="store_true", help="go on with whatever is appended, until interrupted")
     ending.add_argument("--salvage", action="store_true", help=SALVAGE)
+    which = parser.add_mutually_exclusive_group()
+    which.add_argument("--at", metavar="TIME", help=TIME)
+    which.add_argument("--version", metavar="VERSION", help=VERSION)
     on_grid(parser, _get)
 
 
 async def _get(grid: Grid, arguments: argparse.Namespace) -> None:
+    if arguments.at is not None or arguments.version is not None:
+        return await _get_earlier(grid, arguments)
     file = await (await source_at(grid, arguments.cap, salvage=arguments.salvage)).open()
     if arguments.follow:
         await file.read(0, 0)  # OUT is emptied only once the file is known to be readable.
@@ -71,6 +76,14 @@ async def _get(grid: Grid, arguments: argparse.Namespace) -> None:
             parts = file.stream(arguments.offset, arguments.length, progress=None if out.isatty() else progress)
         await (_while_read(out, pour(parts, out)) if arguments.follow else pour(parts, out))
     _tell_of_conflicts(file.last_seen)
+
+
+async def _get_earlier(grid: Grid, arguments: argparse.Namespace) -> None:
+    if arguments.follow or arguments.salvage:
+        raise BadInputError("--follow and --salvage are for the current version")
+    revision = await grid.path(arguments.cap).revision(at=arguments.at, version=arguments.version)
+    with open_output(arguments.out) as out:
+        await pour(revision.stream(arguments.offset, arguments.length), out)
 
 
 def _tell_of_conflicts(stat: Stat | None) -> None:

@@ -2,27 +2,41 @@
 
 import argparse
 import json
+import sys
 
-from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.admin.groups import counted
+from tenfold.cli.places import PLACE, TIME, VERSION, on_grid, shown
 from tenfold.cli.table import print_table
 from tenfold.client.api.grid import Grid
-from tenfold.client.history.revision import Revision
+from tenfold.client.history.revision import Revision, show_time
+from tenfold.client.history.rewinding import Action, Change
+from tenfold.format.caps import WriteCap
 
 
 def add_history(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("path", metavar="PATH", help=PLACE)
-    parser.add_argument("--json", action="store_true", help="print a JSON list")
+    what = parser.add_mutually_exclusive_group()
+    what.add_argument("--json", action="store_true", help="print a JSON list")
+    what.add_argument("--on", action="store_true", help="give history to a file or tree from before release 0.6.0")
+    what.add_argument("--forget", action="store_true", help="erase the earlier versions of a file or tree, for good")
     on_grid(parser, _history)
 
 
 async def _history(grid: Grid, arguments: argparse.Namespace) -> None:
-    file = await grid.open(arguments.path)
-    async with file.snapshot() as current:
-        revisions = [Revision.of(current.header, file.content_cap, grid.peers.groups.roster.cooperative)]
-    if arguments.json:
-        print(json.dumps(list(map(_fields, revisions))))
+    path = grid.path(arguments.path)
+    if arguments.on:
+        print(f"History is on. {counted(await path.start_history(), 'file')} had to be sealed again.")
+    elif arguments.forget:
+        await path.forget_history()
+    elif arguments.json:
+        print(json.dumps(list(map(_fields, await path.history()))))
     else:
+        revisions = await path.history()
         print_table([("VERSION", "TIME", "AUTHOR", "SIZE"), *map(_row, revisions)])
+        if not all(isinstance(one.cap, WriteCap) for one in revisions):
+            print("tenfold: only the write cap shows earlier versions", file=sys.stderr)
+        elif not all(one.header.history for one in revisions[:1]):
+            print("tenfold: this file keeps no earlier versions; 'tenfold history --on' changes that", file=sys.stderr)
 
 
 def _fields(one: Revision) -> dict[str, object]:
@@ -30,4 +44,27 @@ def _fields(one: Revision) -> dict[str, object]:
 
 
 def _row(one: Revision) -> tuple[str, ...]:
-    return one.version[:12], f"{one.time.astimezone():%Y-%m-%dT%H:%M:%S}", shown(one.author), str(one.size)
+    return one.version[:12], show_time(one.time_us), shown(one.author), str(one.size)
+
+
+def add_restore(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("path", metavar="PATH", help=f"{PLACE}, of a file or a tree")
+    which = parser.add_mutually_exclusive_group(required=True)
+    which.add_argument("--at", metavar="TIME", help=TIME)
+    which.add_argument("--version", metavar="VERSION", help=VERSION)
+    parser.add_argument("--dry-run", action="store_true", help="only list what would change")
+    parser.add_argument("--partial", action="store_true", help="in a tree, skip what has no readable version from then")
+    on_grid(parser, _restore)
+
+
+async def _restore(grid: Grid, arguments: argparse.Namespace) -> None:
+    path = grid.path(arguments.path)
+    if arguments.version is None:
+        changes = await path.restore_to(arguments.at, dry_run=arguments.dry_run, partial=arguments.partial)
+    else:
+        old = await path.revision(version=arguments.version)
+        changes = [Change(Action.REVERT, str(path), f"to {show_time(old.time_us)}")]
+        if not arguments.dry_run:
+            await (await path.open()).restore(old)
+    for action, where, detail in changes:
+        print(f"{action:9}{shown(where)}" + (f" ({shown(detail)})" if detail else ""))

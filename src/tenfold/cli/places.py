@@ -14,6 +14,8 @@ if TYPE_CHECKING:
     from tenfold.client.directory.path import GridPath
 
 PLACE = "a cap, CAP/sub/name, or alias:sub/name"
+TIME = "as it was at this time, such as 2027-01-08T14:30 (ISO 8601; local unless it has a zone)"
+VERSION = "this version, from 'tenfold history'"
 SALVAGE = "take what any three servers have, even if it is old"
 
 Command = Callable[["Grid", argparse.Namespace], Awaitable[int | None]]

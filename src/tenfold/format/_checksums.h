@@ -2,7 +2,7 @@
 
 #include <stdint.h>
 
-enum { SEED = 17, CHECKSUM = 8, HEAD = 256 };
+enum { SEED = 17, OPENER = 16, CHECKSUM = 8, HEAD = 256 };
 
 static uint64_t big_endian(const u8 *bytes, int length) {
     uint64_t number = 0;
@@ -30,8 +30,11 @@ static uint64_t checksum(uint64_t m, const u8 *chunk, int length) {
     return polynomial(m, chunk, length, 4) >> 48 << 32 | polynomial(m, chunk, HEAD, 1) >> 32;
 }
 
-static uint64_t mask_of(const u8 *key, const u8 *salt) {
-    u8 bytes[CHECKSUM];
-    hash(bytes, CHECKSUM, 'S', key, HASH, salt, SEED);
+/* It covers the opener, if there is one, or a later read cap could test guesses at a chunk that has been closed. */
+static uint64_t mask_of(const u8 *key, const u8 *salt, const u8 *opener) {
+    u8 bytes[CHECKSUM], seed[SEED + OPENER];
+    memcpy(seed, salt, SEED);
+    if (opener) memcpy(seed + SEED, opener, OPENER);
+    hash(bytes, CHECKSUM, 'S', key, HASH, seed, opener ? sizeof seed : SEED);
     return big_endian(bytes, CHECKSUM);
 }

@@ -7,16 +7,28 @@ def leaves(records: bytes, share: int, /) -> bytes: ...
 def decode(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) -> bytes:
     """Sealed chunks from three (share number, records)."""
 
-def code(key: bytes, first: int, plaintext: bytes, salts: bytes, /) -> tuple[bytes, bytes]:
+def code(key: bytes, first: int, plaintext: bytes, salts: bytes, openers: bytes = ..., /) -> tuple[bytes, bytes]:
     """Seal and `encode` in one pass: the coded chunks and their leaves."""
 
-def code_new(key: bytes, first: int, plaintext: bytes, salts: bytes, /) -> tuple[bytes, bytes]:
+def code_new(key: bytes, first: int, plaintext: bytes, salts: bytes, openers: bytes = ..., /) -> tuple[bytes, bytes]:
     """`code`, after hiding each chunk's checksum in the last 8 bytes of its salt."""
+
+def openers(history_key: bytes, salts: bytes, /) -> bytes:
+    """Hiding a checksum in a salt does not change its opener."""
+
+def close(records: bytes, /) -> bytes:
+    """The same records with their openers forgotten. They no longer pass `leaves`."""
+
+def closed_leaves(records: bytes, share: int, /) -> bytes:
+    """`leaves` for closed records. An open one misses its leaf."""
+
+def reopen(history_key: bytes, sealed: bytes, /) -> bytes:
+    """Gives chunks that were decoded from closed records their openers again."""
 
 def checksums(key: bytes, plaintext: bytes, /) -> bytes:
     """One for each chunk, as the machine's 64-bit numbers."""
 
-def hidden_checksums(key: bytes, salts: bytes, /) -> bytes:
+def hidden_checksums(key: bytes, salts: bytes, openers: bytes = ..., /) -> bytes:
     """The same from the chunks' salts. One that hides none gives a random number."""
 
 def find_head(key: bytes, data: bytes, start: int, sieve: bytes, heads: dict[int, int], /) -> tuple[int, int] | None:

@@ -64,10 +64,21 @@ def version_digest(
 
 
 def author_of(header: Header, read_key: bytes, cooperative_key: bytes) -> Member | None:
+    credit, digest = _credit_in(header)
+    return credited(credit, read_key, digest, cooperative_key)
+
+
+def claimed_author(header: Header, read_key: bytes) -> bytes:
+    """The key that its credit names, unchecked."""
+    credit, digest = _credit_in(header)
+    return _veil(credit[:KEY_BYTES], read_key, digest)
+
+
+def _credit_in(header: Header) -> tuple[bytes, bytes]:
     sections = header.sections()
     credit = sections.pop(Tag.AUTHOR, b"")
     fields = header.index, header.sequence, header.session, header.parent, header.size, header.root
-    return credited(credit, read_key, version_digest(*fields, sections), cooperative_key)
+    return credit, version_digest(*fields, sections)
 
 
 def _veil(data: bytes, read_key: bytes, digest: bytes) -> bytes:

@@ -87,6 +87,11 @@ class WriteCap(Cap):
     def index(self) -> bytes:
         return storage_index(self.signer.key)
 
+    @cached_property
+    def history_key(self) -> bytes:
+        """The key of the openers: see `chunks.py`."""
+        return tagged_hash("history-key", self.body)
+
     def read_cap(self) -> ReadCap:
         return ReadCap(self.index + tagged_hash("read-key", self.body), directory=self.directory)
 

@@ -21,8 +21,8 @@ def of_chunks(read_key: bytes, plaintext: bytes) -> "array[int]":
     return array("Q", _chunks.checksums(read_key, plaintext))
 
 
-def in_salts(read_key: bytes, salts: bytes) -> "array[int]":
-    return array("Q", _chunks.hidden_checksums(read_key, salts))
+def in_salts(read_key: bytes, salts: bytes, openers: bytes = b"") -> "array[int]":
+    return array("Q", _chunks.hidden_checksums(read_key, salts, openers))
 
 
 class Heads:

@@ -6,6 +6,10 @@
 
 A hole is all zeros in every one of these forms. The coded form never leaves the process: it holds the hashes
 from which any share's records follow cheaply. Large inputs release the GIL.
+
+In a file with history, each chunk's key also depends on an *opener*, which its records carry in a *latch*. A holder
+*closes* the records that it keeps for an earlier version: it forgets the opener, and keeps its hash. They can still be
+validated and repaired, but only the write cap can derive the opener again. The sealed form ends in the latch, or zeros.
 """
 
 from tenfold.format import _chunks
@@ -14,9 +18,12 @@ NEEDED_SHARES = 3
 TOTAL_SHARES = 10
 CHUNK_BYTES = 4096
 SALT_BYTES = 25
-SEALED_BYTES = 4137
-CODED_BYTES = 4697
+OPENER_BYTES = 16
+LATCH_BYTES = 24
+SEALED_BYTES = 4137 + LATCH_BYTES
+CODED_BYTES = 4697 + LATCH_BYTES
 RECORD_BYTES = 1475
+_OPENER_AT = 1387
 HASH_BYTES = 32
 SEGMENT_CHUNKS = 32
 MAX_CHUNKS = 1 << 20
@@ -32,6 +39,18 @@ code = _chunks.code
 code_new = _chunks.code_new
 all_records = _chunks.all_records
 open_records = _chunks.open_records
+close = _chunks.close
+closed_leaves = _chunks.closed_leaves
+reopen = _chunks.reopen
+
+
+def openers(history_key: bytes, salts: bytes) -> bytes:
+    """A file without history has no such key, and no openers."""
+    return history_key and _chunks.openers(history_key, salts)
+
+
+def openers_in(records: bytes) -> bytes:
+    return b"".join([records[at : at + OPENER_BYTES] for at in range(_OPENER_AT, len(records), RECORD_BYTES)])
 
 
 def is_codeword(sealed: bytes, share: int, validated: bytes) -> bool:

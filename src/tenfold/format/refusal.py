@@ -23,6 +23,7 @@ class Reason(enum.StrEnum):
     DAMAGED = "damaged"
     NOT_ADMITTED = "not-admitted"
     OVER_QUOTA = "over-quota"
+    HISTORY_FULL = "history-full"
     DISK_FULL = "disk-full"
     BUSY = "busy"
     OVERLOADED = "overloaded"

@@ -10,7 +10,7 @@ from enum import IntEnum
 from tenfold.format.refusal import Reason, Refusal
 
 MAX_BYTES = 2048
-"""For all sections but the editors, with their framing. Servers keep every header in memory."""
+"""For all sections but the editors and the history, with their framing. Servers keep every header in memory."""
 FIRST_OPTIONAL = 128
 """A lower tag changes what a version means, so a device must know it. Others are copied into the next version."""
 
@@ -22,6 +22,7 @@ class Tag(IntEnum):
     EXTENTS = 2
     SUCCESSOR = 3
     HEIR = 4
+    HISTORY = 5
     CHANGE_LOG = 128
     OVERDRAFT = 129
     REVIVAL = 130
@@ -42,8 +43,9 @@ class Tag(IntEnum):
     SIDE = 151
 
 
-OF_ONE_VERSION = Tag.UNCHANGED, Tag.AUTHOR
-"""The optional sections that are not copied into the next version."""
+OF_ONE_VERSION = Tag.HISTORY, Tag.UNCHANGED, Tag.AUTHOR
+"""The sections that are not copied into the next version."""
+_UNCOUNTED = Tag.EDITORS, Tag.HISTORY
 
 
 def has_room(sections: Mapping[int, bytes], body: bytes) -> bool:
@@ -72,7 +74,7 @@ def unpack(raw: bytes) -> dict[int, bytes]:
         at += _FRAME.size + length
         if tag <= last or not length or at > len(raw):
             raise Refusal(Reason.MALFORMED, "a section of the header is out of order, empty or cut short")
-        used += 0 if tag == Tag.EDITORS else _FRAME.size + length
+        used += 0 if tag in _UNCOUNTED else _FRAME.size + length
         if used > MAX_BYTES:
             raise Refusal(Reason.TOO_LARGE, f"a header's sections hold at most {MAX_BYTES} bytes")
         sections[tag], last = raw[at - length : at], tag

@@ -15,13 +15,13 @@ from tenfold.format.tree import Node, Span
 check_spans = _tree.check_spans
 
 
-def leaves_of(records: bytes, share: int) -> bytes:
+def leaves_of(records: bytes, share: int, closed: bool = False) -> bytes:
     """The leaves that these records lead to, if they belong to this share number."""
     if not 0 <= share < TOTAL_SHARES:
         raise Refusal(Reason.WRONG_SHARE, "no such share number")
     if len(records) % RECORD_BYTES:
         raise Refusal(Reason.INCOMPLETE, "a record is cut short")
-    return chunks.leaves(records, share)
+    return chunks.closed_leaves(records, share) if closed else chunks.leaves(records, share)
 
 
 def _wrong_root() -> Refusal:

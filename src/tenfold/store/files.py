@@ -5,6 +5,7 @@ Pins, and the copies that they keep, are part of the file's row, so they outlast
 """
 
 from collections import OrderedDict, deque
+from collections.abc import Iterable
 
 import msgspec
 
@@ -26,6 +27,8 @@ SHORT_PIN_S = 60.0
 """A longer pin is worth writing its file's row for."""
 FOR_REPAIR = b"for repair/"
 """Starts the holder of a pin that gives way to saves which have no room. Repair can go on from a newer version."""
+FOR_HISTORY = b"for history/"
+"""Starts the holder of a pin that lasts until its version is on the shelf. Those have their own bound."""
 
 CopyKey = tuple[bytes, int]
 """A version's id and a share number."""
@@ -34,6 +37,10 @@ EMPTY_STATE = FileState()
 
 def key_of(copy: Copy) -> CopyKey:
     return copy.header.id, copy.share
+
+
+def _counted(pins: Iterable[tuple[bytes, bytes]]) -> int:
+    return sum(not holder.startswith(FOR_HISTORY) for _, holder in pins)
 
 
 def state_of(row: Row | None) -> FileState:
@@ -89,6 +96,13 @@ class File:
 
     def is_pinned(self, version_id: bytes) -> bool:
         return any(pinned == version_id for pinned, _ in self.pins)
+
+    def is_only_held(self, version: Version, now: float) -> bool:
+        """Whether nothing but history keeps it. Its records are still open, so they must not be served as they are."""
+        header, since = version.copy.header, version.superseded_at
+        if since is None or not header.history or now < since + GRACE_S:
+            return False
+        return not _counted(pin for pin in self.pins if pin[0] == header.id)
 
     def lasting(self) -> list[Version]:
         """The versions that belong in its row: the state's, and then the pinned ones."""
@@ -162,7 +176,7 @@ class Files:
         file = File(index, self._heads.rows.get(index, b""))
         if file.pins:  # Only at the start, since it then stays busy.
             self.busy[index], self._pinned[file] = file, None
-            self._pin_count += len(file.pins)
+            self._pin_count += _counted(file.pins)
         else:
             self._rest(file)
         return file
@@ -233,9 +247,9 @@ class Files:
 
     def pin(self, file: File, version_id: bytes, holder: bytes, until: float) -> bool:
         pin = version_id, holder
-        if pin not in file.pins and self._pin_count >= MAX_PINS:
+        if pin not in file.pins and self._pin_count >= MAX_PINS and _counted([pin]):
             return False
-        self._pin_count += pin not in file.pins
+        self._pin_count += pin not in file.pins and _counted([pin])
         file.pins[pin], self._pinned[file] = until, None
         self._hold(file)
         return True
@@ -269,7 +283,7 @@ class Files:
         changed = False
         for file in [file for file in self._pinned if min(file.pins.values()) <= now]:
             before, file.pins = file.pins, {pin: until for pin, until in file.pins.items() if until > now}
-            self._pin_count -= len(before) - len(file.pins)
+            self._pin_count -= _counted(before) - _counted(file.pins)
             if not file.pins:
                 del self._pinned[file]
             freed = {version_id for version_id, _ in before if not file.is_pinned(version_id)}

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.tree import Node, height
 from tenfold.protocol.file.state import FileState
+from tenfold.store.archive import Archive
 from tenfold.store.catalog import Catalog
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.errors import CrampedError
@@ -76,6 +77,7 @@ class Parts:
         self.maps = Maps(self.packs)
         self.heads = Heads()
         self.graves = Graves(volume, names)
+        self.archive = Archive(volume, names)
         self.files = Files(self.heads)
         self.regions = Regions(self.files, self.packs, self.maps)
         self.meta: dict[bytes, bytes] = {}
@@ -105,7 +107,8 @@ class Parts:
     @property
     def used_bytes(self) -> int:
         catalog_bytes = 2 * self.catalog.size + self.dirty_bytes + self.writing_bytes
-        return self.packs.size + self.graves.size + catalog_bytes + sum(self.log.sizes) + self.volume.ballast_bytes
+        data_bytes = self.packs.size + self.graves.size + self.archive.size
+        return data_bytes + catalog_bytes + sum(self.log.sizes) + self.volume.ballast_bytes
 
     @property
     def _promised_bytes(self) -> int:

@@ -64,6 +64,7 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
     for pack in [pack for pack in parts.packs.unused if pack not in parts.packs.unsynced]:
         if pack not in parts.packs.filling.values() and not parts.files.uses(pack.number):
             await parts.packs.remove(pack)
+    await parts.archive.open()
     await volume.drop_hollow_ballast()
     if not (formats and volume.ballast_bytes):
         await volume.fill_ballast(parts.packs.live_bytes)

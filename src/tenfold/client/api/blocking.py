@@ -16,6 +16,8 @@ from tenfold.client.api import file, grid
 from tenfold.client.api.loop_thread import LoopThread
 from tenfold.client.directory import aliases, path
 from tenfold.client.directory.entry import Entry
+from tenfold.client.history import revision
+from tenfold.client.history.revision import Time
 from tenfold.client.local.source import Data
 from tenfold.client.read import snapshot
 from tenfold.client.read.snapshot import Stat
@@ -27,6 +29,7 @@ from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 A = TypeVar("A")
 B = TypeVar("B")
 T = TypeVar("T")
+H = TypeVar("H", file.File, path.GridPath)
 P = ParamSpec("P")
 
 _END = object()
@@ -113,7 +116,25 @@ class Draft(_Twin[draft.Draft]):
         return self.twin.base
 
 
-class File(_Twin[file.File]):
+class Revision(_Twin[revision.Revision]):
+    read = _blocking(revision.Revision.read)
+    stream = _iterating(revision.Revision.stream)
+
+    def __init__(self, thread: LoopThread, twin: revision.Revision) -> None:
+        super().__init__(thread, twin)
+        self.version, self.time, self.size = twin.version, twin.time, twin.size
+        self.author, self.authors = twin.author, twin.authors
+
+
+class _WithHistory(_Twin[H]):
+    def history(self) -> list[Revision]:
+        return [Revision(self.thread, one) for one in self.thread.run(self.twin.history)]
+
+    def revision(self, *, at: Time | None = None, version: str | None = None) -> Revision:
+        return Revision(self.thread, self.thread.run(lambda: self.twin.revision(at=at, version=version)))
+
+
+class File(_WithHistory[file.File]):
     stat = _blocking(file.File.stat)
     read = _blocking(file.File.read)
     stream = _iterating(file.File.stream)
@@ -130,6 +151,19 @@ class File(_Twin[file.File]):
     conflicts = _blocking(file.File.conflicts)
     clear_conflicts = _blocking(file.File.clear_conflicts)
     drain = _blocking(file.File.drain)
+    start_history = _blocking(file.File.start_history)
+    forget_history = _blocking(file.File.forget_history)
+
+    def restore(
+        self,
+        revision: Revision | None = None,
+        *,
+        at: Time | None = None,
+        version: str | None = None,
+        if_version: str | None = None,
+    ) -> Stat:
+        old = revision.twin if revision else None
+        return self.thread.run(lambda: self.twin.restore(old, at=at, version=version, if_version=if_version))
 
     @property
     def cap(self) -> Cap:
@@ -181,7 +215,7 @@ class File(_Twin[file.File]):
             yield lambda twin: self.thread.loop.run_in_executor(helper, call, twin, asyncio.current_task())
 
 
-class GridPath(_Twin[path.GridPath]):
+class GridPath(_WithHistory[path.GridPath]):
     entry = _blocking(path.GridPath.entry)
     find = _blocking(path.GridPath.find)
     trail = _blocking(path.GridPath.trail)
@@ -199,6 +233,9 @@ class GridPath(_Twin[path.GridPath]):
     trash = _blocking(path.GridPath.trash)
     restore = _blocking(path.GridPath.restore)
     empty_trash = _blocking(path.GridPath.empty_trash)
+    restore_to = _blocking(path.GridPath.restore_to)
+    start_history = _blocking(path.GridPath.start_history)
+    forget_history = _blocking(path.GridPath.forget_history)
 
     def __truediv__(self, names: str) -> "GridPath":
         return GridPath(self.thread, self.twin / names)

@@ -197,6 +197,6 @@ async def upload(session: Session, cap: WriteCap, content: IO[bytes], mtime_ns: 
 
     content.seek(0)
     with preparing():
-        if is_new := await session.file(cap).create(content, None, new_key=False, sections=sections):
+        if is_new := await session.file(cap).create(content, None, new_key=False, sections=sections, history=True):
             await session.file(cap).edit(finish)
     return is_new

@@ -212,7 +212,9 @@ async def make_if_new(session: Session, entry: Entry) -> None:
             pass
         except NotFoundError:
             with suppress(DeletedError, RefusedError):
-                await making(lambda sections: file.create(b"", None, new_key=False, shared=True, sections=sections))
+                await making(
+                    lambda sections: file.create(b"", None, new_key=False, shared=True, sections=sections, history=True)
+                )
 
 
 # ---- The decision ----

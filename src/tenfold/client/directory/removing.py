@@ -92,15 +92,17 @@ class Removal:
             if row.next_cap and register:
                 await self._delete(Register(self._session, row.superseded()).file.cap, missing_ok=True)
             if not cap.directory:
-                await self.delete_file(cap, missing_ok=True, before=before)
+                await self.delete_file(cap, missing_ok=True, before=before, replaced=True)
             if register:
                 await self._delete(register.file.cap, missing_ok=True)
         self._freed.add(row)
 
-    async def delete_file(self, cap: WriteCap, *, missing_ok: bool, before: Before = None) -> None:
+    async def delete_file(
+        self, cap: WriteCap, *, missing_ok: bool, before: Before = None, replaced: bool = False
+    ) -> None:
         self._session.chores.new_keys.discard(cap)
         async with self._session.chores.freeing:
-            delete = partial(self._delete, cap, missing_ok=missing_ok, before=before)
+            delete = partial(self._delete, cap, missing_ok=missing_ok, before=before, replaced=replaced)
             jobs = delete, partial(self.delete_if_made, lease_cap(cap)), partial(self._delete_strays, cap)
             await together((job() for job in jobs), len(jobs))
 
@@ -231,10 +233,12 @@ class Removal:
     async def _free_each(self, rows: list[Entry], above: frozenset[Cap]) -> None:
         await each(rows, partial(self.free, above=above), 64)
 
-    async def _delete(self, cap: Cap, *, missing_ok: bool, before: Before = None) -> None:
+    async def _delete(self, cap: Cap, *, missing_ok: bool, before: Before = None, replaced: bool = False) -> None:
         """With `missing_ok`, a file that is still on its way is kept from arriving, and no pointer is followed."""
         with suppress(*[NotFoundError] * missing_ok):
-            await self._session.file(cap).delete(missing_ok=missing_ok, itself=missing_ok, before=before)
+            await self._session.file(cap).delete(
+                missing_ok=missing_ok, itself=missing_ok, before=before, replaced=replaced
+            )
         self._session.chores.progress += 1
 
 

@@ -113,7 +113,7 @@ async def _trash_content(
     holder.session.trash.spare(cap)  # The command's other copies must not push it out.
     async with holder.expecting(copy) as arrival:
         content.seek(0)
-        await arrival.file.create(content, None, new_key=True, sections=sections)
+        await arrival.file.create(content, None, new_key=True, sections=sections, history=True)
         if sections and any(sections.values()):
             await arrival.file.edit(end_overdraft)
         await holder.edit(trash)

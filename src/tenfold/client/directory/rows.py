@@ -64,7 +64,7 @@ class Rows:
 
     def __init__(self, session: Session, tree: BTree, cap: WriteCap) -> None:
         self.written: list[Entry] = []
-        self.names_changed = False
+        self.names_changed = self.modes_changed = False
         self.session = session
         self._tree = tree
         self._cap = cap
@@ -133,6 +133,7 @@ class Rows:
             self.written.append(entry)
         if HIDDEN not in name:
             self.names_changed |= _shown(old) != _shown(entry)
+            self.modes_changed |= bool(old and entry and old.mode != entry.mode)
         await self._tree.set(fold(name), entry.pack(self._cap) if entry else None)
 
     async def swap(self, key: str, change: Change) -> Entry | None:

@@ -20,6 +20,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, DeletedError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.history import WHOLE
 from tenfold.format.sections import Tag
 
 T = TypeVar("T")
@@ -127,6 +128,7 @@ class Table:
             draft.sections |= sections | marks
             if take_over:
                 draft.take_over = True
+            draft.history_flags |= WHOLE * (rows.names_changed or rows.modes_changed)
             before_us = draft.base.modified_ns // 1000
             if rows.names_changed:
                 now_us = max(0, self.session.peers.host.wall_us())

@@ -404,6 +404,7 @@ class _Copy:
             if draft.base != self._known:
                 raise ConflictError
             await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
+            draft.forgets = True
             keys = self._old.cap.read_cap().read_key, self._cap.read_cap().read_key
             draft.sections[Tag.ONCE] = rekeyed(version.header.section(Tag.ONCE), *keys)
             draft.sections |= {tag: version.header.section(tag) for tag in (Tag.REVIVAL, Tag.SIDE)}

@@ -129,7 +129,9 @@ class Upkeep:
         async with chores.making.setdefault(cap, asyncio.Lock()):
             new_key = cap in chores.new_keys
             chores.new_keys.discard(cap)
-            return not file.last_seen and await file.create(data, None, new_key=new_key, shared=True, sections=sections)
+            return not file.last_seen and await file.create(
+                data, None, new_key=new_key, shared=True, sections=sections, history=True
+            )
 
     @asynccontextmanager
     async def expecting(self, entry: Entry, *, replace: bool = True) -> AsyncIterator[Arrival]:

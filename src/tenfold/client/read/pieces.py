@@ -9,7 +9,7 @@ from itertools import accumulate
 from tenfold.base.waiting import together
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.format import checksums, chunks, tree
-from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, SALT_BYTES, SEGMENT_CHUNKS, chunk_count
+from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, OPENER_BYTES, SALT_BYTES, SEGMENT_CHUNKS, chunk_count
 from tenfold.format.extents import Stretch
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
@@ -74,7 +74,9 @@ class RemotePieces(Pieces):
     leaves this process: a chunk that is saved gets a fresh salt.
     """
 
-    _salts = b""
+    history_key = b""
+    """With it, the chunks' openers need not be fetched."""
+    _salts = _openers = b""
 
     async def differing(self, plaintexts: dict[int, bytes]) -> set[int]:
         fetcher = self.snapshot.fetcher
@@ -95,17 +97,20 @@ class RemotePieces(Pieces):
         leaves: dict[int, bytes] = {}
         for first, count in spans:
             plaintext = b"".join([plaintexts[at] for at in range(first, first + count)])
-            _, run = chunks.code(
-                self.key, first, plaintext, self._salts[first * SALT_BYTES : (first + count) * SALT_BYTES]
-            )
+            salts = self._salts[first * SALT_BYTES : (first + count) * SALT_BYTES]
+            openers = self._openers[first * OPENER_BYTES : (first + count) * OPENER_BYTES]
+            _, run = chunks.code(self.key, first, plaintext, salts, openers)
             leaves |= {first + at: run[at * HASH_BYTES : (at + 1) * HASH_BYTES] for at in range(count)}
         return leaves
 
     async def _checksums_by_chunk(self) -> Sequence[int]:
-        async def fetch(first: int) -> bytes:
+        async def fetch(first: int) -> tuple[bytes, bytes]:
             if first:
-                self.snapshot.fetcher.keep_pinned()
-            return await self.snapshot.fetcher.salts(first, min(MAX_RUN_CHUNKS, self.limit - first))
+                fetcher.keep_pinned()
+            return await fetcher.salts_and_openers(first, min(MAX_RUN_CHUNKS, self.limit - first), openers=lacks_key)
 
-        self._salts = b"".join(await together(map(fetch, range(0, self.limit, MAX_RUN_CHUNKS)), _RUNS_AT_ONCE))
-        return checksums.in_salts(self.key, self._salts)
+        fetcher, lacks_key = self.snapshot.fetcher, bool(self.snapshot.header.history and not self.history_key)
+        runs = await together(map(fetch, range(0, self.limit, MAX_RUN_CHUNKS)), _RUNS_AT_ONCE)
+        self._salts = b"".join([salts for salts, _ in runs])
+        self._openers = b"".join([openers for _, openers in runs]) or chunks.openers(self.history_key, self._salts)
+        return checksums.in_salts(self.key, self._salts, self._openers)

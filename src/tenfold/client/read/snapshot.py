@@ -231,7 +231,10 @@ class Snapshot:
 
     def _open(self, first: int, shares: list[tuple[int, bytes]]) -> bytes:
         keys = [self._key, *filter(None, [self.fetcher.peers.borrowed_keys.get(self.header.index)])]
-        return _unseal(keys, first, decoded(shares))
+        return _unseal(keys, first, self._sealed(shares))
+
+    def _sealed(self, shares: list[tuple[int, bytes]]) -> bytes:
+        return decoded(shares)
 
     def _keep(self, first: int, plaintext: bytes) -> None:
         leaves = (self.fetcher.find((0, first + at)) for at in range(len(plaintext) // CHUNK_BYTES))

@@ -22,6 +22,8 @@ _MAX_PATCHES = 64
 class ChunkDraft:
     snapshot: Snapshot | None
     spool: Spool
+    history_key: bytes
+    """Empty unless the version is to have history."""
     chunks: int
     kept_chunks: int
     """How many of the base's chunks have not been cut off."""
@@ -98,7 +100,7 @@ class ChunkDraft:
     async def store_run(self, first: int, plaintext: bytes) -> None:
         """Puts whole chunks straight into the spool."""
         stop = first + len(plaintext) // CHUNK_BYTES
-        slot = await self.spool.add(first, plaintext)
+        slot = await self.spool.add(first, plaintext, self.history_key)
         self.slots.frombytes(bytes(max(0, stop - len(self.slots)) * self.slots.itemsize))
         self.slots[first:stop] = array("I", range(slot, slot + stop - first))
         if self.whole or self.patches:

@@ -18,6 +18,7 @@ from tenfold.client.write.placing import SHIFTED_CHUNKS, Move, Plan, plan_moves
 from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, chunk_count
 from tenfold.format.extents import DamagedTableError
+from tenfold.format.history import WHOLE
 from tenfold.format.sections import Tag
 from tenfold.format.tree import Span
 from tenfold.peers.fetch import MiscodedError
@@ -38,6 +39,7 @@ async def replace(draft: Draft, source: Source, progress: Progress | None) -> No
     sections = {tag: section for tag, section in draft.sections.items() if tag != Tag.EXTENTS}
     draft.reset()
     draft.sections |= sections  # Earlier edits of the same save have their counts there.
+    draft.history_flags = WHOLE
     try:
         if draft.snapshot and draft.size and source.size:
             return await _reuse(draft, draft.snapshot, source, progress)
@@ -49,6 +51,7 @@ async def replace(draft: Draft, source: Source, progress: Progress | None) -> No
 
 async def write_changes(draft: Draft, old: bytes, new: bytes) -> None:
     """For a draft whose whole content is at hand. Of the bytes that have moved, only those at the end are kept."""
+    draft.history_flags = WHOLE
     shorter, same_start, same_end = min(len(old), len(new)), 0, 0
     while same_start < shorter and old.startswith(new[same_start : same_start + CHUNK_BYTES], same_start):
         same_start += CHUNK_BYTES
@@ -68,6 +71,7 @@ async def _reuse(draft: Draft, old: Snapshot, source: Source, progress: Progress
     limit, count = int(_KEPT_SPACE * needed), min(old.header.chunks, needed)
     if source.size > WINDOW_BYTES or (count > MAX_HINT_CHUNKS and not old.has(0, count)):
         pieces = RemotePieces(old, await old.stretch(-1, old.size + 1), limit)
+        pieces.history_key = draft.history_key
         return await _keep_found(draft, pieces, source, progress)
     if count > _UNFETCHED_CHUNKS:
         await old.read(0, count * CHUNK_BYTES)

@@ -49,11 +49,14 @@ def salts_for(secret: bytes, first: int, plaintext: bytes) -> bytes:
 class Spool:
     """Chunks lie in numbered slots, from 1. A *map* gives each chunk of the file its slot, or 0."""
 
-    def __init__(self, host: Host, read_key: bytes, folder: Path | None) -> None:
+    def __init__(self, host: Host, read_key: bytes, folder: Path | None, history_key: bytes = b"") -> None:
         self.previous = array("I")
         """The last attempt's map."""
         self._host = host
         self.key = read_key
+        self.history_key = history_key
+        self._sealed_with = b"", 1
+        """The history key, if any, of all the slots from this one on."""
         self._secret = b""
         self._folder = folder
         self._files: dict[int, DiskFile] = {}
@@ -66,13 +69,15 @@ class Spool:
         """Call this before adding. With the base's id in the salts, servers cannot see old content come back."""
         self._secret = tagged_hash("salts", seed + base)
 
-    async def add(self, first: int, plaintext: bytes) -> int:
+    async def add(self, first: int, plaintext: bytes, history_key: bytes = b"") -> int:
         """Start sealing whole chunks. Returns the first of their consecutive slots."""
         assert self._secret
         count = len(plaintext) // CHUNK_BYTES
         slot = self.previous[first] if first < len(self.previous) else _NONE
         sealed_before = slot and self.previous[first : first + count] == array("I", range(slot, slot + count))
-        if sealed_before and await self.plaintext(first, slot, count) == plaintext:
+        if history_key != self._sealed_with[0]:
+            self._sealed_with = history_key, len(self._leaves) // HASH_BYTES
+        if sealed_before and slot >= self._sealed_with[1] and await self.plaintext(first, slot, count) == plaintext:
             return slot
         await self._drain(_PARALLEL - 1)
         slot = len(self._leaves) // HASH_BYTES
@@ -80,7 +85,7 @@ class Spool:
         for number, _, _ in _stripes(slot, count):
             if number not in self._files:
                 self._files[number] = DiskFile(self._folder)
-        self._sealing.append(asyncio.create_task(self._seal(first, slot, plaintext)))
+        self._sealing.append(asyncio.create_task(self._seal(first, slot, plaintext, history_key)))
         return slot
 
     async def finish(self) -> None:
@@ -133,12 +138,13 @@ class Spool:
             else:
                 await asyncio.wait([first])
 
-    async def _seal(self, first: int, slot: int, plaintext: bytes) -> None:
-        leaves = await self._host.offload(partial(self._write, first, slot, plaintext))
+    async def _seal(self, first: int, slot: int, plaintext: bytes, history_key: bytes) -> None:
+        leaves = await self._host.offload(partial(self._write, first, slot, plaintext, history_key))
         self._leaves[slot * HASH_BYTES : slot * HASH_BYTES + len(leaves)] = leaves
 
-    def _write(self, first: int, slot: int, plaintext: bytes) -> bytes:
-        coded, leaves = chunks.code_new(self.key, first, plaintext, salts_for(self._secret, first, plaintext))
+    def _write(self, first: int, slot: int, plaintext: bytes, history_key: bytes) -> bytes:
+        salts = salts_for(self._secret, first, plaintext)
+        coded, leaves = chunks.code_new(self.key, first, plaintext, salts, chunks.openers(history_key, salts))
         left = memoryview(coded)
         for number, offset, length in _stripes(slot, len(coded) // CODED_BYTES):
             self._files[number].write(offset, left[:length])

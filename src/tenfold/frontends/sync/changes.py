@@ -128,7 +128,7 @@ class ChangeLogs:
         if directory not in self._logs:
             await (file := self._grid.file(directory)).stat()
             if not log_of(file) and isinstance(directory, WriteCap):
-                log = await self._grid.create(EMPTY, cap=change_log_cap(directory))
+                log = await self._grid.create(EMPTY, cap=change_log_cap(directory), history=False)
                 await file.edit(point)
             if not (cap := log_of(file)):
                 raise NotFoundError("nobody who can write the directory has synced it")

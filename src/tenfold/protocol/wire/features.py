@@ -11,7 +11,10 @@ from tenfold.protocol.wire.messages import OLDEST_PROTOCOL
 PROTOCOL_5 = "protocol-5"
 """Servers refuse devices before release 0.6.0. They still work with servers of 0.5.0."""
 
-FEATURES: frozenset[str] = frozenset([PROTOCOL_5])
+HISTORY = "history"
+"""New files keep their earlier versions. Servers and devices before release 0.6.0 cannot use such files."""
+
+FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY])
 
 
 def oldest_device_protocol(switched_on: Container[str]) -> int:

@@ -140,6 +140,8 @@ class Usage(Message):
     """For each member that was asked about."""
     time_us: Count = 0
     """The server's date, since 1970."""
+    kept_bytes: tuple[Count, ...] = ()
+    """What each one's earlier versions take."""
 
 
 StatusRequest = GetStatus | GetGroups | GetUsage | Leave | Reach

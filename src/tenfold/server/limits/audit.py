@@ -6,7 +6,7 @@ Saves do not wait for an audit unless the last one found the member over quota.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from tenfold.base.tasks import Tasks
@@ -43,7 +43,14 @@ class Sample(NamedTuple):
 
 
 class Audits:
-    def __init__(self, peers: Peers, usage: Callable[[bytes], int], roster: Callable[[], Roster]) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        usage: Callable[[bytes], int],
+        roster: Callable[[], Roster],
+        reported: Callable[[Usage], Sequence[int]] = lambda usage: usage.used_bytes,
+    ) -> None:
+        self._reported = reported
         self._peers = peers
         self._usage = usage
         self._roster = roster
@@ -82,12 +89,15 @@ class Audits:
         if len(self._running) < MAX_AUDITS:
             self._running.start(member, self._audit(member))
 
-    async def _audit(self, member: bytes) -> None:
+    async def estimate(self, member: bytes) -> float:
         sample, own = self._current_sample(), self._usage(member)
         replies = await asyncio.gather(*(self._peers.ask(key, GetUsage([member]), ASK_S) for key in sample.keys))
-        reports = [sum(reply.used_bytes[:1]) if isinstance(reply, Usage) else 0 for reply in replies]
+        reports = [sum(self._reported(reply)[:1]) if isinstance(reply, Usage) else 0 for reply in replies]
+        return own / TOTAL_SHARES + grid_total(reports, sample.scale)
+
+    async def _audit(self, member: bytes) -> None:
+        own, used = self._usage(member), await self.estimate(member)
         self._findings.pop(member, None)
-        used = own / TOTAL_SHARES + grid_total(reports, sample.scale)
         self._findings[member] = Finding(self._peers.host.now(), used, own)
         if len(self._findings) > MAX_FINDINGS:
             del self._findings[next(iter(self._findings))]

@@ -23,6 +23,8 @@ class Room:
             return
         others = {other: size for other, size in self._promised.items() if other.running and other is not job}
         free_bytes, needed_bytes = self._store.free_bytes - sum(others.values()), lacking_chunks * RECORD_BYTES
+        if needed_bytes > free_bytes and self._store.ask_for_room(needed_bytes + sum(others.values()), True):
+            raise Refusal(Reason.BUSY, "earlier versions must give way first")
         if job in self._promised or needed_bytes <= free_bytes:
             self._promised = others | {job: needed_bytes}
         elif others:

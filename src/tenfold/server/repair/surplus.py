@@ -32,6 +32,7 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Verify
+from tenfold.server.history.service import History
 from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import Jobs
 from tenfold.server.repair.review import Reviews
@@ -60,7 +61,8 @@ def _key(mark: Mark) -> bytes:
 class Surplus:
     """Marks are on disk before the copies that they stand for, so no scan is needed to know where to look."""
 
-    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, reviews: Reviews) -> None:
+    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, reviews: Reviews, history: History) -> None:
+        self._history = history
         self.freed = 0
         self._shares = shares
         self._store = shares.store
@@ -225,6 +227,8 @@ class Surplus:
         inquiry, covered = Inquiry(self._peers, index), []
         for copy in own:
             if await self._is_covered(inquiry, view, copy):
+                if not await self._history.mender.is_handed_over(index, share, view.servers[share]):
+                    break
                 covered.append(copy)
                 await self._drop(mark, view, copy, inquiry)
         return covered

@@ -1,0 +1,75 @@
+"""Messages about earlier versions. They are sent only once the roster has the feature."""
+
+from typing import Annotated
+
+import msgspec
+
+from tenfold.protocol.file.keeping import MAX_VERSIONS
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.roster import Key
+from tenfold.protocol.membership.view import Slot
+from tenfold.protocol.wire.message import Message
+
+MAX_HEADERS = 32
+MAX_LISTED = 4 * MAX_VERSIONS
+"""A holder also lists those that it has yet to thin."""
+BINS = 256
+DIGEST_BYTES = 4
+MAX_DIGESTS = 16384
+
+Amount = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+
+
+class GetKept(Message):
+    """Which earlier versions of this file does the server keep?"""
+
+    index: Key
+
+
+class GetKeptHeaders(Message):
+    index: Key
+    versions: Annotated[list[Key], msgspec.Meta(max_length=MAX_HEADERS)]
+
+
+class CompareKept(Message):
+    """From a fellow holder. A group's files fall into bins by their index's last byte, and `bins` has a sum of each."""
+
+    group: Group
+    bins: Annotated[bytes, msgspec.Meta(min_length=BINS * DIGEST_BYTES, max_length=BINS * DIGEST_BYTES)]
+    after: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+
+
+class MendKept(Message):
+    """Get the earlier versions that this holder lacks. Answered by Done once it has all that it will take."""
+
+    index: Key
+
+
+class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    sequence: Amount
+    id: Key
+    share: Slot
+    age_s: Amount
+    """How long ago it was replaced."""
+    size: Amount
+    """The bytes that keeping it takes there."""
+
+
+class KeptVersions(Message):
+    versions: Annotated[list[Listed], msgspec.Meta(max_length=MAX_LISTED)]
+    now_s: Amount
+    """The date there. A device uses it to show when a version was saved, if its writer's clock was wrong."""
+
+
+class KeptHeaders(Message):
+    headers: Annotated[list[bytes], msgspec.Meta(max_length=MAX_HEADERS)]
+
+
+class KeptDigests(Message):
+    """The files in the bins that differ, in order, each with the digest of its list. A full page may have a next."""
+
+    files: Annotated[list[tuple[Key, int]], msgspec.Meta(max_length=MAX_DIGESTS)]
+
+
+HistoryRequest = GetKept | GetKeptHeaders | CompareKept | MendKept
+HistoryReply = KeptVersions | KeptHeaders | KeptDigests

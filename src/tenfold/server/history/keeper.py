@@ -1,0 +1,270 @@
+"""Holding versions as saves replace them, and moving them to the shelf in the background.
+
+A save pays only for a *hold*: the replaced copy stays in its file's row, as under a pin. The log needs no word of that,
+since replaying it replaces the same copies again. About a minute later the file is *settled*: what its held copies do
+not share with the current one is closed and copied to the shelf, and the current one becomes the anchor.
+"""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import reduce
+from itertools import islice, takewhile
+from operator import and_
+from typing import NamedTuple
+
+from tenfold.base.waiting import wait
+from tenfold.format.chunks import MAX_CHUNKS, RECORD_BYTES
+from tenfold.format.history import NO_NAME
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.protocol.file import keeping
+from tenfold.protocol.file.chunk_set import first_chunks
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.server.history.lists import KeptList, source_of
+from tenfold.server.history.space import NoRoomError, Space
+from tenfold.server.history.undo import difference
+from tenfold.server.serving.shares import Shares
+from tenfold.store.store import DiskFullError, StoreError, Urgency
+
+log = logging.getLogger(__name__)
+
+SETTLE_S = 60.0
+REVIEW_S = 600.0
+HURRIED_FILES = 2048
+MAX_WAITING_FILES = 8192
+"""Each stays decoded in memory. With more, rewrites have to wait."""
+HURRIED_HOLDS = 64
+"""Of one file."""
+_BATCH_FILES = 256
+_BATCH_S = 10.0
+"""Files that fall due within this time share their syncs."""
+
+
+class Held(NamedTuple):
+    copy: Copy
+    ended_s: int | None
+    """None for one that is held only as the anchor."""
+
+
+class Keeper:
+    """`on_gap` hears of a file that may have earlier versions which this server never held."""
+
+    def __init__(self, shares: Shares, space: Space, on_gap: Callable[[bytes], None]) -> None:
+        self._shares, self._space, self._on_gap = shares, space, on_gap
+        self._store, self._archive, self._host = shares.store, shares.store.archive, shares.peers.host
+        self._waiting: dict[bytes, float] = {}
+        """The files that are to be settled, each with when."""
+        self._hurried: dict[bytes, None] = {}
+        self._settled: dict[tuple[bytes, bytes], None] = {}
+        """By file and version, the holds that end once the archive is synced."""
+        self._wake = asyncio.Event()
+        self._pass_ended = asyncio.Event()
+        self._reviewed_at = -math.inf
+
+    # ---- With each save ----
+
+    def resume(self) -> None:
+        """At a start, while the store still has the copies that replaying its log has replaced."""
+        for index, copies in self._store.superseded().items():
+            if any(copy.header.history for copy in copies):
+                state = self._store.head(index)
+                self._hold(index, copies, state.headers(), state.floor().id)
+                self._queue(index)
+
+    def note(self, index: bytes, old: FileState, new: FileState) -> None:
+        if not (leaving := [copy for copy in old.copies if not new.copy(copy.header.id, copy.share)]):
+            if (not old.copies or old.copies[-1].missing) and new.copies and not new.copies[-1].missing:
+                history = new.copies[-1].header.history
+                if history and history.kept != NO_NAME:
+                    self._on_gap(index)
+            return
+        if not (before := leaving[0].header.history or leaving[-1].header.history):
+            return
+        self._hold(index, leaving, new.headers(), new.floor().id)
+        after = new.copies[0].header.history if new.copies else None
+        if not after or after.since != before.since:
+            if index in self._waiting or self._archive.card(index):
+                self._queue(index, hurried=True)
+        elif after.kept != before.kept and all(copy.header.id != new.copies[0].header.parent for copy in leaving):
+            self._on_gap(index)
+        if after and index in self._waiting:
+            self._space.expect(leaving[0].header, new.copies[0])
+
+    def admit(self, state: FileState, header: Header, added_chunks: int) -> None:
+        if (head := state.head) and head.history and keeping.is_rewrite(head, header, added_chunks):
+            if len(self._waiting) > MAX_WAITING_FILES:
+                raise Refusal(Reason.BUSY, "this server is behind with putting earlier versions away")
+            self._space.admit_rewrite(head, keeping.displaced_chunks(head, header, added_chunks) * RECORD_BYTES)
+
+    def _hold(self, index: bytes, leaving: Sequence[Copy], others: list[Header], floor_id: bytes) -> None:
+        kept, card = keeping.to_keep([*(copy.header for copy in leaving), *others], floor_id), self._archive.card(index)
+        for copy in leaving:
+            if copy.header in kept:
+                holds = self._store.hold(index, copy.header.id, max(0, self._host.wall_us() // 10**6).to_bytes(8))
+                self._queue(index, hurried=holds >= HURRIED_HOLDS)
+            elif card and copy.header.id.startswith(card.anchor):
+                self._store.hold(index, copy.header.id, b"")
+                self._queue(index)
+            else:
+                continue
+            self._settled.pop((index, copy.header.id), None)
+
+    def _queue(self, index: bytes, *, hurried: bool = False) -> None:
+        if hurried:
+            self._hurried[index] = None
+        if hurried or not self._waiting or len(self._waiting) > HURRIED_FILES:
+            self._wake.set()
+        self._waiting.setdefault(index, self._host.now() + SETTLE_S)
+
+    def held(self, index: bytes) -> list[Held]:
+        """Oldest first."""
+        found: dict[Copy, int | None] = {}
+        for copy, note in self._store.holds(index):
+            if found.get(copy) is None:
+                found[copy] = int.from_bytes(note) if note else None
+        return sorted(map(Held._make, found.items()), key=lambda held: held.copy.header.version)
+
+    # ---- In the background ----
+
+    def ask_for_room(self, size: int, for_repair: bool) -> asyncio.Event | None:
+        """Has history give way until the store has so much free. The event is set when it has done what it can."""
+        if not (self._space.want(size, for_repair=for_repair) or self._waiting):
+            return None
+        self._hurried |= dict.fromkeys(islice(self._waiting, _BATCH_FILES))
+        self._wake.set()
+        return self._pass_ended
+
+    async def run(self) -> None:
+        with suppress(StoreError), self._store.working_for(Urgency.CLEANING):
+            while True:
+                self._wake.clear()
+                ended, self._pass_ended = self._pass_ended, asyncio.Event()
+                try:
+                    with suppress(DiskFullError):
+                        await self._pass()
+                finally:
+                    ended.set()
+                if self._waiting or self._archive.size:
+                    await wait(self._wake, 0 if self._due(0) else _BATCH_S if self._waiting else SETTLE_S)
+                else:
+                    await self._wake.wait()
+
+    def _due(self, within_s: float) -> list[bytes]:
+        until = math.inf if len(self._waiting) > HURRIED_FILES else self._host.now() + within_s
+        due = takewhile(lambda index: self._waiting[index] <= until, islice(self._waiting, _BATCH_FILES))
+        return list(self._hurried | dict.fromkeys(due))
+
+    async def _pass(self) -> None:
+        owners: dict[bytes, None] = {}
+        for index in self._due(_BATCH_S):
+            self._hurried.pop(index, None)
+            del self._waiting[index]
+            try:
+                async with KeptList.changing(self._shares, index) as kept:
+                    await self.settle(kept)
+            except StoreError:
+                raise
+            except Exception as error:  # One file must not leave all others' versions held.
+                if not isinstance(error, DiskFullError):
+                    log.exception("earlier versions of file %s could not be put away", index.hex()[:16])
+                self._waiting.setdefault(index, self._host.now() + SETTLE_S)
+            else:
+                owners[kept.stored.owner] = None
+            await asyncio.sleep(0)
+        if self._host.now() >= self._reviewed_at + REVIEW_S:
+            self._reviewed_at = self._host.now()
+            await self._review()
+            owners |= dict.fromkeys(self._archive.accounts)
+        await self.sync()
+        await self._space.make_room(owners)
+
+    async def sync(self) -> None:
+        settled = list(self._settled)
+        await self._archive.sync()
+        if ended := [key for key in settled if key in self._settled]:
+            self._store.let_go(ended)
+        for key in ended:
+            del self._settled[key]
+
+    async def _review(self) -> None:
+        async for card in self._archive.cards():
+            if card.review_s * 10**6 <= self._host.wall_us():
+                async with KeptList.changing(self._shares, card.file) as kept:
+                    await kept.tidy(0)
+
+    async def settle(self, kept: KeptList, own_share: int | None = None) -> Copy | None:
+        """Returns the copy that can now be built on, if there is one."""
+        index, stored = kept.index, kept.stored
+        state = await self._store.load(index)
+        everything, erased_below = self.held(index), keeping.erased_below(state)
+        held = [one for one in everything if (index, one.copy.header.id) not in self._settled]
+        if not kept.entries:
+            stored.share = held[-1].copy.share if held else own_share or 0
+        held = [one for one in held if one.copy.share == stored.share and one.copy.header.sequence >= erased_below]
+        own = [copy for copy in state.copies if copy.share == stored.share]
+        current = state.copy(state.floor().id, stored.share) or next(iter(own), None)
+        with self.holding(current):
+            await self._store.durable(index)
+            await kept.tidy(erased_below)
+            if current or state.final_deletion():
+                await self._put_away(kept, held, current)
+            else:  # The share has been handed over.
+                kept.entries.clear()
+            if (newest := current.header if current else state.newest()) and newest.history:
+                stored.current_us = newest.history.time_us
+            await kept.tidy(erased_below)
+            kept.put()
+        self._space.settled(index)
+        self._settled |= {(index, one.copy.header.id): None for one in everything}
+        return current
+
+    @contextmanager
+    def holding(self, current: Copy | None) -> Iterator[None]:
+        """While a copy is becoming the anchor, a save may replace it before its file's card says so."""
+        if not (current and current.header.chunks):
+            yield
+            return
+        index, version = key = current.header.index, current.header.id
+        self._store.hold(index, version, b"")
+        self._settled.pop(key, None)
+        try:
+            yield
+        finally:
+            if self._store.head(index).copy(version, current.share):
+                self._settled[key] = None
+            else:
+                self._queue(index)
+
+    async def _put_away(self, kept: KeptList, held: list[Held], current: Copy | None) -> None:
+        """From the newest to the oldest, each as an undo of the one after it."""
+        anchor = kept.check_anchor()
+        if anchor and all(one.copy.header.id != anchor.header.id for one in held):
+            held = [Held(anchor, None), *held]
+        base = current
+        for copy, ended_s in reversed(held):
+            ended_s = None if kept.find(copy.header.id) else ended_s
+            try:
+                await self._undo(kept, copy, ended_s, base if base and base.header.chunks else None)
+            except NoRoomError:
+                log.warning("there is no room for earlier versions of file %s", kept.index.hex()[:16])
+                kept.lose(copy.header.id)
+            else:
+                base = base if ended_s is None else copy
+        kept.stored.anchor = current.header.id if current else b""
+
+    async def _undo(self, kept: KeptList, copy: Copy, ended_s: int | None, base: Copy | None) -> None:
+        header, base_id, wanted = copy.header, base.header.id if base else b"", first_chunks(MAX_CHUNKS)
+        if ended_s is None:
+            if header.id == base_id or not (based := kept.based_on(header.id)):
+                return
+            with suppress(Refusal):
+                wanted -= reduce(and_, [(await kept.undo(entry)).covered() for entry in based])
+        side = self._shares.side(base) if base else None
+        undo = await difference(source_of(self._shares, copy), side, wanted, self._space.keeping(kept))
+        if ended_s is None:
+            await kept.rebase(header.id, undo, base_id)
+        else:
+            await kept.add(header, ended_s, base_id, undo)

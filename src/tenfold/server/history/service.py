@@ -1,0 +1,53 @@
+"""A server's history: its parts, wired together."""
+
+import asyncio
+from collections.abc import Mapping
+from contextlib import suppress
+
+from tenfold.base.tasks import stop
+from tenfold.protocol.wire.history_messages import CompareKept, GetKept, GetKeptHeaders, MendKept
+from tenfold.server.history.keeper import Keeper
+from tenfold.server.history.mending import Mender
+from tenfold.server.history.serving import KeptReads
+from tenfold.server.history.space import Space
+from tenfold.server.membership import Membership
+from tenfold.server.repair.scrub import FILE_BYTES, Pay
+from tenfold.server.serving.connection import Connections
+from tenfold.server.serving.shares import Shares
+from tenfold.store.store import DiskFullError
+
+
+class History:
+    def __init__(self, shares: Shares, membership: Membership, connections: Connections) -> None:
+        space = Space(shares, lambda: membership.roster)
+        self.keeper = Keeper(shares, space, lambda index: self.mender.want(index))
+        self.mender: Mender = Mender(shares, membership, self.keeper, space)
+        self.reads = KeptReads(shares, self.keeper)
+        self._archive = shares.store.archive
+        self._tasks: list[asyncio.Task[None]] = []
+        shares.store.ask_for_room = self.keeper.ask_for_room
+        connections.handlers[GetKept] = self.reads.versions
+        connections.handlers[GetKeptHeaders] = self.reads.headers
+        connections.handlers[CompareKept] = self.mender.compare
+        connections.handlers[MendKept] = self.mender.mend_now
+        self.keeper.resume()
+
+    def start(self) -> None:
+        self._tasks = [asyncio.create_task(work) for work in (self.keeper.run(), self.mender.run())]
+
+    async def close(self) -> None:
+        await stop(self._tasks)
+        await self.mender.close()
+
+    async def scrub(self, pay: Pay) -> None:
+        size = 0
+
+        async def used_by(index: bytes) -> Mapping[int, int]:
+            nonlocal size
+            await pay(size + FILE_BYTES)
+            size, used = await self.mender.scrub(index)
+            return used
+
+        if self._archive.size:
+            with suppress(DiskFullError):
+                await self._archive.recount(used_by)

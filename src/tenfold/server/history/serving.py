@@ -1,0 +1,106 @@
+"""Listing and reading earlier versions, whether they are on the shelf or still held. Records leave only closed."""
+
+from contextlib import suppress
+
+from tenfold.format import chunks
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.tree import height
+from tenfold.protocol.file import keeping
+from tenfold.protocol.wire.history_messages import (
+    MAX_LISTED,
+    GetKept,
+    GetKeptHeaders,
+    KeptHeaders,
+    KeptVersions,
+    Listed,
+)
+from tenfold.protocol.wire.messages import Fetch, GetHashes, Hashes, Records
+from tenfold.server.history.keeper import Held, Keeper
+from tenfold.server.history.lists import Entry, KeptList
+from tenfold.server.history.undo import View
+from tenfold.server.serving.shares import Shares
+from tenfold.store.archive import Card
+
+_CACHED_VIEWS = 4
+
+
+class KeptReads:
+    def __init__(self, shares: Shares, keeper: Keeper) -> None:
+        self._shares, self._keeper, self._archive = shares, keeper, shares.store.archive
+        self._views: dict[tuple[Card | None, bytes], View] = {}
+
+    async def versions(self, peer: object, request: GetKept) -> KeptVersions:
+        held, kept, entries = await self._all(request.index)
+        now_s, listed = kept.now_s, dict[bytes, Listed]()
+        for copy, ended_s in held:
+            header, age_s = copy.header, max(0, now_s - (ended_s or 0))
+            listed[header.id] = Listed(*header.version, copy.share, age_s, copy.added_chunks * RECORD_BYTES)
+        for entry in entries:
+            one = entry.kept
+            listed[one.id] = Listed(one.sequence, one.id, kept.stored.share, max(0, now_s - one.ended_s), entry.size)
+        return KeptVersions(list(listed.values())[-MAX_LISTED:], max(0, now_s))
+
+    async def headers(self, peer: object, request: GetKeptHeaders) -> KeptHeaders:
+        held, kept, entries = await self._all(request.index)
+        found = {copy.header.id: copy.header.raw for copy, _ in held if copy.header.id in request.versions}
+        for entry in entries:
+            with suppress(Refusal):
+                if entry.kept.id in request.versions:
+                    found[entry.kept.id] = (await kept.header(entry)).raw
+        return KeptHeaders(list(found.values()))
+
+    async def read(self, request: Fetch | GetHashes) -> Records | Hashes:
+        """It takes no lock, and so reads again if the file's list has changed meanwhile."""
+        while True:
+            card = self._archive.card(request.index)
+            try:
+                return await self._read(request, card)
+            except Refusal:
+                self._views.pop((card, request.version), None)
+                if self._archive.card(request.index) == card:
+                    raise
+
+    async def _read(self, request: Fetch | GetHashes, card: Card | None) -> Records | Hashes:
+        shares, index = self._shares, request.index
+        erased_below = keeping.erased_below(await shares.store.load(index))
+        for copy, _ in self._held(index, erased_below):
+            if (copy.header.id, copy.share) == (request.version, request.share):
+                if isinstance(request, GetHashes):
+                    return Hashes(b"".join(await shares.tiling(copy, request.nodes)))
+                records, proof = await shares.records(copy, request.first, request.count)
+                return Records(request.first, chunks.close(records), proof)
+        view = await self._view(card, request.version) if card and card.share == request.share else None
+        if not view or view.header.sequence < erased_below:
+            raise Refusal(Reason.NOT_HELD, "this server does not keep that share of that version")
+        if isinstance(request, Fetch):
+            return Records(request.first, *await view.records(request.first, request.count))
+        if any(level > height(view.header.chunks) or at << level >= view.header.chunks for level, at in request.nodes):
+            raise Refusal(Reason.MALFORMED, "a node lies outside the file")
+        return Hashes(b"".join(map((await view.hashes(request.nodes)).__getitem__, request.nodes)))
+
+    async def _view(self, card: Card, version: bytes) -> View | None:
+        if not (view := self._views.pop((card, version), None)):
+            kept = await KeptList.read(self._shares, card.file)
+            if not (entry := kept.find(version)):
+                return None
+            view = await kept.view(entry)
+        self._views[card, version] = view
+        if len(self._views) > _CACHED_VIEWS:
+            del self._views[next(iter(self._views))]
+        return view
+
+    def _held(self, index: bytes, erased_below: int) -> list[Held]:
+        held = self._keeper.held(index)
+        return [one for one in held if one.ended_s is not None and one.copy.header.sequence >= erased_below]
+
+    async def _all(self, index: bytes) -> tuple[list[Held], KeptList, list[Entry]]:
+        """Holds come first, since one ends only after its version is in the list."""
+        erased_below = keeping.erased_below(await self._shares.store.load(index))
+        held, kept = self._held(index, erased_below), await KeptList.read(self._shares, index)
+        now_s = kept.now_s
+        return (
+            held,
+            kept,
+            [one for one in kept.entries if one.kept.sequence >= erased_below and one.kept.expires_s > now_s],
+        )

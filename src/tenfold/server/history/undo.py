@@ -1,0 +1,224 @@
+"""An earlier version is stored as an *undo*: the places in which it differs from a newer one, its *base*.
+
+Bases form a chain that ends in the *anchor*, which is a copy in the store. To read a version, its undo is laid over
+those of its bases, and they over the anchor. To drop one, its undo is laid under those that are based on it. Neither
+copies a record. Whatever is read is validated against the version's signed root.
+"""
+
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+
+from tenfold.format import chunks, tree, validate
+from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.format.tree import EMPTY, Node, Span, span_of
+from tenfold.peers.diff import Side, any_hashes
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
+from tenfold.store.shelf import Place
+
+TIP_LEVEL = 6
+"""No blob has more records than a node of this level, since each is read, and rots, as a whole."""
+WINDOW_LEVEL = 8
+_LEVELS = 13, WINDOW_LEVEL, 5, 0
+"""Those at which two trees are compared. The store has a map for each node of the first, and a block for the third."""
+
+
+class Tip(NamedTuple):
+    hash: bytes
+    place: Place | None = None
+    """Of the closed records under its node. Without any they are holes, or else lost."""
+
+    @property
+    def is_lost(self) -> bool:
+        return not self.place and self.hash != EMPTY
+
+
+class Undo(msgspec.Struct, frozen=True, array_like=True):
+    tips: dict[Node, Tip] = {}
+    """Where one lies under another, the lower counts."""
+    windows: dict[int, bytes] = {}
+    """The hash of each MiB that differs. They spare a proof from reading beside every scattered edit."""
+
+    def covered(self) -> ChunkSet:
+        return ChunkSet.of(map(span_of, self.tips))
+
+    def places(self) -> list[Place]:
+        return [tip.place for tip in self.tips.values() if tip.place]
+
+
+def stacked(undos: Iterable[Undo]) -> Undo:
+    """The first as an undo of the last one's base."""
+    tips: dict[Node, Tip] = {}
+    windows: dict[int, bytes] = {}
+    covered = NO_CHUNKS
+    for undo in undos:
+        tips |= {node: tip for node, tip in undo.tips.items() if covered.total(*span_of(node)) < 1 << node[0]}
+        windows |= {at: one for at, one in undo.windows.items() if not covered.touches(*span_of((WINDOW_LEVEL, at)))}
+        covered |= undo.covered()
+    return Undo(tips, windows)
+
+
+class Source(NamedTuple):
+    """One share of one version. Both functions raise a refusal for what is damaged."""
+
+    side: Side
+    records: Callable[[int, int], Awaitable[bytes]]
+    """Closed and validated."""
+
+
+def _below(node: Node, level: int) -> list[Node]:
+    first, count = span_of(node)
+    return [(level, at) for at in range(first >> level, first + count >> level)]
+
+
+def _top(hashes: Iterable[bytes]) -> bytes:
+    """Of all the nodes of one level under another."""
+    return tree.cover_hashes(0, b"".join(hashes)).popitem()[1]
+
+
+async def _opened(side: Side | None, hashes: dict[Node, bytes], level: int) -> dict[Node, bytes]:
+    """The hashes on a lower level, under those of these nodes for which they can be proved."""
+    proved: dict[Node, bytes] = {}
+    for node, hashed in hashes.items():
+        with suppress(Refusal):
+            below = await any_hashes(None if hashed == EMPTY else side, nodes := _below(node, level))
+            proved |= below if _top(map(below.__getitem__, nodes)) == hashed else {}
+    return proved
+
+
+async def difference(
+    old: Source, base: Side | None, wanted: ChunkSet, keep: Callable[[bytes], Awaitable[Place]]
+) -> Undo:
+    """The undo that leads from a base to an older version, at least for the `wanted` chunks."""
+    undo = Undo()
+
+    async def compare(own: dict[Node, bytes], other: dict[Node, bytes]) -> dict[int, bytes]:
+        """Returns the leaves that differ, of which the records have yet to be kept."""
+        leaves: dict[int, bytes] = {}
+        for node, hashed in own.items():
+            if hashed == other.get(node) or not wanted.touches(*span_of(node)):
+                continue
+            if hashed == EMPTY:
+                undo.tips[node] = Tip(EMPTY)
+            elif not node[0]:
+                leaves[node[1]] = hashed
+            elif below := await _opened(old.side, {node: hashed}, level := max(at for at in _LEVELS if at < node[0])):
+                leaves |= await compare(below, await _opened(base, {node: other[node]} if node in other else {}, level))
+            else:
+                undo.tips[node] = Tip(hashed)
+            if node[0] == WINDOW_LEVEL:
+                undo.windows[node[1]] = hashed
+                for first, count in tree.merge((at, 1) for at in leaves):
+                    for whole in tree.cover(first, count):
+                        for part in _below(whole, min(whole[0], TIP_LEVEL)):
+                            await take(part, _top(leaves.pop(at) for _, at in _below(part, 0)))
+        return leaves
+
+    async def take(node: Node, hashed: bytes) -> None:
+        try:
+            records = await old.records(*span_of(node))
+        except Refusal:
+            undo.tips[node] = Tip(hashed)
+        else:
+            undo.tips[node] = Tip(hashed, await keep(records))
+
+    most_chunks = max(old.side.header.chunks, base.header.chunks if base else 0)
+    top = [(max(WINDOW_LEVEL, tree.height(most_chunks)), 0)]
+    await compare(await any_hashes(old.side, top), await any_hashes(base, top))
+    return undo
+
+
+class View:
+    """Reads one earlier version. `undo` is from the anchor, and `read` gives a blob unless it has rotted."""
+
+    def __init__(
+        self,
+        header: Header,
+        share: int,
+        undo: Undo,
+        anchor: Source | None,
+        read: Callable[[Place], Awaitable[bytes | None]],
+    ) -> None:
+        self.header = header
+        self.side = Side(header, self.hashes)
+        self._share, self._undo, self._anchor, self._read = share, undo, anchor, read
+        self._known = {(WINDOW_LEVEL, at): hashed for at, hashed in undo.windows.items()}
+        self._forks: set[Node] = set()
+        """The nodes that have a tip somewhere below them."""
+        for level, at in undo.tips:
+            while level < tree.height(chunks.MAX_CHUNKS) and (level + 1, at >> 1) not in self._forks:
+                level, at = level + 1, at >> 1
+                self._forks.add((level, at))
+
+    async def records(self, first: int, count: int) -> tuple[bytes, bytes]:
+        """Closed records and their proof."""
+        validate.check_spans([(first, count)], self.header.chunks)
+        by_tip: dict[Node | None, list[Span]] = {}
+        for at in range(first, first + count):
+            by_tip.setdefault(self._tip_over((0, at)), []).append((at, 1))
+        parts: dict[int, bytes] = {}
+        for node, spans in by_tip.items():
+            blob = await self._blob(node) if node else b""
+            for start, length in tree.merge(spans):
+                if node or not self._anchor or start >= self._anchor.side.header.chunks:
+                    at = (start - span_of(node)[0]) * RECORD_BYTES if node else 0
+                    part = blob[at : at + length * RECORD_BYTES]
+                else:
+                    part = await self._anchor.records(start, min(length, self._anchor.side.header.chunks - start))
+                parts[start] = part.ljust(length * RECORD_BYTES, b"\0")
+        records, around = (
+            b"".join(map(parts.__getitem__, sorted(parts))),
+            tree.around([(first, count)], self.header.chunks),
+        )
+        proof = b"".join((await self.hashes(around)).values())
+        try:
+            validate.check_leaves(self.header, first, chunks.closed_leaves(records, self._share), proof)
+        except Refusal:
+            raise _damaged((first, count)) from None
+        return records, proof
+
+    async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
+        """In the same order, and not validated."""
+        by_tip: dict[Node | None, list[Node]] = {}
+        forks, stack, found = [], list(nodes), dict[Node, bytes]()
+        while stack:
+            if (node := stack.pop()) in self._known:
+                found[node] = self._known[node]
+            elif node in self._forks:
+                forks.append(node)
+                stack += _below(node, node[0] - 1)
+            else:
+                by_tip.setdefault(self._tip_over(node), []).append(node)
+        for top, under in by_tip.items():
+            found |= await (self._in_tip(top, under) if top else any_hashes(self._anchor and self._anchor.side, under))
+        for node in sorted(forks):
+            found[node] = _top(map(found.__getitem__, _below(node, node[0] - 1)))
+        return {node: found[node] for node in nodes}
+
+    def _tip_over(self, node: Node) -> Node | None:
+        above = ((level, node[1] >> level - node[0]) for level in range(node[0], tree.height(chunks.MAX_CHUNKS) + 1))
+        return next(filter(self._undo.tips.__contains__, above), None)
+
+    async def _in_tip(self, top: Node, nodes: list[Node]) -> dict[Node, bytes]:
+        if (hashed := self._undo.tips[top].hash) == EMPTY or nodes == [top]:
+            return dict.fromkeys(nodes, hashed)
+        leaves, found = chunks.closed_leaves(await self._blob(top), self._share), {}
+        for node in nodes:
+            at = (span_of(node)[0] - span_of(top)[0]) * HASH_BYTES
+            found[node] = _top([leaves[at : at + (HASH_BYTES << node[0])]])
+        return found
+
+    async def _blob(self, node: Node) -> bytes:
+        tip = self._undo.tips[node]
+        blob = await self._read(tip.place) if tip.place else None
+        if not blob and tip.hash != EMPTY:
+            raise _damaged(span_of(node))
+        return blob or b""
+
+
+def _damaged(span: Span) -> Refusal:
+    return Refusal(Reason.DAMAGED, "this server's copy of that earlier version lacks some of those chunks", [span])

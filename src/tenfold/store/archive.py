@@ -1,0 +1,272 @@
+"""What a server remembers of each file's history: a *card*, which leads to the file's list on the shelf.
+
+Cards lie packed in memory, and are logged to two mirrors of a table. A frame of the table is written only after the
+blobs that it leads to are synced, and a pack is removed only after a frame has counted it as dead. So a crash goes back
+to the last `sync`. A table that has rotted goes back further, and repair then brings what is missing.
+"""
+
+import asyncio
+import re
+import struct
+import zlib
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from contextlib import asynccontextmanager
+from functools import partial
+from typing import NamedTuple
+
+import msgspec
+
+from tenfold.store.shelf import Place, Shelf
+from tenfold.store.volume import JOB_BYTES, Volume
+
+ANCHOR_BYTES = 4
+_TABLE = re.compile(r"kept-table-(\d{8})-[ab]")
+_CARD = struct.Struct(f"<32sIIIB{ANCHOR_BYTES}s32sQQQIIBQ")
+_FRAME = struct.Struct("<II")
+_BUCKET_BITS = 12
+_FRAME_BYTES = 64 << 10
+_SLACK_BYTES = 16 << 10
+
+
+class Card(NamedTuple):
+    file: bytes
+    """Its storage index."""
+    pack: int
+    """0 in the table stands for a card that has been removed."""
+    offset: int = 0
+    list_bytes: int = 0
+    share: int = 0
+    anchor: bytes = b""
+    """The start of the id of the copy, in the store, that the file's earlier versions are laid over."""
+    owner: bytes = b""
+    quota_bytes: int = 0
+    kept_bytes: int = 0
+    guarded_bytes: int = 0
+    digest: int = 0
+    review_s: int = 0
+    rank_bits: int = 0
+    rank_us: int = 0
+    """With the bits, the rank of the version that would give way first."""
+
+    @property
+    def place(self) -> Place:
+        return Place(self.pack, self.offset, self.list_bytes)
+
+
+class Account(msgspec.Struct, gc=False):
+    """The sums of one member's cards."""
+
+    quota_bytes: int = 0
+    kept_bytes: int = 0
+    guarded_bytes: int = 0
+
+
+class _Frame(msgspec.Struct, array_like=True):
+    cards: bytes
+    live: dict[int, int] | None = None
+    """Of the packs for which it has changed. The frames of one `sync` count only with the last, which has this."""
+
+
+_decode = msgspec.msgpack.Decoder(_Frame).decode
+
+
+def _mirrors(generation: int) -> list[str]:
+    return [f"kept-table-{generation:08}-{mirror}" for mirror in "ab"]
+
+
+def _bucket(index: bytes) -> int:
+    return int.from_bytes(index[:2]) >> 16 - _BUCKET_BITS
+
+
+def _offset(cards: bytearray, index: bytes) -> int:
+    at = cards.find(index)
+    while at > 0 and at % _CARD.size:
+        at = cards.find(index, at + 1)
+    return at
+
+
+class Archive:
+    def __init__(self, volume: Volume, names: list[str]) -> None:
+        self.shelf = Shelf(volume, names)
+        self.accounts: dict[bytes, Account] = {}
+        self.live = Counter[int]()
+        """By pack, the bytes that cards lead to."""
+        self._volume = volume
+        self._cards: dict[int, bytearray] = {}
+        self._generations = sorted({int(match[1]) for match in map(_TABLE.fullmatch, names) if match})
+        self._table_bytes = 0
+        self._is_begun = False
+        """Each run begins a table of its own, so that none is appended to after a torn frame."""
+        self._changed: dict[bytes, bytes] = {}
+        self._recounted: set[int] = set()
+        self._writing = asyncio.Lock()
+        self._at_work: dict[bytes, tuple[int, asyncio.Event]] = {}
+        """The files that are being changed, each with the first pack that its new blobs may be in."""
+        self._census: tuple[bytes, Counter[int]] | None = None
+
+    @property
+    def size(self) -> int:
+        return self.shelf.size + 2 * self._table_bytes
+
+    # ---- Cards ----
+
+    def card(self, index: bytes) -> Card | None:
+        cards = self._cards.get(_bucket(index))
+        return Card(*_CARD.unpack_from(cards, at)) if cards and (at := _offset(cards, index)) >= 0 else None
+
+    async def cards(self, lo: int = 0, hi: int = 1 << 16, owner: bytes = b"") -> AsyncIterator[Card]:
+        """Those whose indexes start with two bytes from `lo` up to `hi`, in order."""
+        for number in sorted(self._cards):
+            if lo >> 16 - _BUCKET_BITS <= number <= hi - 1 >> 16 - _BUCKET_BITS and owner in self._cards[number]:
+                for card in sorted(map(Card._make, _CARD.iter_unpack(self._cards[number]))):
+                    if lo <= int.from_bytes(card.file[:2]) < hi and card.owner.startswith(owner):
+                        yield card
+                await self._volume.breathe()
+
+    @asynccontextmanager
+    async def changing(self, index: bytes) -> AsyncIterator[None]:
+        """Hold it from reading a file's list until its new card is `put`."""
+        while index in self._at_work:
+            await self._at_work[index][1].wait()
+        self._at_work[index] = self.shelf.filling, asyncio.Event()
+        try:
+            yield
+        finally:
+            self._at_work.pop(index)[1].set()
+
+    def is_changing(self, index: bytes) -> bool:
+        return index in self._at_work
+
+    async def append(self, index: bytes, data: bytes) -> Place:
+        if self.shelf.buffered_bytes >= JOB_BYTES:
+            async with self._writing:
+                await self.shelf.flush(sync=False)
+        return self.shelf.append(index, data)
+
+    def put(self, card: Card, gained: Mapping[int, int]) -> None:
+        """`gained` has, by pack, how many more bytes the file uses now."""
+        self._changed[card.file] = packed = _CARD.pack(*card)
+        self._set(card, packed)
+        self.live.update(gained)
+        self._recounted.update(gained)
+        if self._census and card.file <= self._census[0]:
+            self._census[1].update(gained)
+
+    def _set(self, card: Card, packed: bytes) -> None:
+        cards = self._cards.setdefault(_bucket(card.file), bytearray())
+        if (at := _offset(cards, card.file)) >= 0:
+            self._count(Card(*_CARD.unpack_from(cards, at)), -1)
+            del cards[at : at + _CARD.size]
+        if card.pack:
+            self._count(card, 1)
+            cards += packed
+
+    def _count(self, card: Card, sign: int) -> None:
+        account = self.accounts.setdefault(card.owner, Account())
+        account.quota_bytes = max(account.quota_bytes, card.quota_bytes)
+        account.kept_bytes += sign * card.kept_bytes
+        account.guarded_bytes += sign * card.guarded_bytes
+        if not account.kept_bytes:
+            del self.accounts[card.owner]
+
+    async def recount(self, used_by: Callable[[bytes], Awaitable[Mapping[int, int]]]) -> None:
+        """A list that has rotted leaves its blobs counted as live. `used_by` gives what a file uses as it returns."""
+        live, last = Counter[int](), b""
+        try:
+            while index := self._next_file(last):
+                used = await used_by(index)
+                if self._next_file(last) == index:  # Or else one has got a card in between.
+                    live.update(used)
+                    last, self._census = index, (index, live)
+            self._recounted.update(pack for pack in (*self.live, *live) if self.live[pack] != live[pack])
+            self.live = live
+        finally:
+            self._census = None
+
+    def _next_file(self, after: bytes) -> bytes | None:
+        for number in range(_bucket(after), 1 << _BUCKET_BITS):
+            cards = self._cards.get(number, b"")
+            files = (bytes(cards[at : at + 32]) for at in range(0, len(cards), _CARD.size))
+            if found := min((file for file in files if file > after), default=None):
+                return found
+        return None
+
+    # ---- The table ----
+
+    async def open(self) -> None:
+        for generation in reversed(self._generations):
+            if await self._replay(_mirrors(generation)):
+                break
+        self.shelf.filling = max(self.shelf.filling, max(self.live, default=0) + 1)
+
+    async def _replay(self, names: list[str]) -> bool:
+        mirrors = [await self._volume.read(name, 0, self._volume.size(name)) for name in names]
+        at, waiting = 0, []
+        while body := next(filter(None, (_body_at(mirror, at) for mirror in mirrors)), None):
+            frame, at = _decode(body), at + _FRAME.size + len(body)
+            waiting.append(frame.cards)
+            if frame.live is not None:
+                for cards in waiting:
+                    for start in range(0, len(cards), _CARD.size):
+                        self._set(Card(*_CARD.unpack_from(cards, start)), cards[start : start + _CARD.size])
+                dict.update(self.live, frame.live)
+                self._table_bytes, waiting = at, []
+        return bool(self._table_bytes)
+
+    async def sync(self) -> None:
+        """Makes every `put` so far durable, and removes the packs that are dead. Raises DiskFullError."""
+        shelf = self.shelf
+        async with self._writing:
+            if shelf.filling in shelf.sizes and self.live[shelf.filling] <= 0:
+                shelf.filling += 1
+            in_use = min([shelf.filling, *(pack for pack, _ in self._at_work.values())])
+            dead = [pack for pack in shelf.sizes if pack < in_use and self.live[pack] <= 0]
+            changed, self._changed, recounted, self._recounted = self._changed, {}, self._recounted, set()
+            try:
+                if changed or recounted:
+                    await self._write(changed.values(), recounted)
+            except BaseException:
+                self._changed, self._is_begun = changed | self._changed, False
+                self._recounted |= recounted
+                raise
+            for pack in dead:
+                await shelf.remove(pack)
+                del self.live[pack]
+
+    async def _write(self, cards: Iterable[bytes | bytearray], packs: Iterable[int]) -> None:
+        volume, at = self._volume, self._table_bytes
+        if not self._is_begun or at > 2 * sum(map(len, self._cards.values())) + 16 * len(self.live) + _SLACK_BYTES:
+            self._generations.append(max(self._generations, default=0) + 1)
+            cards, packs, at = self._cards.values(), self.live, 0
+        names, is_new = _mirrors(self._generations[-1]), not at
+        packed, live = b"".join(cards), {pack: self.live[pack] for pack in packs}
+        await self.shelf.flush(sync=True)
+        step = _FRAME_BYTES // _CARD.size * _CARD.size
+        for start in range(0, len(packed) + 1, step):
+            frame = _Frame(packed[start : start + step], live if start + step > len(packed) else None)
+            body = msgspec.msgpack.encode(frame)
+            for name in names:
+                await volume.try_write(
+                    partial(volume.disk.write, name, at, _FRAME.pack(len(body), _sum(body, at)), body)
+                )
+            at += _FRAME.size + len(body)
+        for synced in (*names, *[None] * is_new):
+            await volume.try_write(partial(volume.sync, synced))
+        self._table_bytes, self._is_begun = at, True
+        while len(self._generations) > 1:
+            for name in _mirrors(self._generations[0]):
+                await volume.try_write(partial(volume.remove, name))
+            del self._generations[0]
+
+
+def _sum(body: bytes, at: int) -> int:
+    return zlib.crc32(body, at % (1 << 32))
+
+
+def _body_at(table: bytes, at: int) -> bytes | None:
+    if at + _FRAME.size > len(table):
+        return None
+    length, checksum = _FRAME.unpack_from(table, at)
+    body = table[at + _FRAME.size : at + _FRAME.size + length]
+    return body if len(body) == length and _sum(body, at) == checksum else None

@@ -1,0 +1,114 @@
+"""The packs that hold earlier versions: append-only files of *blobs*, each of which belongs to one file.
+
+They are apart from the store's own packs, so that no row, checkpoint or start grows with history. Nothing here is
+needed for a save. So a write that finds no room fails, and never takes the ballast.
+"""
+
+import re
+import struct
+import zlib
+from collections.abc import AsyncIterator, Iterable
+from functools import partial
+from typing import NamedTuple
+
+from tenfold.store.volume import JOB_BYTES, Volume
+
+MIN_PACK_BYTES = 256 << 10
+MAX_PACK_BYTES = 64 << 20
+_PACK_PARTS = 32
+_NAME = re.compile(r"kept-(\d{8})")
+_FRAME = struct.Struct("<32sII")
+"""The file's storage index, the length of the data, and their checksum."""
+
+
+class Place(NamedTuple):
+    pack: int
+    offset: int
+    size: int
+    """With its frame."""
+
+
+def _name(pack: int) -> str:
+    return f"kept-{pack:08}"
+
+
+def _frame(index: bytes, data: bytes) -> bytes:
+    return _FRAME.pack(index, len(data), zlib.crc32(data))
+
+
+class Shelf:
+    """One task at a time may `flush` or `remove`."""
+
+    def __init__(self, volume: Volume, names: Iterable[str]) -> None:
+        self._volume = volume
+        self.sizes = {int(match[1]): volume.size(match[0]) for match in map(_NAME.fullmatch, names) if match}
+        self.size = sum(self.sizes.values())
+        self.filling = max(self.sizes, default=0) + 1
+        self._buffers: dict[int, bytearray] = {}
+        """The end of each pack that is not all written."""
+        self._unsynced: dict[int, None] = {}
+
+    @property
+    def buffered_bytes(self) -> int:
+        return sum(map(len, self._buffers.values()))
+
+    def append(self, index: bytes, data: bytes) -> Place:
+        if self.sizes.get(self.filling, 0) >= min(max(MIN_PACK_BYTES, self.size // _PACK_PARTS), MAX_PACK_BYTES):
+            self.filling += 1
+        place = Place(self.filling, self.sizes.get(self.filling, 0), _FRAME.size + len(data))
+        self._buffers.setdefault(place.pack, bytearray()).extend(_frame(index, data) + data)
+        self.sizes[place.pack] = place.offset + place.size
+        self.size += place.size
+        return place
+
+    async def read(self, index: bytes, place: Place) -> bytes | None:
+        """None if it has rotted, or is gone."""
+        buffer = self._buffers.get(place.pack, b"")
+        if buffer and (at := place.offset - self.sizes[place.pack] + len(buffer)) >= 0:
+            blob = bytes(buffer[at : at + place.size])
+        else:
+            blob = await self._volume.read(_name(place.pack), place.offset, place.size)
+        data = blob[_FRAME.size :]
+        return data if blob.startswith(_frame(index, data)) else None
+
+    async def flush(self, *, sync: bool) -> None:
+        """Writes what has been appended so far. Raises DiskFullError, and can then be repeated."""
+        volume = self._volume
+        for pack, left in [(pack, len(buffer)) for pack, buffer in self._buffers.items()]:
+            buffer, self._unsynced[pack] = self._buffers[pack], None
+            while left:
+                part = bytes(buffer[: min(left, JOB_BYTES)])
+                await volume.try_write(partial(self._write, _name(pack), self.sizes[pack] - len(buffer), part))
+                del buffer[: len(part)]
+                left -= len(part)
+            if not buffer:
+                del self._buffers[pack]
+        if sync and self._unsynced:
+            for name in (*map(_name, self._unsynced), None):
+                await volume.try_write(partial(volume.sync, name))
+            self._unsynced.clear()
+
+    async def users(self, pack: int) -> AsyncIterator[bytes]:
+        """The files that have had a blob in a pack that is written, as far as its frames can be followed."""
+        at = start = 0
+        window, seen = b"", set()
+        while at + _FRAME.size <= (size := self.sizes.get(pack, 0)):
+            if at + _FRAME.size > start + len(window):
+                start, window = at, await self._volume.read(_name(pack), at, min(JOB_BYTES, size - at))
+            index, length, _ = _FRAME.unpack_from(window, at - start)
+            if not length:
+                return
+            if index not in seen:
+                seen.add(index)
+                yield index
+            at += _FRAME.size + length
+
+    async def remove(self, pack: int) -> None:
+        await self._volume.try_write(partial(self._volume.remove, _name(pack)))
+        self._buffers.pop(pack, None)
+        self._unsynced.pop(pack, None)
+        self.size -= self.sizes.pop(pack)
+
+    def _write(self, name: str, offset: int, data: bytes) -> None:
+        self._volume.disk.write(name, offset, data)
+        self._volume.write_back(name)

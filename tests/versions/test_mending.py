@@ -1,0 +1,153 @@
+"""Earlier versions through power cuts, lost disks, rot, liars and moves."""
+
+import asyncio
+
+import pytest
+
+from tenfold.errors import UnavailableError
+from tenfold.format.history import WHOLE, History
+from tenfold.format.sections import Tag
+from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, KeptHeaders, KeptVersions, Listed
+from tenfold.protocol.wire.messages import Fetch
+from tenfold.server.history.keeper import SETTLE_S
+from tests.simulation.by_hand import Hand
+from tests.simulation.disk import SimDisk
+from tests.simulation.test_meddling_servers import always
+from tests.versions.helpers import contents, later, on_device, settled, shelved
+
+
+async def edited(world, grid):
+    """A file with three earlier versions, which have most of their chunks in common, and all four contents."""
+    texts = [world.random.randbytes(400_000)]
+    file = await grid.create(texts[0])
+    for at in 0, 100_000, 300_000:
+        texts.append(texts[-1][:at] + b"changed" + texts[-1][at + 7 :])
+        await file.replace(texts[-1])
+    return file, texts
+
+
+def spoil(server, prefix, at):
+    disk = SimDisk(server.drive, server.host.loop)
+    for name in disk.names():
+        if name.startswith(prefix):
+            disk.write(name, int(at * disk.size(name)), b"rot")
+
+
+async def power_cut(world):
+    for server in world.servers:
+        server.kill(power=True)
+        server.start()
+    await asyncio.sleep(20)
+
+
+@pytest.mark.parametrize("pause_s", [0.1, 20])
+@on_device()
+async def test_a_power_cut_everywhere_loses_neither_a_held_version_nor_the_anchor(world, grid, pause_s):
+    file, texts = await edited(world, grid)
+    await file.write(50_000, b"x")
+    await asyncio.sleep(pause_s)
+    await power_cut(world)
+    await settled()
+    await file.write(200_000, b"y")
+    await asyncio.sleep(pause_s)
+    await power_cut(world)
+    await settled()
+    assert (await contents(file))[:-1] == texts
+    assert [await shelved(server, file) for server in world.servers] == [4] * 10
+
+
+@on_device()
+async def test_a_power_cut_after_each_write_of_putting_versions_away_loses_none(world, grid):
+    file, _ = await edited(world, grid)
+    world.hold(GetKept, sources=world.servers)
+    await asyncio.sleep(SETTLE_S / 2)
+    for changes, server in enumerate(world.servers, 1):
+        server.kill_after(changes)
+    await settled()
+    assert not any(server.up for server in world.servers)
+    await power_cut(world)
+    await settled()
+    assert [await shelved(server, file) for server in world.servers] == [3] * 10
+
+
+@on_device()
+async def test_every_disk_is_lost_in_turn_and_only_differences_are_fetched(world, grid):
+    file, texts = await edited(world, grid)
+    fetched = []
+    world.hold(Fetch, sources=world.servers, where=lambda fetch: fetched.append(fetch.count * fetch.kept))
+    await later(world, 20, reviewed=False)
+    for first in range(0, 10, 3):
+        for server in world.servers[first : first + 3]:
+            server.wipe()
+            server.start()
+        await asyncio.sleep(40)
+    assert sum(fetched) == 10 * 3 * 3
+    assert [await shelved(server, file) for server in world.servers] == [3] * 10 and await contents(file) == texts
+    await later(world, 10)
+    assert len(await file.history()) == 1
+
+
+@on_device()
+async def test_a_holder_that_was_away_gets_the_versions_that_it_missed(world, grid):
+    file, texts = await edited(world, grid)
+    await settled()
+    (away := world.servers[0]).kill()
+    for text in b"short", texts[0]:
+        await file.replace(text)
+    away.start()
+    await settled()
+    assert await shelved(away, file) == 5
+
+
+@pytest.mark.parametrize("prefix", ["kept-0", "kept-table"])
+@on_device()
+async def test_rot_is_found_and_mended(world, grid, prefix):
+    file, _ = await edited(world, grid)
+    await settled()
+    for server, at in zip(world.servers, (0.01, 0.1, 0.25, 0.4, 0.55, 0.98), strict=False):
+        spoil(server, prefix, at)
+        server.kill()
+        server.start()
+    await asyncio.sleep(200)
+    assert [await shelved(server, file) for server in world.servers] == [3] * 10
+
+
+@on_device()
+async def test_versions_move_with_their_slots_when_every_server_is_replaced(world, grid):
+    file, texts = await edited(world, grid)
+    await settled()
+    old = world.servers.copy()
+    world.retire(*old)
+    new = await world.add_servers(10, wait=False)
+    await world.until(lambda: not any(server.server.store.archive.card(file.cap.index) for server in old), 3000)
+    for server in old:
+        server.bury()
+    assert [await shelved(server, file) for server in new] == [3] * 10
+    assert await (device := world.device()).run(contents(device.grid.file(file.cap))) == texts
+
+
+@on_device()
+async def test_three_liars_can_neither_hide_versions_nor_add_one_that_was_never_saved(world, grid):
+    file, texts = await edited(world, grid)
+    first = (await file.history())[-1].header
+    sections = {Tag.HISTORY: History(WHOLE, 30, first.history.time_us, first.id[:8]).pack()}
+    unsaved = Hand(world, file).sign(first, b"refused", sections=sections).header
+    world.history.calls.clear()
+    for share, liar in enumerate(world.holders(file)[:3]):
+        always(liar, GetKept, KeptVersions([Listed(*unsaved.version, share, 0, 0)], 0))
+        always(liar, GetKeptHeaders, KeptHeaders([unsaved.raw]))
+    (wiped := world.holders(file)[5]).wipe()
+    wiped.start()
+    await settled()
+    assert await contents(file) == texts and await shelved(wiped, file) == 3
+
+
+@on_device()
+async def test_a_version_that_has_lost_its_shares_is_a_clear_error_and_changes_nothing(world, grid):
+    file, texts = await edited(world, grid)
+    await settled()
+    for server in world.servers[:8]:
+        spoil(server, "kept-0", 0.1)
+    with pytest.raises(UnavailableError, match="fewer than three of its shares"):
+        await file.restore((await file.history())[1])
+    assert len(await file.history()) == 4 and await file.read() == texts[-1]

@@ -1,0 +1,108 @@
+"""The pure rules for keeping, their model, and the records that can be closed."""
+
+import hashlib
+import itertools
+import random
+
+import pytest
+from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt
+
+from model.keeping import RULES, exhaust_keeping
+from tenfold.format import checksums, chunks
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES
+from tenfold.format.crypto import Signer
+from tenfold.format.deed import DEED_BYTES
+from tenfold.format.history import NO_NAME, History
+from tenfold.format.sections import Tag
+from tenfold.format.statements import NO_ID, Header
+from tenfold.protocol.file import keeping
+from tenfold.protocol.file.keeping import DAY_S, Kept
+from tests.format import reference
+from tests.refusals import flipped
+
+KEY, HISTORY_KEY = bytes(range(32)), bytes(range(1, 33))
+PLAINTEXT, SALT = random.Random(0).randbytes(CHUNK_BYTES), bytes(range(SALT_BYTES))
+OPENER = chunks.openers(HISTORY_KEY, SALT)
+CODED, LEAF = chunks.code(KEY, 5, PLAINTEXT, SALT, OPENER)
+RECORDS = chunks.all_records(CODED)
+
+
+def test_no_version_ends_early_is_invented_or_stays_for_ever():
+    result = exhaust_keeping(losses=3)
+    assert not result.failure and result.saves > 100
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_the_model_fails_without_any_one_rule(rule):
+    assert exhaust_keeping(losses=3, without=rule).failure
+
+
+def test_three_false_ages_make_no_version_older_than_an_honest_holder_has_it():
+    for count, lies in itertools.product(range(8), itertools.product((0, 99), repeat=3)):
+        age_s = keeping.vouched_age_s([*[5] * count, *lies])
+        assert age_s is None if not count else age_s == 5 if count > 3 else age_s <= 5
+
+
+def test_a_version_that_only_an_unsaved_one_vouches_for_is_not_kept():
+    def header(sequence, parent=None):
+        sections = {Tag.HISTORY: History(0, 30, 0, parent.id[:8] if parent else NO_NAME).pack()}
+        fields = {"size": 0, "root": NO_ID, "deed": bytes(DEED_BYTES), "session": bytes(8), "sections": sections}
+        return Header.sign(Signer(KEY), sequence=sequence, parent=parent.id if parent else NO_ID, **fields)
+
+    first = header(1)
+    refused, saved = header(20, first), header(40, first)
+    assert keeping.to_keep([first, refused, header(21, refused), saved], saved.id) == [first]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_holders_that_thin_by_different_steps_keep_the_same_versions(seed):
+    rng, now_s = random.Random(seed), 40 * DAY_S
+    times_us = list(itertools.accumulate(int(2 ** rng.uniform(15, 36)) for _ in range(61)))
+    ended_s = [now_s - (times_us[-1] - time_us) // 10**6 for time_us in times_us[1:]]
+    versions = [Kept(at, b"", 1, 30, times_us[at], ended_s[at]) for at in range(60)]
+    spared, outcomes = versions[keeping.guarded(versions, now_s)], set()
+    for step in 1, 5, 45:
+        left = versions
+        while len(left) > 15:
+            going = {at for _, at in keeping.ranks(left, times_us[-1], now_s)[:step]}
+            left = [version for at, version in enumerate(left) if at not in going]
+        outcomes.add(tuple(left))
+    assert len(outcomes) == 1 and spared in left
+
+
+def test_records_with_an_opener_are_as_the_document_says():
+    def sha(length, *parts):
+        return hashlib.sha256(b"".join(parts)).digest()[:length]
+
+    opener = sha(16, b"o", HISTORY_KEY, SALT[:17])
+    lock, key = sha(16, b"O", opener), sha(32, b"K", KEY, SALT, opener)
+    sealed = SALT + crypto_aead_chacha20poly1305_ietf_encrypt(PLAINTEXT, (5).to_bytes(8), bytes(12), key)
+    pieces = [record[:1379] for record in reference.code(sealed)[1]]
+    levels = [[sha(18, b"p", lock, piece) for piece in pieces]]
+    for _ in range(3):
+        levels[-1] += [bytes(18)] * (len(levels[-1]) % 2)
+        levels.append([sha(18, b"n", lock, *levels[-1][at : at + 2]) for at in range(0, len(levels[-1]), 2)])
+    assert sha(32, b"l", lock, *levels[3]) == LEAF
+    for share, piece in enumerate(pieces):
+        path = b"".join(levels[level][share >> level ^ 1] for level in range(4))
+        assert RECORDS[share] == piece + b"opener\0\1" + opener + path
+        assert chunks.close(RECORDS[share]) == piece + b"opener\0\2" + lock + path
+
+
+def test_closed_records_are_validated_and_rebuilt_with_no_key_and_pass_for_no_open_ones():
+    closed = list(map(chunks.close, RECORDS))
+    for share in range(10):
+        assert chunks.leaves(RECORDS[share], share) == chunks.closed_leaves(closed[share], share) == LEAF
+        assert LEAF not in (chunks.leaves(closed[share], share), chunks.closed_leaves(RECORDS[share], share))
+        for record, leaves in (RECORDS[share], chunks.leaves), (closed[share], chunks.closed_leaves):
+            assert LEAF not in leaves(b"".join(flipped(record, at, at % 8) for at in range(RECORD_BYTES)), share)
+    for three in itertools.combinations(enumerate(closed), 3):
+        assert list(chunks.all_records(chunks.encode(chunks.decode(*three)))) == closed
+    assert chunks.unseal(KEY, 5, chunks.reopen(HISTORY_KEY, chunks.decode(*three))) == PLAINTEXT
+    with pytest.raises(ValueError, match="rejected"):
+        chunks.unseal(KEY, 5, chunks.reopen(KEY, chunks.decode(*three)))
+
+
+def test_a_salt_shows_no_checksum_without_its_opener():
+    salt = chunks.code_new(KEY, 0, PLAINTEXT, SALT, OPENER)[0][:SALT_BYTES]
+    assert checksums.in_salts(KEY, salt, OPENER) == checksums.of_chunks(KEY, PLAINTEXT) != checksums.in_salts(KEY, salt)
