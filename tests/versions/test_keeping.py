@@ -5,8 +5,8 @@ import random
 
 import pytest
 
-from tenfold.client.history.revision import NoSuchVersionError
 from tenfold.client.api.usage import own_usage
+from tenfold.client.history.revision import NoSuchVersionError
 from tenfold.errors import DeletedError, RefusedError
 from tenfold.format import chunks
 from tenfold.protocol.file import keeping
