@@ -58,6 +58,11 @@ class Rule:
         for end, number, body in frames:
             end.inject(number, body)
 
+    def release_through(self, tap):
+        """The same, but for what that tap takes."""
+        self._frames = [frame for frame in self._frames if tap(*frame)]
+        self.release()
+
 
 class LostNotices(Rule):
     """Saves return although their notices are held back, as if every holder had lied about storing them."""

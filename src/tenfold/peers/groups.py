@@ -71,6 +71,9 @@ class Groups:
         view = self._of(index).view
         return Holders(view.stamp, view.bidders)
 
+    def known(self, index: bytes) -> Known:
+        return self._of(index)
+
     def view(self, index: bytes) -> View:
         return self._of(index).view
 
