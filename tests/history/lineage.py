@@ -3,7 +3,7 @@
 Each confirmed edit names a version that contains it. In order, those versions and the ones that watches gave are
 *checkpoints*. From one checkpoint to the next the file takes every edit confirmed there, and perhaps others that had
 begun: ones confirmed later, and ones whose outcome nobody knows. Never one that failed, and never one twice. The
-search keeps every state that is still possible, and the sizes and bytes that callers saw rule states out.
+search keeps every state that is still possible, and the sizes, offsets and bytes that callers saw rule states out.
 
 A read shows a checkpoint that is no older than the last one confirmed before it began. On top it may show edits that
 were under way, even ones that later fail. A session tries its next edit on its own last version without asking for
@@ -81,6 +81,8 @@ def extensions(content, waiting, usable, leeway, certain=(), author=None):
             yield content, waiting
         for edit in waiting:
             if not (usable(edit) and (guesses or edit in certain) and unfinished in (None, edit.session)):
+                continue
+            if not author and edit.version and edit.landed not in (None, len(content or b"")):
                 continue
             passed = [other for other in (*waiting, *missed) if precedes(other, edit)]
             confirmed = [other for other in passed if other.outcome is Outcome.DONE]

@@ -50,6 +50,8 @@ class Call(msgspec.Struct, eq=False):
     error: str = ""
     version: Version | None = None
     size: int | None = None
+    landed: int | None = None
+    """Where an append said that its bytes are."""
     digest: bytes | None = None
     """Of the bytes that a read returned."""
 

@@ -148,7 +148,7 @@ class RecordedFile:
 
 def _note(call, stat):
     saved = stat.saved_in or stat
-    call.version, call.size = _version_in(saved), saved.size
+    call.version, call.size, call.landed = _version_in(saved), saved.size, stat.offset
     return stat
 
 

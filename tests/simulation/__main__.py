@@ -11,13 +11,13 @@ import time
 import traceback
 
 from tests.history.record import EDITS, Violation
-from tests.simulation import commuting, copies, schedule
+from tests.simulation import commuting, copies, crowds, schedule
 from tests.simulation.planted import BUGS
 
 
 def run_schedule(seed):
-    """A seed that ends in 7 has copied devices. One that ends in 99 has volunteers who come and go, and is slow."""
-    return (commuting if seed % 100 == 99 else copies if seed % 10 == 7 else schedule).run_schedule(seed)
+    """A seed that ends in 3 has combined appends, and in 7 copied devices. In 99, volunteers come and go, slowly."""
+    return (commuting if seed % 100 == 99 else {3: crowds, 7: copies}.get(seed % 10, schedule)).run_schedule(seed)
 
 
 def summarise(seed):

@@ -6,7 +6,7 @@ from another version names nobody, so a writer can stay unknown but cannot pass 
 """
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from tenfold.format.crypto import KEY_BYTES, SIGNATURE_BYTES, Signer, tagged_hash, verify, xor
@@ -15,6 +15,7 @@ from tenfold.format.sections import Tag, pack
 from tenfold.format.statements import Header
 
 MAX_NAME_BYTES = 64
+NONCE_BYTES = 8
 _NAME_STEP_BYTES = 16
 """Names are padded to a multiple of this, so that a credit's length tells few members apart."""
 _BADGE_AT = KEY_BYTES + SIGNATURE_BYTES
@@ -84,3 +85,16 @@ def _credit_in(header: Header) -> tuple[bytes, bytes]:
 def _veil(data: bytes, read_key: bytes, digest: bytes) -> bytes:
     """Hides or reveals it."""
     return xor(data, hashlib.shake_256(b"tenfold/1/credit\0" + read_key + digest).digest(len(data)))
+
+
+def appenders_section(members: Iterable[Member], read_key: bytes, nonce: bytes) -> bytes:
+    """Those whose appends an author has combined. Their credits would not fit, so the author vouches for the names."""
+    names = "\0".join(map(str, members)).encode()
+    return nonce + _veil(names + bytes(-len(names) % _NAME_STEP_BYTES), read_key, nonce)
+
+
+def appenders_of(header: Header, read_key: bytes) -> list[str]:
+    """They are only the word of the version's author, and nobody's if it has none."""
+    section = header.section(Tag.APPENDERS)
+    names = _veil(section[NONCE_BYTES:], read_key, section[:NONCE_BYTES]).decode(errors="replace")
+    return [name for name in names.split("\0") if name and name.isprintable()]

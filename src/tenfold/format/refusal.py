@@ -26,6 +26,7 @@ class Reason(enum.StrEnum):
     HISTORY_FULL = "history-full"
     DISK_FULL = "disk-full"
     BUSY = "busy"
+    CROWDED = "crowded"
     OVERLOADED = "overloaded"
     FAILED = "failed"
 

@@ -38,12 +38,13 @@ class Tag(IntEnum):
     EMPTIED = 141
     SEAL = 142
     AUTHOR = 143
+    APPENDERS = 144
     COPIED = 145
     LEASE = 150
     SIDE = 151
 
 
-OF_ONE_VERSION = Tag.HISTORY, Tag.UNCHANGED, Tag.AUTHOR
+OF_ONE_VERSION = Tag.HISTORY, Tag.UNCHANGED, Tag.AUTHOR, Tag.APPENDERS
 """The sections that are not copied into the next version."""
 _UNCOUNTED = Tag.EDITORS, Tag.HISTORY
 

@@ -15,6 +15,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.survey import NO_HINT, Hint
+from tenfold.protocol.file.offers import Appended
 
 SMALL_BYTES = 72 << 10
 """A larger edit waits until those ahead are confirmed, since it would have to be sent again if one of them failed."""
@@ -54,6 +55,8 @@ class Edit(Struct, eq=False):
     """If the file's current version cannot be had, it starts from nothing."""
     itself: bool = False
     """It applies even to a pointer. Any other edit goes on to the file that the pointer leads to."""
+    appended: Appended | None = None
+    """If it succeeds on a base, this is all that it does there. So another device may do it: see `posting.py`."""
     progress: Progress | None = None
     queued_at: float = 0.0
     fetching: asyncio.Task[None] | None = None

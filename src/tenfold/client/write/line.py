@@ -40,6 +40,7 @@ class Batch(Struct, eq=False):
     attempts: Attempts[Results] = field(default_factory=Attempts)
     later: list[Edit] = []
     """Those that wait while the edit before them is tried alone."""
+    was_refused: bool = False
 
     @property
     def is_wanted(self) -> bool:
@@ -54,7 +55,7 @@ class Batch(Struct, eq=False):
         if left:
             count = 1 if left[0] in self.edits else len(left)
             self.edits, self.later = left[:count], left[count:]
-            self.state, self.attempts = State.PREPARING, Attempts()
+            self.state, self.attempts, self.was_refused = State.PREPARING, Attempts(), True
         return bool(left)
 
     def failure(self, error: Exception) -> Exception:

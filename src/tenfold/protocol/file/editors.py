@@ -6,7 +6,7 @@ earlier mark. A writer takes out its own earlier tags once it no longer needs th
 has one entry.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from tenfold.format.statements import MAX_EDITORS, Header
 from tenfold.protocol.file.numbers import clock_number
@@ -18,22 +18,31 @@ _SLACK_US = RECENT_US // 4
 
 
 def next_editors(
-    base: Header | None, tag: bytes, replaced: Collection[bytes], sequence: int, wall_us: int
+    base: Header | None,
+    tag: bytes,
+    replaced: Collection[bytes],
+    sequence: int,
+    wall_us: int,
+    offers: Mapping[bytes, int] = {},
 ) -> tuple[dict[bytes, int], int]:
     """The `editors` and `forgotten` of a version that is built on `base`, and needs none of the `replaced` tags.
 
     With no base it lists them instead, so that a second try at creating a file is no twin of the first.
+    `offers` has the tags and marks of other devices' appends in the version: see `offers.py`.
     """
     editors, forgotten = (base.editors, base.forgotten) if base else (dict.fromkeys(replaced, 0), 0)
     mark = max(sequence, clock_number(wall_us), max(editors.values(), default=0) + 1)
     if base:
         editors = {other: number for other, number in editors.items() if other not in replaced}
     if len(editors) > ALWAYS_KEPT:
+        room = MAX_EDITORS - len(offers)
         for other, number in sorted(editors.items(), key=lambda entry: entry[1]):
-            if len(editors) <= ALWAYS_KEPT or (len(editors) < MAX_EDITORS and number > mark - RECENT_US):
+            if len(editors) <= ALWAYS_KEPT or (len(editors) < room and number > mark - RECENT_US):
                 break
             del editors[other]
             forgotten = max(forgotten, number)
+    if offers:
+        editors, mark = {**editors, **offers}, max(mark, max(offers.values()) + 1)
     return editors | {tag: mark}, forgotten
 
 

@@ -1,0 +1,103 @@
+"""Putting other devices' offers into this one's version. `protocol/file/offers.py` has the rules."""
+
+from collections.abc import Container
+from contextlib import suppress
+from functools import partial
+
+from msgspec import Struct
+
+from tenfold.client.write.crowd import Crowd
+from tenfold.client.write.draft import Draft
+from tenfold.client.write.edits import Edit, Results, apply_all
+from tenfold.client.write.once import AlreadyApplied, Landed, only_once
+from tenfold.errors import BadInputError, ConflictError, RefusedError
+from tenfold.format.authors import NONCE_BYTES, Member, appenders_section, credited
+from tenfold.format.sections import Tag, has_room
+from tenfold.format.statements import Header
+from tenfold.net.link import Link
+from tenfold.peers import timing
+from tenfold.protocol.file import offers
+from tenfold.protocol.file.offers import Offer
+from tenfold.protocol.wire.mailbox_messages import Collect, Collected, Confirm
+
+COLLECTING_S = 0.4
+"""About the most that collecting adds to a turn."""
+_RESERVED = bytes(300)
+"""For the sections that are added in signing."""
+_YOUNG_US = 5_000_000
+_MOST_YOUNG = 192
+"""Offers leave the rest of the 256 editors alone, so that the file remembers an attempt for as long as turns would."""
+
+
+class Combined(Struct):
+    """What a version's editors must say of the offers in it."""
+
+    marks: dict[bytes, int] = {}
+    replaced: list[bytes] = []
+
+
+async def _append(data: bytes, draft: Draft) -> Landed:
+    await draft.write(end := draft.size, data)
+    return Landed(end)
+
+
+async def _apply(offer: Offer, draft: Draft) -> bool:
+    """All of its lines or none. If none, its device finds the reason for itself."""
+    with suppress(AlreadyApplied, BadInputError, ConflictError, RefusedError):
+        async with draft.apart() as part:
+            for line in offer.lines:
+                append = partial(_append, line.data)
+                await (append if line.once is None else only_once(line.once, append, None))(part)
+        return True
+    return False
+
+
+class Combiner:
+    def __init__(self, crowd: Crowd, mailbox: Link, own: Container[bytes]) -> None:
+        self._crowd, self._mailbox, self._own = crowd, mailbox, own
+        self._peers = crowd.finder.peers
+
+    async def apply_all(self, edits: list[Edit], draft: Draft) -> tuple[Results, Combined | None]:
+        """The offers go first, so that this device's result holds no later edit. They never make its own edits fail."""
+        if draft.snapshot and (combined := await self._add_offers(draft, draft.snapshot.header)).marks:
+            results = await apply_all(edits, draft)
+            if not any(failure for _, failure in results.each) and has_room(draft.sections, _RESERVED):
+                return results, combined
+            draft.reset()
+        return await apply_all(edits, draft), None
+
+    def finish(self, saved: Header | None) -> None:
+        """`saved` is a version whose notice seven holders have stored."""
+        confirm = Confirm(self._crowd.writer)
+        if saved:
+            confirm.header, confirm.receipt = saved.raw, offers.receipt_for(self._crowd.signer.seed, saved)
+        self._mailbox.send(confirm, lambda reply: None)
+
+    async def _collect(self, base: Header) -> list[bytes]:
+        quiet_s = 1.5 * self._mailbox.round_trip_s + timing.MOMENT_S
+        request = Collect(self._crowd.writer, base.raw, int(1000 * quiet_s))
+        reply = await self._mailbox.ask(request, COLLECTING_S + 2 * quiet_s, patient=True)
+        return reply.offers if isinstance(reply, Collected) else []
+
+    async def _add_offers(self, draft: Draft, base: Header) -> Combined:
+        combined, members, host = Combined(), dict[Member, None](), self._peers.host
+        since = offers.least_mark(base, host.wall_us()) - _YOUNG_US
+        young, names_bytes = {tag for tag, mark in base.editors.items() if mark > since}, 0
+        for offer in offers.usable(await self._collect(base), self._crowd.signer.seed, base, self._own):
+            roster, place = self._peers.groups.roster, draft.size - base.size
+            if place >= offers.PLACES or not has_room(draft.sections, _RESERVED + bytes(names_bytes + 128)):
+                break
+            if len(young) + len(combined.marks) >= _MOST_YOUNG and young.isdisjoint(offer.replaced):
+                continue
+            member = credited(offer.credit, draft.spool.key, offer.digest(base), roster.cooperative)
+            if member and member.key not in roster.revoked and await _apply(offer, draft):
+                combined.marks[offer.tag_at(place)] = offer.mark
+                combined.replaced += offer.replaced
+                young.difference_update(offer.replaced)
+                names_bytes += 0 if member in members else len(str(member).encode()) + 1
+                members[member] = None
+        if members:
+            draft.sections[Tag.APPENDERS] = appenders_section(
+                members, draft.spool.key, host.random.randbytes(NONCE_BYTES)
+            )
+        return combined
