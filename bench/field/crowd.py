@@ -17,6 +17,7 @@ from tenfold.format.caps import WriteCap
 from tenfold.format.deed import make_deed
 from tenfold.format.statements import Header, Notice
 from tenfold.format.tree import EMPTY
+from tenfold.protocol.wire.status_messages import GetStatus
 from tenfold.store.disk import FolderDisk
 from tenfold.store.store import Delta, Store
 
@@ -73,6 +74,13 @@ async def holders(home, caps):
         return [_holders(grid, (await grid.path(cap).cap()).index) for cap in caps]
 
 
+async def statuses(home):
+    async with tenfold.connect(home) as grid:
+        return await asyncio.gather(
+            *(grid.peers.ask(one.key, GetStatus(), 5) for one in grid.peers.groups.roster.servers)
+        )
+
+
 async def sign(home, count, beside):
     files = []
     async with tenfold.connect(home) as grid:
@@ -116,5 +124,5 @@ async def edit(home, caps):
 
 if __name__ == "__main__":
     job, *arguments = pickle.load(sys.stdin.buffer)
-    work = {"holders": holders, "sign": sign, "put": put, "edit": edit}[job]
+    work = {"holders": holders, "statuses": statuses, "sign": sign, "put": put, "edit": edit}[job]
     pickle.dump(asyncio.run(work(*arguments)), sys.stdout.buffer)

@@ -14,6 +14,7 @@ VANISH_S = 3
 def add_options(parser):
     parser.add_argument("--mib", type=int, default=256, help="the file's size")
     parser.add_argument("--others", type=int, default=19_500, help="files in its group")
+    parser.add_argument("--shares", type=int, help="on each server, in all groups alike; in place of --others")
     parser.add_argument("--seconds", type=int, default=40, help="for which one save is begun every second")
 
 
@@ -23,7 +24,10 @@ def measure(options):
         household = made.households[0]
         files = [File("large", options.mib << 20, [household], household)]
         load.fill(made, files)
-        crowd.add(made, options.others, beside=files[0].cap)
+        if options.shares:
+            crowd.add(made, options.shares * options.servers // 10)
+        else:
+            crowd.add(made, options.others, beside=files[0].cap)
         lost = [made.running[n] for n in crowd.holders_of(made, files[0].cap)[0][:4]]
         time.sleep(15)
         made.slow(True)
