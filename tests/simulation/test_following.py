@@ -141,3 +141,18 @@ async def test_a_write_fetches_its_edges_once(world, offset, length):
     assert len({fetch.share for fetch in fetches}) == len(fetches) >= 3
     writes.release()
     await saving
+
+
+@simulated()
+async def test_a_save_returns_once_one_that_follows_it_is_saved(world):
+    """A holder that catches up takes only the newest version in flight, so the first may never get its seventh."""
+    file = await world.device().create(b"0")
+    await file.append(b"1")
+    late = world.hold(Stored, sources=world.holders(file)[:4])
+    first = file.append(b"2")
+    await world.until(lambda: len(late.caught) == 4)
+    late.lift()
+    began_s = world.clock()
+    await asyncio.gather(first, file.append(b"3"))
+    assert world.clock() - began_s < 0.3
+    assert await (await world.device().open(file.cap)).read() == b"0123"
