@@ -44,6 +44,10 @@ def holders_of(made, *caps):
     return call(made, made.households[0], "holders", str(made.home(made.households[0])), caps)
 
 
+def statuses_of(made):
+    return call(made, made.households[0], "statuses", str(made.home(made.households[0])))
+
+
 def add(made, count, beside=None):
     """Adds that many files, in the group of the cap `beside` if one is given. Returns their caps."""
     files = in_households(made, "sign", lambda _, jobs: (count // jobs, beside))

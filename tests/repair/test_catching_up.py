@@ -7,8 +7,8 @@ import pytest
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.wire.messages import Announce, Pin, Write
 from tenfold.protocol.wire.repair_messages import Supply
-from tenfold.protocol.wire.sync_messages import Changed
-from tenfold.server.limits.flow import NARROWEST_BYTES
+from tenfold.protocol.wire.sync_messages import Changed, Heads
+from tenfold.server.limits.flow import NARROWEST_BYTES, QUEUE_S
 from tenfold.store.files import GRACE_S
 from tests.repair.scripts import KIB, MIB, Traffic, budget, head, offers, restored
 from tests.simulation.world import simulated
@@ -200,7 +200,7 @@ async def test_a_calm_grid_lists_nothing_however_busy(world):
 
 
 @simulated(converges=False)
-async def test_a_rebuild_keeps_little_in_flight_while_members_use_the_server(world):
+async def test_a_rebuild_keeps_little_in_flight_while_it_would_delay_members(world):
     device = world.device()
     large, small = await device.create(world.random.randbytes(8 * MIB)), await device.create(b"x")
     await restored(world, large)
@@ -219,4 +219,12 @@ async def test_a_rebuild_keeps_little_in_flight_while_members_use_the_server(wor
         return most
 
     assert await most_in_flight(lambda: asyncio.sleep(0.01)) > 4 * NARROWEST_BYTES
-    assert 0 < await most_in_flight(small.read) <= NARROWEST_BYTES
+    assert await most_in_flight(small.read) > 3 * NARROWEST_BYTES
+
+    async def read_behind_a_queue():
+        queue = world.hold(Heads, targets=[server], where=lambda reply: not reply.cells)
+        await small.read()
+        queue.lift()
+        asyncio.get_running_loop().call_later(2 * QUEUE_S, queue.release)
+
+    assert 0 < await most_in_flight(read_behind_a_queue) <= NARROWEST_BYTES

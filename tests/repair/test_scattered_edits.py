@@ -45,6 +45,12 @@ async def scattered(world):
 async def test_saves_go_on_and_a_stand_in_keeps_and_tells_exactly_what_it_has(world):
     file, stand_ins, places, no_copying = await scattered(world)
     server, device = stand_ins[0], world.device()
+    newest = max([(await one.state(file.cap.index)).high for one in stand_ins])
+
+    async def lags():  # A save needs only one of the four.
+        return (await server.state(file.cap.index)).high != newest
+
+    assert not await eventually(lags, 2)
     before = (await server.state(file.cap.index)).copies[-1].present()
     assert chunks_in(before) >= places and len(list(before)) > 2048
     await asyncio.sleep(0.5)
