@@ -7,6 +7,8 @@ import base64
 import json
 import os
 import re
+import subprocess
+import sys
 import urllib.request
 
 import pytest
@@ -45,6 +47,22 @@ def device(request, tmp_path_factory, shared_grid):
 def directory(shared_grid):
     with tenfold.connect_blocking(shared_grid.home) as grid:
         yield grid.path(grid.create(directory=True).cap)
+
+
+CODE_EVERY_WAY = """
+import hashlib, itertools
+from tenfold.format import chunks
+sealed = hashlib.shake_128().digest(8 * chunks.SEALED_BYTES)
+shares = [(share, chunks.records(chunks.encode(sealed), share)) for share in range(10)]
+assert all(chunks.decode(*three) == sealed for three in itertools.combinations(shares, 3))
+print(hashlib.sha256(b"".join(records for _, records in shares)).hexdigest())
+"""
+
+
+@pytest.mark.parametrize("device", [Arm], indirect=True)
+def test_its_vector_instructions_code_as_this_machines_do(device):
+    here = subprocess.run([sys.executable, "-c", CODE_EVERY_WAY], check=True, capture_output=True)
+    assert device.run(*device.python, "-c", CODE_EVERY_WAY).stdout == here.stdout
 
 
 def test_the_main_job_through_the_command_line(device, shared_grid, tmp_path):
