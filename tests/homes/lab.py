@@ -55,9 +55,8 @@ def in_a_lab(test):
 
     @functools.wraps(test)
     def run(tmp_path, **arguments):
-        alone = "unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"
         command = (
-            *alone,
+            *Lab.ALONE,
             sys.executable,
             "-m",
             __name__,
@@ -161,6 +160,8 @@ class Home:
 
 
 class Lab:
+    ALONE = "unshare", "--map-root-user", "--net", "--pid", "--kill-child", "--mount-proc"
+
     def __init__(self, folder):
         self.folder, self.internet, self._numbers = folder, Space(is_new=False), itertools.count(1)
         assert [link["ifname"] for link in json.loads(self.internet.run("ip", "-json", "link", "show", "up"))] == ["lo"]

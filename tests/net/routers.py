@@ -64,12 +64,12 @@ class Internet:
             if (machine := self.machines.get(target[0])) and self.random.random() >= self.loss:
                 machine.loop.post(self.scheduler.now + LEG_S, machine.arrive, source, target[1], datagram)
 
-    async def dial(self, endpoint, own_port=0):
+    async def dial(self, endpoint, own_port=0, wait_s=tcp.CONNECT_S):
         """Two SYNs meet if both routers keep their ports."""
         local = next(machine for machine in self.machines.values() if machine.loop is asyncio.get_running_loop())
         remote = self.machines[endpoint.address[0]]
         pipe = _Pipe(local, remote, tcp.Stream())
-        async with asyncio.timeout(tcp.CONNECT_S):
+        async with asyncio.timeout(wait_s):
             if not own_port and remote.kind == "public" and remote.is_up:
                 await asyncio.sleep(2 * LEG_S)
                 pipe.join(_Pipe(remote, local, remote.listener.adopt(tcp.Stream())))

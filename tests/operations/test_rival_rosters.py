@@ -127,7 +127,7 @@ def test_of_two_copies_that_publish_at_once_one_is_refused(make_grid, tmp_path, 
         return rival
 
     async def publish_both():
-        calls = (_publish(Namespace(home=grid.home, roster=folder / "roster")) for folder in folders)
+        calls = (_publish(Namespace(home=grid.home, roster=folder / "roster", force=False)) for folder in folders)
         return await asyncio.gather(*calls, return_exceptions=True)
 
     monkeypatch.setattr(Census, "find_rival", look_together)

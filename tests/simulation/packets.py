@@ -16,7 +16,7 @@ from tests.history.record import Violation
 from tests.net.parts import RETRANSMIT_S, Pipe, Queue
 from tests.simulation.network import Network, SimHost
 
-SYNS_S = (0.0, tcp.ATTEMPT_GAP_S, 1.0, 1.0 + tcp.ATTEMPT_GAP_S)
+SYNS_S = (0.0, tcp.ATTEMPT_GAP_S, 1.0, 1.0 + tcp.ATTEMPT_GAP_S, 3.0, 3.0 + tcp.ATTEMPT_GAP_S)
 REST_S = 300.0
 RECORDED_DATAGRAMS = 40
 """Of each session, from its opening on."""
@@ -69,7 +69,7 @@ class PacketNetwork(Network):
             mock.patch.object(
                 names, "numeric", lambda address: names.Endpoint(socket.AF_INET, (self.find(address).ip, 1))
             ),
-            mock.patch.object(tcp, "connect", lambda address: self._running().connect(address)),
+            mock.patch.object(tcp, "connect", lambda *arguments: self._running().connect(*arguments)),
             mock.patch.object(udp, "open_socket", lambda *arguments: _Socket(self._running(), *arguments)),
         ]
 
@@ -153,19 +153,20 @@ class PacketHost(SimHost):
         if self.listener:
             self.listener.on_datagrams([(data, address, b"", self.scheduler.now - arrived_at)])
 
-    async def connect(self, address):
+    async def connect(self, address, wait_s=tcp.CONNECT_S):
         network, local, remote, began_at = self.network, self.machine, self.network.find(address), self.now()
-        for syn_s in SYNS_S:
+        trip_s = 2 * (local.latency_s + remote.latency_s)
+        for syn_s in (syn_s for syn_s in SYNS_S if syn_s + trip_s < wait_s):
             await asyncio.sleep(began_at + syn_s - self.now())
             both_ways = network.passes(local, remote) and network.passes(remote, local)
             if both_ways and network.random.random() >= 2 * network.loss:
-                await asyncio.sleep(2 * (local.latency_s + remote.latency_s))
+                await asyncio.sleep(trip_s)
                 if not (remote.up and remote.host.listener):
                     raise ConnectionRefusedError
                 pipe = _Pipe(self, remote, tcp.Stream())
                 pipe.join(_Pipe(remote.host, local, remote.host.listener.adopt(tcp.Stream())))
                 return pipe.stream
-        await asyncio.sleep(began_at + tcp.ATTEMPT_GAP_S + tcp.CONNECT_S - self.now())
+        await asyncio.sleep(began_at + tcp.ATTEMPT_GAP_S + wait_s - self.now())
         raise TimeoutError
 
 

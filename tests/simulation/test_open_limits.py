@@ -87,14 +87,6 @@ async def test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file(world, 
     assert await read_afresh(world, file.cap) is not None
 
 
-@known("answers that take over 3 s are dropped, and the holders are asked anew")
-@simulated(converges=False)
-async def test_a_device_whose_round_trips_take_over_three_seconds_reads(world):
-    file, device = await world.device().create(b"_"), world.device()
-    device.latency_s = 1.7
-    assert await outcome((await device.open(file.cap)).read()) == b"_"
-
-
 @known("six answers cannot show a twin that is on the other four")
 @simulated(converges=False)
 async def test_what_six_holders_show_does_not_lose_to_a_twin_on_the_other_four(world):

@@ -34,6 +34,16 @@ async def test_a_device_that_is_cut_off_from_five_holders_saves_only_through_rel
         assert isinstance(await outcome(file.append(b"A")), OutcomeUnknownError) != relays
 
 
+@simulated(packets=True, converges=False)
+async def test_a_large_save_gets_through_relays_whose_volunteers_give_little_bandwidth(world):
+    device, content = world.device(), world.random.randbytes(2_000_000)
+    for server in world.servers[:6]:
+        server.host.uplink.limit(50_000)
+    world.network.partition([device], world.servers[6:])
+    file = await device.create(content)
+    assert await (await world.device().open(file.cap)).read() == content
+
+
 @pytest.mark.parametrize("holders", [3, 9])
 @pytest.mark.parametrize("servers", [11, 13, 21])
 def test_relays_also_reach_the_councillors_that_a_save_and_a_read_need(servers, holders):

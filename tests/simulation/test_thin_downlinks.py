@@ -6,7 +6,6 @@ import random
 import pytest
 
 from tenfold.base.waiting import together
-from tenfold.errors import UnavailableError
 from tests.simulation.world import simulated
 
 
@@ -54,7 +53,6 @@ async def test_large_reads_that_share_a_line_of_two_megabits_all_end_well(world)
         assert await read_all(device, files) == contents
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the first window is far more than such a line brings")
 @simulated(packets=True, seeds=range(3))
 async def test_large_reads_that_share_a_line_of_half_a_megabit_all_end_well(world):
     (files, contents), device = await saved(world, 4, 1_000_000), world.device()

@@ -36,6 +36,9 @@ MANGLING = {
 def add_options(parser):
     parser.add_argument("cases", nargs="*", metavar="CASE", help=f"any of {', '.join(CASES)} (default: all)")
     parser.add_argument("--mbit", type=float, nargs="+", help="the lines to try")
+    parser.add_argument(
+        "--files", nargs="+", default=["200x60000", "20x1000000"], metavar="COUNTxBYTES", help="for thin"
+    )
     parser.add_argument("--seconds", type=float, default=15, help="of each upload, if it had the line to itself")
 
 
@@ -105,7 +108,7 @@ def thin(options):
         with field(options, 2, dataclasses.replace(HOUSEHOLD, down_mbit=mbit)) as made:
             made.found_cooperative()
             here, there = made.households
-            for count, size in (200, 60_000), (20, 1_000_000):
+            for count, size in (map(int, files.split("x")) for files in options.files):
                 (source := made.scratch / f"source-{size}").mkdir()
                 for number in range(count):
                     (source / str(number)).write_bytes(os.urandom(size))

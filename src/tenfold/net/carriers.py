@@ -103,7 +103,7 @@ class Carriers:
     def replace_dead_stream(self, now: float) -> None:
         """An echo may wait behind a long reply, so any packet shows that the stream lives."""
         owed_since = max(self._uplink.owed_since(self.stream), self.stream_heard_at)
-        if self.stream.carrier and now > owed_since + self._stream_s:
+        if self.stream.carrier and now > owed_since + self._stream_s + 2 * self._calls.lag.trip_s:
             self._stream_s *= 2
             self.drop_stream()
 
@@ -162,6 +162,7 @@ class Carriers:
             return
         self._dialling, self._is_connecting = None, False
         stream.on_packet, stream.on_end = self._session.on_stream_packet, self._on_stream_end
+        stream.on_begun = self._on_stream_bytes
         self._open(self.stream, stream)
         # Datagrams may work again, or at the address of the name that has just worked.
         is_elsewhere = stream.peer != self.endpoint and self._session.heard_at == -math.inf
@@ -174,6 +175,11 @@ class Carriers:
         self._session.greet(path)
         self._uplink.open(path)
 
+    def _on_stream_bytes(self, held_bytes: int) -> None:
+        """On a thin line, one packet may take longer than the stream is given."""
+        if self.stream_answers:
+            self.stream_heard_at = self._uplink.now()
+
     def _on_stream_end(self) -> None:
         if self.stream_answers:
             self.drop_stream()
@@ -184,5 +190,5 @@ class Carriers:
         self._uplink.forget(path)
         carrier, path.carrier = path.carrier, None
         if isinstance(carrier, Stream):
-            carrier.on_packet = carrier.on_end = ignore
+            carrier.on_packet = carrier.on_begun = carrier.on_end = ignore
             carrier.close()

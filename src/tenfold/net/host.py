@@ -46,8 +46,8 @@ class Host:
         """Make what depends on the clock and on randomness."""
         self.budget = Budget(self.now)
         self.uplink = Uplink(self.now)
-        self.downlink = Downlink(self.now)
         self.calls = Calls(self.uplink, self.budget, self.random, open_socket)
+        self.downlink, self.lag = Downlink(self.now, self.calls.lag), self.calls.lag
 
     def wall_us(self) -> int:
         """The time of day. Only a hint: no promise depends on it."""

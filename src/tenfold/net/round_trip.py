@@ -12,7 +12,7 @@ _STUCK_S = 0.4
 
 
 class RoundTrip:
-    __slots__ = ("deviation_s", "least_s", "mean_s", "probe_s")
+    __slots__ = ("deviation_s", "least_s", "mean_s", "most_probe_s", "probe_s")
 
     def __init__(self) -> None:
         self.mean_s = 0.0
@@ -21,6 +21,7 @@ class RoundTrip:
         self.least_s = math.inf
         self.probe_s = _FIRST_PROBE_S
         """When to ask after a reply. That costs a server little, so it comes sooner than asking another would."""
+        self.most_probe_s = MOST_PROBE_S
 
     def add(self, sample_s: float) -> None:
         mean_s, deviation_s = self.mean_s, self.deviation_s
@@ -35,14 +36,18 @@ class RoundTrip:
         if sample_s < self.least_s:
             self.least_s = sample_s
         self.mean_s, self.deviation_s = mean_s, deviation_s
-        self.probe_s = min(mean_s + max(3 * deviation_s, _PROBE_MARGIN_S), MOST_PROBE_S)
+        self.probe_s = min(mean_s + max(3 * deviation_s, _PROBE_MARGIN_S), self.most_probe_s)
 
     def back_off(self, took_s: float) -> None:
         """A reply came after a probe, so either a packet was lost or the server has slowed down.
 
         That is no sample. Probing later until there is one shows which it was (Karn's algorithm).
         """
-        self.probe_s = max(self.probe_s, min(2 * self.probe_s, 1.25 * took_s, MOST_PROBE_S))
+        self.probe_s = max(self.probe_s, min(2 * self.probe_s, 1.25 * took_s, self.most_probe_s))
+
+    def allow_for(self, lag_s: float) -> None:
+        """This machine's own line takes so long."""
+        self.most_probe_s, self.probe_s = MOST_PROBE_S + lag_s, max(self.probe_s, 1.25 * lag_s)
 
     def expect(self, trip_s: float) -> None:
         """The next replies come by a longer way."""

@@ -123,13 +123,13 @@ class Stream(asyncio.Protocol):
 Dial = Callable[[], Coroutine[Any, Any, Stream]]
 
 
-async def connect(address: str) -> Stream:
+async def connect(address: str, wait_s: float = CONNECT_S) -> Stream:
     """Raises OSError.
 
     The attempts overlap, as in Happy Eyeballs (RFC 8305). A lone address that stays silent is tried twice, because TCP
     waits a whole second before it repeats a lost SYN.
     """
-    ways = [partial(dial, endpoint) for endpoint in _alternate_families(await resolve(address))]
+    ways = [partial(dial, endpoint, 0, wait_s) for endpoint in _alternate_families(await resolve(address))]
     return await first_of(ways, ATTEMPT_GAP_S, ways if len(ways) == 1 else ())
 
 
@@ -155,11 +155,11 @@ async def first_of(ways: Sequence[Dial], gap_s: float, if_silent: Sequence[Dial]
             attempt.add_done_callback(_discard)
 
 
-async def dial(endpoint: Endpoint, own_port: int = 0) -> Stream:
+async def dial(endpoint: Endpoint, own_port: int = 0, wait_s: float = CONNECT_S) -> Stream:
     """Raises OSError."""
     loop, (host, port) = asyncio.get_running_loop(), endpoint.address[:2]
     own = ("::" if endpoint.family == socket.AF_INET6 else "0.0.0.0", own_port) if own_port else None
-    async with asyncio.timeout(CONNECT_S):
+    async with asyncio.timeout(wait_s):
         transport, stream = await loop.create_connection(Stream, host, port, family=endpoint.family, local_addr=own)
     if transport.is_closing():
         raise ConnectionResetError

@@ -35,9 +35,11 @@ class Direct:
         return self._known.endpoint or names.numeric(self._address) or self._look_up()
 
     async def stream(self) -> Stream:
+        wait_s = max(tcp.CONNECT_S + self._calls.lag.trip_s, self._calls.lag.most_s())
+        connect = partial(tcp.connect, self._address, wait_s)
         if inside := next_door(self._server, self._calls):
-            return await tcp.first_of([partial(tcp.connect, self._address), partial(tcp.dial, inside)], _HAIRPIN_S)
-        return await tcp.connect(self._address)
+            return await tcp.first_of([connect, partial(tcp.dial, inside)], _HAIRPIN_S)
+        return await connect()
 
     async def _look_up(self) -> Endpoint:
         return (await names.resolve(self._address))[0]

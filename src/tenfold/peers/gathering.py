@@ -21,6 +21,7 @@ from tenfold.protocol.wire.messages import Message, Refused
 T = TypeVar("T")
 
 EDITED_CHUNKS = 3
+_STEADY_BYTES_S = 500
 _ROTTEN = "part of the file is damaged on too many servers; if that lasts, 'tenfold revive CAP FILE' saves it anew"
 
 
@@ -108,7 +109,7 @@ class Gathering(Generic[T]):
         while len(good) < self._needed:
             if len(good) + len(self._awaited) < self._needed + self._spare:
                 self._ask(suppliers.by_cost(self._unasked(), self._span))
-            overdue = peers.host.now() > deadline
+            overdue = peers.host.now() > deadline + 4 * peers.host.lag.trip_s and not self._are_enough_arriving()
             coming = {*good, *(share for _, share in self._awaited)}
             if overdue or len(coming) < self._needed:
                 unasked = self._unasked()
@@ -144,6 +145,18 @@ class Gathering(Generic[T]):
                 if await self._take(*self._inbox.popleft()):
                     deadline = peers.host.now() + peers.timeout_s
         return list(good.items())
+
+    def _are_enough_arriving(self) -> bool:
+        """Replies that come slowly but steadily are not given up. Meanwhile other servers are asked too."""
+        now = self._peers.host.now()
+        arriving = {
+            share
+            for (_, share), asked in self._awaited.items()
+            if asked.reply
+            and now < asked.heard_at + self._peers.timeout_s
+            and asked.reply.held_bytes > (now - asked.owed_at) * _STEADY_BYTES_S
+        }
+        return len(arriving.union(self._good)) >= self._needed
 
     def _is_behind_others(self, asked: Request) -> bool:
         return self._peers.host.downlink.window(asked).is_behind_others(asked)

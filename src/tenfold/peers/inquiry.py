@@ -12,7 +12,6 @@ from tenfold.peers.fetch import Fetcher
 from tenfold.peers.patience import Patience
 from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.survey import Survey
-from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import accept, deletion, fences, reading, recovery
 from tenfold.protocol.file.reading import Answer
 from tenfold.protocol.file.state import FileState
@@ -49,7 +48,7 @@ class Inquiry(Survey):
         for key in dict.fromkeys(servers):
             if key not in self.pending and key not in self.replies:
                 self.send(key, request)
-        await self.signal.until(lambda: not self.expects_more() or enough(), LATE_S)
+        await self.signal.until(lambda: not self.expects_more() or enough(), self.peers.late_s)
         await self.signal.until(lambda: not self.expects_more(), min(self.peers.host.now() - started_at + 0.005, 0.5))
 
     def newest_recoverable(self) -> Header | None:
@@ -65,7 +64,8 @@ class Inquiry(Survey):
             return own_denial + sum(a.floor < header.version and header.version not in a.known for a in others)
 
         await self.signal.until(
-            lambda: not denials() < needed <= denials() + len(self.pending) or not self.expects_more(), LATE_S
+            lambda: not denials() < needed <= denials() + len(self.pending) or not self.expects_more(),
+            self.peers.late_s,
         )
         return denials() >= needed and header.sequence >= self.least_sequence
 

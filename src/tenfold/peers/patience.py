@@ -9,6 +9,7 @@ from tenfold.net.host import Host
 
 T = TypeVar("T")
 
+_LAGGING_TRIPS = 8
 _FIRST_PAUSE_S = 0.01
 _LONGEST_PAUSE_S = 0.5
 _UNFUNDED_PAUSE_S = 1.2
@@ -59,7 +60,10 @@ class Patience:
     def spent(self) -> bool:
         """Count a failure, and say whether to give up. The one retry covers a process that was itself paused."""
         self._failures += 1
-        return self._failures > 1 and self._host.now() >= self._deadline + self._extra_s
+        return self._failures > 1 and self._is_over()
+
+    def _is_over(self) -> bool:
+        return self._host.now() >= self._deadline + self._extra_s + _LAGGING_TRIPS * self._host.lag.trip_s
 
     async def pause(self) -> None:
         pause_s = self._pause_s if self._host.budget.take(budget.ROUND) else _UNFUNDED_PAUSE_S
@@ -72,5 +76,5 @@ class Patience:
             pause_s = max(self._overloaded_s, cost * _OVERLOADED_REQUEST_S)
             self._overloaded_s = min(2.5 * pause_s, _OVERLOADED_S[1])
             await asyncio.sleep(pause_s * self._host.random.uniform(0.5, 1.5))
-            if self._host.budget.take(cost) or self._host.now() >= self._deadline + self._extra_s:
+            if self._host.budget.take(cost) or self._is_over():
                 return

@@ -6,6 +6,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links
+from tenfold.peers import timing
 from tenfold.peers.admission import Admission
 from tenfold.peers.crowding import Crowding
 from tenfold.peers.delays import Delays
@@ -44,6 +45,10 @@ class Peers:
         self._revision = self.groups.book.revision
         self._verified: dict[bytes, Header | Claim | Notice] = {}
         self._verified_before: dict[bytes, Header | Claim | Notice] = {}
+
+    @property
+    def late_s(self) -> float:
+        return timing.late_s(self.host.lag)
 
     def link(self, key: bytes) -> Link:
         if self._revision is not self.groups.book.revision:

@@ -87,16 +87,16 @@ class Suppliers:
         listing = _Listing(self.peers, index)
         for key in dict.fromkeys((*listing.holders.servers, *groups.other_sources(index))):
             listing.send(key, Look(listing.holders.stamp, index))
-        await listing.signal.until(lambda: not listing.expects_more(), LATE_S)
+        await listing.signal.until(lambda: not listing.expects_more(), self.peers.late_s)
         headers = [self.header, *sorted(listing.sources, key=lambda header: header.version, reverse=True)]
         return {header: listing.sources.get(header, []) for header in headers}
 
     async def _search(self, enough: Callable[[], bool]) -> None:
         holders = self._pin(self.peers.groups.holders(self.header.index).servers)
-        await holders.signal.until(lambda: enough() or not holders.expects_more(), LATE_S)
+        await holders.signal.until(lambda: enough() or not holders.expects_more(), self.peers.late_s)
         if not enough():
             others = self._pin(self.peers.groups.other_sources(self.header.index))
-            await others.signal.until(lambda: enough() or not others.expects_more(), LATE_S)
+            await others.signal.until(lambda: enough() or not others.expects_more(), self.peers.late_s)
 
     def _pin(self, servers: Sequence[bytes]) -> Round:
         self._pinned_at = self.peers.host.now()
