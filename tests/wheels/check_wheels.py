@@ -52,7 +52,7 @@ def directory(shared_grid):
 CODE_EVERY_WAY = """
 import hashlib, itertools
 from tenfold.format import chunks
-sealed = hashlib.shake_128().digest(8 * chunks.SEALED_BYTES)
+sealed = hashlib.shake_128().digest(chunks.SEALED_BYTES - chunks.LATCH_BYTES) + bytes(chunks.LATCH_BYTES)
 shares = [(share, chunks.records(chunks.encode(sealed), share)) for share in range(10)]
 assert all(chunks.decode(*three) == sealed for three in itertools.combinations(shares, 3))
 print(hashlib.sha256(b"".join(records for _, records in shares)).hexdigest())
