@@ -5,7 +5,18 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header, index_in
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import Announce, Commit, Fetch, Noticed, Records, Standing, Stored, Write
+from tenfold.protocol.wire.messages import (
+    Announce,
+    Commit,
+    Fetch,
+    Look,
+    Noticed,
+    Records,
+    Report,
+    Standing,
+    Stored,
+    Write,
+)
 from tests.history.record import Holding, Violation
 from tests.history.recorder import version_of
 
@@ -84,7 +95,7 @@ class LostNotices(Rule):
 class Observer:
     """Notes each acknowledgement in the history, and checks what servers with rotten disks send."""
 
-    _KINDS = frozenset(kind.__name__ for kind in (Write, Commit, Fetch))
+    _KINDS = frozenset(kind.__name__ for kind in (Write, Commit, Fetch, Look))
 
     def __init__(self, world):
         self._world = world
@@ -99,7 +110,19 @@ class Observer:
                 self._stored(server, messages.decode_request(asked))
             elif kind == Records.__name__ and server.rotted:
                 self._served(server, messages.decode_request(asked), messages.decode_reply(body))
+            elif kind == Report.__name__ and self._world.network.taps[1:]:
+                return self._in_full(messages.decode_request(asked), body)
         return body
+
+    def _in_full(self, look, body):
+        """The other taps get a report with the header that its asker already has."""
+        if not look.knows:
+            return body
+        report = messages.decode_reply(body)
+        known = (one.raw for name, one in reversed(self._world.headers.items()) if name.startswith(look.knows))
+        raw = next(known, b"")
+        report.copies = [(own or raw, share) for own, share in report.copies]
+        return messages.encode(report)
 
     def _stored(self, server, request):
         header, world = Header.parse(request.header), self._world
@@ -111,8 +134,7 @@ class Observer:
     def _served(self, server, request, reply):
         try:
             if len(reply.records) == request.count * RECORD_BYTES:
-                validate.check_records(
-                    self._world.headers[request.version], request.share, reply.first, reply.records, reply.proof
-                )
+                leaves = validate.leaves_of(reply.records, request.share, request.kept)
+                validate.check_leaves(self._world.headers[request.version], reply.first, leaves, reply.proof)
         except Refusal:
             self._world.found.append(Violation("invalid share served", f"by {server}"))
