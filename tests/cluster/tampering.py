@@ -12,6 +12,9 @@ from tenfold.protocol.wire import messages
 class _Middle:
     """Both the caller and the channel, between the real ones."""
 
+    protocol = 0
+    """So that requests are not shortened."""
+
     def __init__(self, host, number, server, caller):
         self._host, self._number, self._caller, self._requests = host, number, caller, {}
         self._channel = Host.dial(host, server, self)
