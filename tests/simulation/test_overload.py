@@ -161,12 +161,17 @@ def test_a_crowd_that_waits_for_the_processor_is_refused_and_soon_served_again()
     host, store = SimpleNamespace(now=lambda: clock, wall_us=lambda: int(clock * 1e6)), SimpleNamespace(backlog=(0, 0))
     clock, rng = 0.0, random.Random(0)
     overload = Overload(host, store)
-    for devices, waited_s, least, most in (CROWD - 1, 0.3, 0, 0), (2 * CROWD, 0.3, 0.5, 1), (2 * CROWD, 0, 0, 0.5):
+    for devices, waited_s, least, most in (
+        (CROWD - 1, 0.3, 0, 0),
+        (2 * CROWD, 0.3, 0.5, 1),
+        (2 * CROWD, 0.9, 0.5, 1),
+        (2 * CROWD, 0, 0, 0.5),
+    ):
         refused = 0
         for step in range(5000):
             clock += 0.001
             try:
-                overload.admit(Look(0, rng.randbytes(32)), step % devices, clock - waited_s)
+                overload.admit(Look(0, rng.randbytes(32), only_asks=waited_s < 0.5), step % devices, clock - waited_s)
             except Refusal:
                 refused += 1
         assert least <= refused / 5000 <= most
@@ -255,3 +260,30 @@ async def test_reads_that_wait_for_a_starting_server_to_join_are_not_load(world)
     await files[0].read()
     await asyncio.sleep(0.1)
     assert lowest == [1.0]
+
+
+@simulated(servers=10, converges=False)
+async def test_at_five_times_the_capacity_queues_drain_soon_and_every_error_says_why(world):
+    devices, write_s = [world.device() for _ in range(CROWD + 8)], 0.015
+    files = await asyncio.gather(*(device.create(b"first") for device in devices * 12))
+    await asyncio.sleep(100)  # Each will need a claim.
+    slow_down(world, world.servers, write_s)
+    began_s = world.clock()
+    outcomes = await offer(world, files, 5 * processors_capacity(write_s), 12)
+    assert {kind for kind, _ in outcomes} == {"Stat", "OverloadedError"} and world.clock() < began_s + 12 + 10
+
+
+@simulated(servers=10)
+async def test_a_caller_that_slows_down_with_overloaded_servers_is_not_refused(world):
+    async def edit(file):
+        for _ in range(3):
+            await file.append(b"!")
+
+    device = world.device()
+    files = await asyncio.gather(*(device.create(b"first") for _ in range(60)))
+    for server in world.servers:
+        server.server.connections.overload._overloaded_until, server.latency_s = float("inf"), 0.05
+    await files[0].read()
+    began_s = world.clock()
+    await asyncio.gather(*map(edit, files))
+    assert world.clock() > began_s + 10

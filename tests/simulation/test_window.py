@@ -34,7 +34,7 @@ async def run(window, holders, index, length_s, started):
 
 
 async def size_after(world, holders):
-    window = Window(world.clock)
+    window = Window(world.clock, lambda holders: False)
     running = asyncio.gather(*(run(window, holders, b"", 2, []) for _ in range(8)))
     await asyncio.sleep(1.9)
     size = window.size
@@ -52,7 +52,10 @@ async def test_only_four_holders_that_answer_late_narrow_the_window(world):
 @simulated(servers=0, converges=False)
 async def test_a_process_that_is_behind_does_not_blame_the_servers(world):
     behind_s = 0.0
-    window, holders = Window(lambda: world.clock() + behind_s), [Holder(world.clock()) for _ in range(10)]
+    window, holders = (
+        Window(lambda: world.clock() + behind_s, lambda holders: False),
+        [Holder(world.clock()) for _ in range(10)],
+    )
     running = asyncio.gather(*(run(window, holders, b"", 0.15, []) for _ in range(8)))
     await asyncio.sleep(0.05)
     behind_s = 2.0
@@ -63,7 +66,7 @@ async def test_a_process_that_is_behind_does_not_blame_the_servers(world):
 
 @simulated(servers=0, converges=False)
 async def test_files_take_turns_however_many_operations_one_of_them_has(world):
-    window, holders, started = Window(world.clock), [Holder(0) for _ in range(10)], []
+    window, holders, started = Window(world.clock, lambda holders: False), [Holder(0) for _ in range(10)], []
     first = asyncio.gather(*(run(window, holders, b"first", 1, started) for _ in range(3)))
     await asyncio.sleep(0.5)
     await asyncio.gather(first, *(run(window, holders, index, 1, started) for index in [b"busy"] * 20 + [b"quiet"]))

@@ -5,11 +5,14 @@ file's holders are overloaded, a device first asks one of them whether it would 
 admit the same files at the same time, so an operation that is turned away costs one small request in place of ten.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+
+from tenfold.net.link import Link
+from tenfold.protocol.file.reading import LIARS
 
 REMEMBERED_S = 30.0
-"""What an acknowledgement says, which the next one corrects."""
-REFUSED_S = 3.0
+"""Unless a later reply corrects it."""
+_AWAY_S = 6.0
 
 
 class Crowding:
@@ -20,9 +23,9 @@ class Crowding:
     def __bool__(self) -> bool:
         return bool(self._until)
 
-    def note(self, key: bytes, *, overloaded: bool, for_s: float = REMEMBERED_S) -> None:
+    def note(self, key: bytes, *, overloaded: bool) -> None:
         if overloaded:
-            self._until[key] = max(self._until.get(key, 0.0), self._now() + for_s)
+            self._until[key] = max(self._until.get(key, 0.0), self._now() + REMEMBERED_S)
         else:
             self._until.pop(key, None)
 
@@ -30,3 +33,9 @@ class Crowding:
         now = self._now()
         self._until = {key: at for key, at in self._until.items() if at > now}
         return [key for key in keys if key in self._until]
+
+    def covers(self, holders: Iterable[Link]) -> bool:
+        """Whether more of these have said so than could be lying, and have not gone away since."""
+        if not self._until:
+            return False
+        return len(self.among([one.server.key for one in holders if not one.down and one.silent_s() < _AWAY_S])) > LIARS

@@ -75,6 +75,7 @@ class Patience:
         while True:
             pause_s = max(self._overloaded_s, cost * _OVERLOADED_REQUEST_S)
             self._overloaded_s = min(2.5 * pause_s, _OVERLOADED_S[1])
-            await asyncio.sleep(pause_s * self._host.random.uniform(0.5, 1.5))
+            left_s = self._deadline + self._extra_s - self._host.now()
+            await asyncio.sleep(min(pause_s * self._host.random.uniform(0.5, 1.5), max(left_s, _OVERLOADED_S[0])))
             if self._host.budget.take(cost) or self._is_over():
                 return

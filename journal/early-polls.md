@@ -1,0 +1,49 @@
+# Polling with a round, not after it
+
+**Problem.** Seven witnesses may be six replaced holders and a liar. So 0.5.0 waited after its notice for the last three holders, and then polled the council.
+In the field four saves in five waited for both: 56 ms and 87 at the median, where the notice took 97. Reads waited up to 500 ms for an eighth holder.
+
+**The limit** is two synced rounds to the seventh holder. The check needs 14 of 21 councillors, and holders count. Those other councillors have no sync to do,
+and the nearest five of eleven are nearly always nearer than the seventh of ten. So the check should cost nothing if it runs beside a round.
+
+## When the poll may leave
+
+`model/early_polls.py` lists the orders in which a call begins, its request arrives, a joiner takes over and the call returns.
+
+| The poll leaves | Orders that 0.5.0 forbids | In the simulator |
+|---|---|---|
+| Before the call, as a lease would | A joiner takes over, and a later save is confirmed and lost | Not built |
+| With the write | The call begins, a joiner takes over, and only then the write arrives | A device that sleeps with its write unsent is told that a lost edit is saved |
+| With the write, and answers expire after 2 s | The same, if the clock hides the pause | A resumed virtual machine is told so. `patches/poll-with-the-write.patch` |
+| **With the notice** | None | "Outcome unknown", as in 0.5.0 |
+| With the notice, and two answers to spare | Two | Not built |
+
+We expected the notice's poll to cost time, since it has one round to finish in and not two. It hardly does. The far holders have had the write's round to answer, so a poll lacks only five or six.
+
+A claim has no second round, so its poll leaves with it. Members can observe no new order there, but the window in which a joiner with a lying source misses the claim would last as long as a sleep.
+So answers expire after 2 s by the time of day. If a machine's clock hides its pause, it can still send a write under such a claim. That write is not confirmed, and is what a standing claim can send too.
+A read needs no clock: any answer from after the call's start will do.
+
+## Whom it asks
+
+Nobody, if the holders that it needs should answer within 1.15 times the seventh's round trip, as on a LAN. Otherwise as many of the nearest councillors as it lacks, and one more.
+If they are late, it asks the rest. Any news of a view leaves the matter to the ordinary poll.
+
+## Gain, by itself
+
+`bench.rounds --servers 30 --mix new --loss 0 --files 200 --seconds 50`, which is simulated, with one server hung. Median / p99 in ms.
+
+| | Seed 1 | Seed 2 | Seed 3 | Polls for each save and read, seed 1 |
+|---|---|---|---|---|
+| Saves before | 408 / 712 | 265 / 519 | 278 / 498 | 14.9 |
+| **With the notice** | 256 / 394 | 199 / 321 | 192 / 344 | 8.3 |
+| With the write | 239 / 373 | 199 / 321 | 192 / 344 | 12.0 |
+| A new device's saves, before; now | 687; 367 | 481; 307 | 490; 297 | |
+| Reads before; now | 251 / 252; 113 / 195 | 110 / 111; the same | 91 / 96; the same | |
+
+The cost is in reads: where the eighth holder is far, one now sends up to six more small packets.
+
+## What went wrong first
+
+- Holders that had never answered counted as near, so a new device's notice asked nobody and then waited. That cost 60 to 80 ms, which we first blamed on polling with the notice.
+- A councillor sent a new device its whole view, 2.5 kB, which is more than it may send an unproved address. A first request now asks only for the view's mark.

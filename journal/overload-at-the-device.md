@@ -1,0 +1,27 @@
+# Refusing overload at the device
+
+**Problem.** Ten servers on one core were offered three times what they can do, by 60 devices that share files (`bench/overload.py`). With 0.5.0 the queues took 35 s to drain, and 108 s at ten times.
+Nearly every error said that holders were away.
+
+**The limit.** To receive and refuse a request costs a server about a fifth of an average operation. So servers that refuse nine operations in ten have no time for the tenth. Only the device can refuse for nothing.
+
+**Causes,** from a simulation in which each request costs processor time:
+
+1. Servers refused requests that had gone to all ten as soon as they waited 100 ms. Refusals took up to half of their time, and claims that only some had granted were wasted.
+2. The device's window went by late replies. A claim is never late, and an operation that sleeps after a refusal has asked nothing. So the window opened wide just when it should have been shut.
+3. The wait for the window had no end.
+
+| Step, on top of the one before | Served, of capacity: at 3 times; at 10 | Drained after, s |
+|---|---|---|
+| Before | 0.31; did not finish | 32 |
+| The window shrinks on the servers' word, and what waits 4 s is refused | 0.63; 0.28 | 12; 36 |
+| Reads carry that word too, and servers refuse the cheap question long before the request to all ten | 0.97; 0.35 | 8; 18 |
+| The word lasts until a reply corrects it, not 5 s, and a window that stands still is not widened meanwhile | 1.01; 0.76 | 6; 7 |
+| Only a queue that keeps growing is refused; the wider arc is 16 times, not 32 | **0.96; 0.80** | **8; 7** |
+
+Each is one seed. The last step is for `cp -r` and the like, which keep a fixed number of operations under way. They slow down by themselves, and would have failed for nothing.
+
+**Wrong guess.** A disk's refusal of a read first shrank the window too. Its two places then slept while other files could have been served, and an existing test fell below 80%. Such a refusal now says that it is the disk's.
+
+**Not reached.** With 400 devices that each do little, three times the capacity serves 0.50, from 0.28, and drains in 19 s. Each must be refused once by all ten before it knows.
+At ten times, about one error in a thousand is an unknown outcome. A server does not yet drop a request whose caller has given up, beyond refusing what has waited.
