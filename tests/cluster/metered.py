@@ -31,7 +31,7 @@ class Meter:
 
     def send(self, asked, *options):
         number, body = asked.number, asked.body
-        request = messages.decode_request(body)
+        request = messages.decode_request(asked.plain or body)
         if isinstance(request, messages.Commit):
             ended.add(self._key)
             if self._key in list(offered)[:servers]:

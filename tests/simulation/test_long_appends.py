@@ -46,13 +46,14 @@ async def test_one_that_fits_into_a_turn_leaves_the_file_plain(world):
     assert stat.offset > 5 and Header.parse(stat.header).plain
 
 
+@pytest.mark.parametrize("after_s", [5, 30])
 @simulated(packets=True, converges=False)
-async def test_it_lands_in_a_file_that_is_emptied_meanwhile_and_later_appends_fill_the_gap(world):
-    file, data = await world.device().create(bytes(900_000)), random.Random(1).randbytes(1_200_000)
-    theirs = await world.device().open(file.cap)
+async def test_it_lands_in_a_file_that_is_emptied_meanwhile_and_later_appends_fill_the_gap(world, after_s):
+    theirs, data = await world.device().create(bytes(900_000)), random.Random(1).randbytes(1_200_000)
+    file = await world.device().open(theirs.cap)
     file.device.set_line(20, 0.3)
     large = file.append(data)
-    await asyncio.sleep(30)
+    await asyncio.sleep(after_s)
     await theirs.truncate(0)
     gapped = await large
     filled = await theirs.append(b"more" * 50_000)

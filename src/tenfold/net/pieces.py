@@ -6,6 +6,8 @@ from tenfold.net.packets import UNIT_BYTES, Packet
 
 ALL = -1
 """Every unit of a message, however long it is."""
+SLIGHT_BYTES = 5 * UNIT_BYTES
+"""Room for a share of an edit to three chunks."""
 MAX_DATAGRAM_MESSAGE_BYTES = 32 << 10
 """A longer message goes by TCP. This is room for one share of 64 KiB of a file."""
 
@@ -31,7 +33,7 @@ class Outgoing(Struct, eq=False):
     """The units that wait for the uplink."""
     left_at: float = 0.0
     yields_until: float = 0.0
-    """Until then a large message gets only what others leave of the line. Set it before the event loop's next turn."""
+    """Until then it gets only what others leave of the line."""
 
     @property
     def whole(self) -> int:

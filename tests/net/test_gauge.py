@@ -1,0 +1,82 @@
+"""A thin line is found out before its queue overflows, and small messages go first. In virtual time."""
+
+import asyncio
+
+import pytest
+
+from tenfold.net.gauge import Gauge
+from tenfold.net.pace import FIRST_BYTES_S
+from tests.net.parts import QUEUE_S
+from tests.net.test_uplink import save
+from tests.net.wire import request, wired
+
+
+async def rested_links(wire):
+    await save(wire, links := wire.device(), 100)
+    await asyncio.sleep(1)
+    return links
+
+
+@wired(servers=10, mbit_s=5, trips_s=(0.02, 0.06), seeds=range(2))
+async def test_a_first_document_on_a_thin_line_is_sent_once_at_the_lines_speed(wire):
+    links = await rested_links(wire)
+    before, wire.waits_s = wire.sent["bytes"], []
+    assert await save(wire, links, 20_000) < 0.1 + 7 * 21_500 / wire.bytes_s
+    assert wire.sent["bytes"] - before < 1.15 * 10 * 20_000 and max(wire.waits_s) < QUEUE_S
+
+
+@pytest.mark.parametrize("mbit_s", [20, 100])
+@wired(servers=10, trips_s=(0.02, 0.06))
+async def test_a_line_that_is_no_thinner_than_guessed_gets_no_ceiling(wire, mbit_s):
+    wire.bytes_s = mbit_s * 125_000
+    await save(wire, links := await rested_links(wire), 20_000)
+    assert links[0]._host.uplink.gauge._best_bytes_s and links[0]._host.uplink.pace.gauged_bytes_s == float("inf")
+
+
+@wired(servers=10, mbit_s=5)
+async def test_a_line_that_has_become_faster_is_filled_within_seconds(wire):
+    await save(wire, links := await rested_links(wire), 20_000)
+    wire.bytes_s *= 10
+    assert await save(wire, links, 700_000) < 4
+    assert await save(wire, links, 500_000) < 1.3 * 10 * 500_000 / wire.bytes_s
+
+
+@wired(servers=10, mbit_s=5)
+async def test_an_edit_overtakes_a_document_that_waits_for_the_line(wire):
+    await save(wire, links := await rested_links(wire), 20_000)
+    await asyncio.sleep(1)
+    alone_s, document = await save(wire, links, 2500), asyncio.ensure_future(save(wire, links, 30_000))
+    await asyncio.sleep(0.05)
+    assert await save(wire, links, 2500) < alone_s + 0.04
+    await document
+
+
+@wired(servers=10)
+async def test_what_waits_for_a_hung_server_does_not_raise_the_rate(wire):
+    await save(wire, links := await rested_links(wire), 100_000)
+    wire.servers[0].listener.on_datagrams = lambda arrivals: None
+    for stream in wire.servers[0].listener._streams:
+        stream.pause_reading()
+    links[0].send(request(wire.random, 1_000_000), lambda reply: None)
+    await asyncio.sleep(1)
+    for _ in range(8):
+        await save(wire, links[1:], 100)
+        await asyncio.gather(*(link.ask(request(wire.random, 34_000), 5) for link in links[1:2]))
+    assert links[0]._host.uplink.pace.bytes_s < 2 * FIRST_BYTES_S
+
+
+class Stamped:
+    def stamp(self, number):
+        pass
+
+
+@pytest.mark.parametrize(("lie_s", "bytes_s"), [(-5, FIRST_BYTES_S), (0, FIRST_BYTES_S), (1e9, 1e6)])
+def test_three_liars_can_neither_slow_a_device_nor_speed_it_up(lie_s, bytes_s):
+    gauge, peers, found = Gauge(), [Stamped() for _ in range(4)], FIRST_BYTES_S
+    gauge.nearest = lambda: peers
+    for _ in range(2):
+        gauge.before_sending(20_000, 0.0, FIRST_BYTES_S, is_burst=True)
+    for peer, gap_s in zip(peers, [lie_s] * 3 + [0.02], strict=True):
+        gauge.stamped(peer, 1, 0.0)
+        found = gauge.stamped(peer, 2, gap_s) or found
+    assert found == bytes_s
