@@ -126,15 +126,15 @@ class Revision(_Twin[revision.Revision]):
         self.author, self.authors = twin.author, twin.authors
 
 
-class _WithHistory(_Twin[H]):
-    def history(self) -> list[Revision]:
-        return [Revision(self.thread, one) for one in self.thread.run(self.twin.history)]
-
-    def revision(self, *, at: Time | None = None, version: str | None = None) -> Revision:
-        return Revision(self.thread, self.thread.run(lambda: self.twin.revision(at=at, version=version)))
+def _history(self: _Twin[H]) -> list[Revision]:
+    return [Revision(self.thread, one) for one in self.thread.run(self.twin.history)]
 
 
-class File(_WithHistory[file.File]):
+def _revision(self: _Twin[H], *, at: Time | None = None, version: str | None = None) -> Revision:
+    return Revision(self.thread, self.thread.run(lambda: self.twin.revision(at=at, version=version)))
+
+
+class File(_Twin[file.File]):
     stat = _blocking(file.File.stat)
     read = _blocking(file.File.read)
     stream = _iterating(file.File.stream)
@@ -151,6 +151,7 @@ class File(_WithHistory[file.File]):
     conflicts = _blocking(file.File.conflicts)
     clear_conflicts = _blocking(file.File.clear_conflicts)
     drain = _blocking(file.File.drain)
+    history, revision = _history, _revision
     start_history = _blocking(file.File.start_history)
     forget_history = _blocking(file.File.forget_history)
 
@@ -215,7 +216,7 @@ class File(_WithHistory[file.File]):
             yield lambda twin: self.thread.loop.run_in_executor(helper, call, twin, asyncio.current_task())
 
 
-class GridPath(_WithHistory[path.GridPath]):
+class GridPath(_Twin[path.GridPath]):
     entry = _blocking(path.GridPath.entry)
     find = _blocking(path.GridPath.find)
     trail = _blocking(path.GridPath.trail)
@@ -234,6 +235,7 @@ class GridPath(_WithHistory[path.GridPath]):
     restore = _blocking(path.GridPath.restore)
     empty_trash = _blocking(path.GridPath.empty_trash)
     restore_to = _blocking(path.GridPath.restore_to)
+    history, revision = _history, _revision
     start_history = _blocking(path.GridPath.start_history)
     forget_history = _blocking(path.GridPath.forget_history)
 
