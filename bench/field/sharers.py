@@ -21,7 +21,7 @@ LINE_BYTES = 100
 async def through_api(home, cap, kind):
     async def save(write):
         if kind == "append":
-            write.offset = (await file.append(write.data())).offset
+            write.landed = (await file.append(write.data())).offset
         elif kind == "name":
             await (grid.path(cap) / write.seed.hex()).create(write.data())
         else:

@@ -52,7 +52,7 @@ class Sharers:
         with self._places(way, self.devices, name) as places:
             writes = self._run([(host, "in_a_loop", way, own, cap, "append", seconds) for host, own in places.items()])
         check_ledger(ledger := self._read(cap), writes)
-        if way == "api" and not all(ledger.startswith(w.data(), w.offset) for w in writes if w.saved < math.inf):
+        if way == "api" and not all(ledger.startswith(w.data(), w.landed) for w in writes if w.saved < math.inf):
             raise WrongAnswerError("an append is not where it said")
         return figures(writes)
 
