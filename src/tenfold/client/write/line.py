@@ -12,6 +12,7 @@ its version, and be sent before that is confirmed.
 
 import enum
 from collections import deque
+from collections.abc import Callable
 
 from msgspec import Struct, field
 
@@ -23,8 +24,9 @@ from tenfold.protocol.file.saving import Attempts
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
 MAX_IN_FLIGHT = 4
-"""Unconfirmed versions of one session. It must stay below `twins.SPAN`."""
+"""Unconfirmed versions of one session. With one more after a setback, they must stay below `twins.SPAN`."""
 _MAX_BATCH = 256
+_MAX_BATCH_BYTES = WINDOW_BYTES // 2
 
 
 class State(enum.Enum):
@@ -79,7 +81,16 @@ class Line:
 
     def has_room_for(self, edit: Edit) -> bool:
         batches = self.batches
-        return not batches or (batches[-1].state is State.LEADING and len(batches) < MAX_IN_FLIGHT and edit.may_follow)
+        if not batches or batches[-1].state is not State.LEADING:
+            return not batches
+        if self._is_resent:
+            return len(batches) <= MAX_IN_FLIGHT and edit.size <= _MAX_BATCH_BYTES and not edit.creates
+        return len(batches) < MAX_IN_FLIGHT and edit.may_follow
+
+    @property
+    def _is_resent(self) -> bool:
+        """The line has been overtaken. One more batch then takes all that has queued up, so that it needs no turn."""
+        return len(self.batches[0].attempts) > 1
 
     def is_first(self, batch: Batch) -> bool:
         return self.batches[0] is batch
@@ -89,26 +100,41 @@ class Line:
 
     def begin(self) -> Batch | None:
         """Move the next edits from the queue into the line, if any may go."""
+
+        def may_go(edit: Edit) -> bool:
+            """One that is still fetching would hold the others up, and can follow them."""
+            can_wait = edits and self.batches and edit.is_fetching and not self._is_resent
+            return self.has_room_for(edit) and not can_wait
+
         edits: list[Edit] = []
+        self._fill(edits, may_go)
+        if not edits:
+            return None
+        self.batches.append(Batch(edits))
+        return self.batches[-1]
+
+    def top_up(self, batch: Batch) -> None:
+        """A batch has waited for its turn. If it has never been sent, the edits that came meanwhile join it."""
+        if self.batches == [batch] and not (batch.attempts.results or batch.attempts.open or batch.was_refused):
+            self._fill(batch.edits, lambda edit: True)
+
+    def _fill(self, edits: list[Edit], may_go: Callable[[Edit], bool]) -> None:
         size, touched, unplaced = 0, set[int](), 0
-        while self.queue and len(edits) < _MAX_BATCH and self.has_room_for(edit := self.queue[0]):
-            if edits and (edit.alone or edits[0].alone or edits[-1].last or size + edit.size > WINDOW_BYTES // 2):
+        if edits:
+            size, unplaced = sum(edit.size for edit in edits), sum(edit.unplaced_bytes for edit in edits)
+            touched.update(*(edit.chunks for edit in edits))
+        while self.queue and len(edits) < _MAX_BATCH and may_go(edit := self.queue[0]):
+            if edits and (edit.alone or edits[0].alone or edits[-1].last or size + edit.size > _MAX_BATCH_BYTES):
                 break
             chunks = len(touched) + len(edit.chunks) + chunk_count(unplaced + edit.unplaced_bytes)
             if edits and chunks >= MAX_RUN_CHUNKS:  # Appends may straddle one more.
                 break  # It would no longer fit one message, and each run of chunks would be sent as a part of its own.
-            if edits and self.batches and edit.is_fetching:
-                break  # It would hold the others up, and can follow them.
             self.queue.popleft()
             if edit.is_wanted:
                 edits.append(edit)
                 size += edit.size
                 touched.update(edit.chunks)
                 unplaced += edit.unplaced_bytes
-        if not edits:
-            return None
-        self.batches.append(Batch(edits))
-        return self.batches[-1]
 
     def needless_tags(self, batch: Batch, tags: list[bytes]) -> list[bytes]:
         """Those that this batch's next attempt need not list: its own, and those of batches that have ended."""

@@ -148,7 +148,8 @@ class Posting:
         if base in self._offers:
             return self._offers[base]
         finder, random, identity = self._finder, self._host.random, self._finder.peers.identity
-        if base.version <= self._crowd.offered_on or base.section(Tag.HEIR) or not self._batch.is_wanted:
+        is_as_begun = self._batch.is_wanted and len(self._batch.edits) == len(self._lines)  # See `Line.top_up`.
+        if base.version <= self._crowd.offered_on or base.section(Tag.HEIR) or not is_as_begun:
             raise _OwnTurn
         tried = await apply_all(self._batch.edits, Draft(finder.presume(base), spool))
         if any(failure for _, failure in tried.each):

@@ -1,0 +1,64 @@
+"""A device with a stream of edits needs one turn after a rival's save, and not one for each batch."""
+
+import asyncio
+
+from tenfold.protocol.wire.messages import Propose, Write
+from tests.simulation.machines import outcome
+from tests.simulation.splicing import created, opened
+from tests.simulation.world import simulated
+
+
+async def writer_and_rivals(world, count):
+    for server in world.servers:
+        server.latency_s = 0.02
+    file = await created(world, bytes(1 << 20))
+    await file.write(0, b"takes a claim")
+    return file, [await opened(world, file.cap) for _ in range(count)]
+
+
+async def stream(file, count, gap_s):
+    saves = []
+    for number in range(1, count + 1):
+        saves.append(file.write(20_000 * number, b"edit"))
+        await asyncio.sleep(gap_s)
+    return saves
+
+
+@simulated(seeds=range(2), converges=False)
+async def test_overtaken_versions_and_the_edits_behind_them_share_one_turn(world):
+    file, (first, second) = await writer_and_rivals(world, 2)
+    slow, claims = world.hold(Write, sources=[file.device]), set()
+    world.hold(Propose, sources=[file.device], where=lambda request: claims.add(request.claim))
+    saves = await stream(file, 30, 0.01)
+    await first.write(100, b"rival")
+    slow.release()
+    await asyncio.sleep(0.055)
+    await asyncio.gather(second.write(200, b"rival"), *saves)
+    content = await second.read()
+    assert (content.count(b"edit"), content.count(b"rival")) == (30, 2)
+    assert max(save.result().sequence for save in saves) < saves[0].result().sequence + 8 and len(claims) <= 1
+
+
+@simulated(converges=False)
+async def test_edits_join_a_batch_that_waits_for_its_turn(world):
+    file, [other] = await writer_and_rivals(world, 1)
+    other.device.host.loop.call_soon(other.file.expect_edit)  # Its edits then run in a task of their own.
+    slow = world.hold(Propose)
+    saves = await stream(other, 1, 4)
+    saves += await stream(other, 10, 0.01)
+    slow.release()
+    assert len({stat.version for stat in await asyncio.gather(*saves)}) == 1
+    assert (await file.read()).count(b"edit") == 10
+
+
+@simulated(converges=False)
+async def test_none_joins_a_batch_that_would_end_with_its_caller(world):
+    file, [other] = await writer_and_rivals(world, 1)
+    slow = world.hold(Write)
+    first = other.device.run(asyncio.wait_for(other.file.write(100, b"given up"), 0.2))
+    await asyncio.sleep(0.005)
+    saves = await stream(other, 3, 0.005)
+    assert isinstance(await outcome(first), TimeoutError)
+    slow.release()
+    await asyncio.gather(*saves)
+    assert (await file.read()).count(b"edit") == 3
