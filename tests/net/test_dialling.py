@@ -2,14 +2,20 @@
 
 import asyncio
 import contextlib
+import functools
 import socket
 import threading
+import time
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from tenfold.admin.doctor import examine_device
 from tenfold.config.settings import default_listen
 from tenfold.net import names, tcp
 from tenfold.net.round_trip import RoundTrip
+from tenfold.protocol.membership.addresses import AddressBook
 
 
 @pytest.fixture
@@ -91,3 +97,41 @@ def test_a_reply_is_overdue_later_on_an_uneven_link_and_one_stall_is_soon_forgot
     even.add(20)
     even.add(0.05)
     assert even.overdue_s() <= 0.5
+
+
+async def test_a_name_is_seldom_looked_up_and_outlasts_its_name_server(dns, listening, monkeypatch):
+    lookups, clock = [], [0.0]
+
+    def once():
+        lookups.append(clock[0])
+        if lookups[1:]:
+            raise socket.gaierror(socket.EAI_AGAIN, "no answer")
+        return [listening]
+
+    dns["once.test"] = once
+    monkeypatch.setattr(names, "system", SimpleNamespace(now=lambda: clock[0]))
+    for clock[0] in range(600):
+        assert [found.address[1] for found in await names.resolve("once.test:1")] == [listening]
+        await asyncio.wrap_future(names._names["once.test:1"].lookup)
+    assert lookups[1] == names.FRESH_S and len(lookups) < 20
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+async def test_doctor_blames_no_server_for_a_name_server_that_is_off_or_slow(shared_grid, dns, monkeypatch, is_slow):
+    def look_up(port):
+        if not is_slow:
+            raise socket.gaierror(socket.EAI_AGAIN, "no answer")
+        time.sleep(7)
+        return [port]
+
+    def by_name(book, key):
+        port = names.split_address((entry := find(book, key)).address)[1]
+        dns[name := f"{port}.{is_slow}.test"] = functools.partial(look_up, port)
+        return replace(entry, address=f"{name}:1")
+
+    find = AddressBook.find
+    monkeypatch.setattr(AddressBook, "find", by_name)
+    findings = [finding async for finding in examine_device(shared_grid.home)]
+    problems = [finding.text.partition(",")[0] for finding in findings if finding.grade == "PROBLEM"]
+    assert problems == ([] if is_slow else [names.UNANSWERED])
+    assert (("ok", "all 10 servers answer") in findings) == is_slow

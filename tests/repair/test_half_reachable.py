@@ -16,11 +16,8 @@ def lose_calls(caller, target, nowhere):
     )
 
 
-_FLAPS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="four replace it, and the others bring it back")
-
-
-@pytest.mark.parametrize("cut_off", [3, pytest.param(5, marks=_FLAPS)])
-@simulated(servers=13, group_bits=0, converges=False)
+@pytest.mark.parametrize("cut_off", [3, 4, 5, 6])
+@simulated(servers=13, group_bits=0, converges=False, packets=True, seeds=range(2))
 async def test_its_slot_comes_to_rest(world, cut_off):
     file = await world.device().create(b"text")
     *fellows, holder = world.holders(file)
@@ -28,12 +25,12 @@ async def test_its_slot_comes_to_rest(world, cut_off):
     nowhere.powered = False
     for fellow in fellows[-cut_off:]:  # The first, which leads, still gets through.
         lose_calls(fellow, holder, nowhere)
-    world.network.resets = 1.0
-    await asyncio.sleep(4.5)
-    world.network.resets = 0.0
+        fellow.host.loop.call_soon(fellow.server.peers.link(holder.key).reset)
+        fellow.server.peers.link(holder.key).known.endpoint = None
     moves, holds = 0, True
     for _ in range(300):
         await asyncio.sleep(1)
         held, holds = holds, holder in world.holders(file)
         moves += held != holds
     assert moves <= 2
+    assert fellows[-1].server.membership.unreached() == [holder.key]

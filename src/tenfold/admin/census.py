@@ -16,7 +16,7 @@ from tenfold.config.running import running_pid
 from tenfold.config.server import ServerFolder
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.net import names, udp
+from tenfold.net import lag, names, udp
 from tenfold.net.host import Host
 from tenfold.net.knock import Ports, knock
 from tenfold.net.link import Links
@@ -39,6 +39,10 @@ _NO_ROSTER = 1 << 62
 """A serial above any roster's, so that none is sent."""
 
 
+class NamelessError(UnavailableError):
+    """So many servers cannot be looked up that any account of the grid would mislead."""
+
+
 class Rival(NamedTuple):
     serial: int
     raw: bytes
@@ -53,7 +57,9 @@ class Census:
         self._identity, self._host = identity, host or Host()
         self._links = Links(self._host, identity)
         self._turns = asyncio.Semaphore(AT_ONCE)
-        self._answered_at = 0.0
+        self._answered_at, self._began_at = 0.0, self._host.now()
+        self.nameless: set[bytes] = set()
+        """The servers that could not be asked, for want of a name server. They may well be up."""
         self._heard: set[bytes] = set()
         """The servers that have answered anything, however late."""
         self._slow: set[bytes] = set()
@@ -74,12 +80,22 @@ class Census:
         def left_s() -> float:
             if for_roster:
                 return min(max(began_at, asked.heard_at) + ROSTER_TIMEOUT_S, began_at + LONGEST_FETCH_S) - now()
-            return max(link.owed_since(asked), self._answered_at) + TIMEOUT_S - now()
+            last_at = max(
+                link.owed_since(asked), found_at, self._answered_at or self._began_at + lag.MOST_S - TIMEOUT_S
+            )
+            return last_at + TIMEOUT_S + 2 * self._host.lag.trip_s - now()
 
         answer: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()
         async with self._turns:
             link, now = self._links.to(server), self._host.now
-            asked, began_at = link.send(request, on_reply), now()
+            asked, found_at = link.send(request, on_reply), 0.0
+            if names.is_awaited(server.address):
+                if await names.is_unanswered(server.address):
+                    self.nameless.add(server.key)
+                    return None
+                found_at = now()
+            self.nameless.discard(server.key)
+            began_at = now()
             while not answer.done() and left_s() > 0.01:
                 await asyncio.wait([answer], timeout=left_s())
             if for_roster and not answer.done():
@@ -101,7 +117,9 @@ class Census:
 
     async def all_statuses(self, book: AddressBook) -> dict[ServerEntry, Status | None]:
         servers = listed_servers(book)
-        return dict(zip(servers, await self.statuses(servers), strict=True))
+        statuses = await self.statuses(servers)
+        self._check_names()
+        return dict(zip(servers, statuses, strict=True))
 
     async def blockage(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Blockage:
         answering = {server: status for server, status in statuses.items() if status and not is_hung(status)}
@@ -125,7 +143,7 @@ class Census:
         polls = await asyncio.gather(*(poll(group) for group in unpolled_groups(roster, answers) if group in views))
         found = find_blockage(roster, answers, views, dict(polls))
         hung = {server.key for server, status in statuses.items() if status and is_hung(status)}
-        answered_before = self._heard & {*found.servers, *found.councillors} - hung
+        answered_before = (self._heard | self.nameless) & {*found.servers, *found.councillors} - hung
         most_were_slow = 2 * len(self._slow & self._heard) > len(self._heard)
         return found._replace(doubtful=bool(answered_before) or most_were_slow)
 
@@ -148,10 +166,17 @@ class Census:
                     with _ignoring_forgeries():
                         book.take_roster(raw)
                 return await self._take_moves(book, statuses)
+            self._check_names()
         raise UnavailableError(f"none of the {len(servers)} servers answered")
 
-    async def newer_moves(self, book: AddressBook) -> list[Move]:
-        """The book's changes of address, or newer ones, from the first few servers to answer. Some may be down."""
+    def _check_names(self) -> None:
+        if len(self.nameless) > max(LIARS, len(self._heard) // 3):
+            raise NamelessError(
+                f"{names.UNANSWERED}, so {len(self.nameless)} servers cannot be asked; they may well be up"
+            )
+
+    async def newer_moves(self, book: AddressBook) -> list[Move] | None:
+        """The book's changes of address, or newer ones, from the first few servers to answer. None if none does."""
 
         async def greet(server: ServerEntry) -> None:
             if isinstance(await self.ask(server, GetStatus()), Status):
@@ -161,12 +186,14 @@ class Census:
         servers = [server for server in self._open_first(book)[:ENOUGH_FOR_NEWS] if not _is_elsewhere(server)]
         asking = {asyncio.create_task(greet(server)) for server in servers}
         try:
-            while asking and len(answering) <= LIARS:
-                _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(TIMEOUT_S):
+                    while asking and len(answering) <= LIARS:
+                        _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
         finally:
             await stop(asking)
         await self.take_moves(found := book.copy(), answering[: LIARS + 1])
-        return list(found.moves.values())
+        return list(found.moves.values()) if answering else None
 
     def _open_first(self, book: AddressBook) -> list[ServerEntry]:
         servers = self._host.random.sample(listed := listed_servers(book), len(listed))
@@ -189,6 +216,7 @@ class Census:
         statuses = await self._newest_first(contacts)
         rosters = await self._other_rosters(statuses, cooperative_key)
         if not rosters:
+            self._check_names()
             raise UnavailableError(
                 f"none of the servers in this code answered ({', '.join(server.address for server in contacts)}); "
                 "try again later"

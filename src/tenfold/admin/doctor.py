@@ -8,7 +8,8 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from tenfold.admin.census import Census, listed_servers
+from tenfold.admin import access
+from tenfold.admin.census import Census, NamelessError, listed_servers
 from tenfold.admin.clocks import WrongClocks, show_offset
 from tenfold.admin.groups import (
     GONE_DISK_ADVICE,
@@ -33,7 +34,8 @@ from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.net.names import split_address
 from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
-from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.addresses import AddressBook, introducers_of
+from tenfold.protocol.membership.handicaps import HANDICAPPED_SHARES
 from tenfold.protocol.membership.placement import COUNCIL_SIZE
 from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.wire.status_messages import GetStatus, Reach, Reached, Status
@@ -80,6 +82,8 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
                 *_room(answers, blockage),
             ):
                 yield finding
+            if nameless := [server for server in servers if server.key in census.nameless]:
+                yield _note(f"no name server answers for {_names(nameless, NAMED_SERVERS)}, which may well be up")
             async for finding in _ports(census, [server for server in servers if answers[server]]):
                 yield finding
             for finding in *_clocks(await census.wrong_clocks(answers)), *_blockage(book, blockage):
@@ -108,7 +112,15 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
                 if lacking := sorted({*book.roster.features} - {*status.features}):
                     yield _problem(f"release {status.release} lacks {', '.join(lacking)}, which the grid uses; upgrade")
                 statuses = dict(zip(others, await census.statuses(others), strict=True))
-                yield await _reachability(census, [other for other in others if statuses[other]], server)
+                callers = sorted(
+                    (other for other in others if statuses[other]), key=lambda one: bool(introducers_of(one))
+                )
+                yield await _reachability(census, callers, server, status)
+                if status.unreached:
+                    yield _note(
+                        f"it cannot call {access.named(status.unreached, book.roster)} directly, though they call it;"
+                        " a firewall, a broken route or a lack of IPv6 is in the way"
+                    )
                 if own_s := (await census.wrong_clocks(statuses)).own_s:
                     yield _own_clock(own_s)
     except (TenfoldError, OSError) as error:
@@ -124,6 +136,8 @@ def _privacy(path: Path) -> Finding:
 async def _roster(census: Census, book: AddressBook, folder: Device | ServerFolder) -> Finding:
     try:
         await census.exchange_news(book)
+    except NamelessError:
+        raise
     except UnavailableError as error:
         return _problem(
             f"{error}; check this machine's network, whether roster {book.roster.serial} is too old,"
@@ -151,6 +165,15 @@ def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
 
 
 async def _ports(census: Census, answering: list[ServerEntry]) -> AsyncIterator[Finding]:
+    if closed := [server for server in answering if introducers_of(server)]:
+        text = f"{counted(len(closed), 'closed server')}, reached through introducers: {_names(closed, NAMED_SERVERS)}"
+        is_many = TOTAL_SHARES * len(closed) > HANDICAPPED_SHARES * len(answering)
+        yield (
+            _note(f"{text}. Beyond three in ten, their disks go partly unused; have some ports opened")
+            if is_many
+            else _ok(text)
+        )
+    answering = [server for server in answering if not introducers_of(server)]
     found = dict(zip(answering, await asyncio.gather(*map(census.knock, answering)), strict=True))
     for way, grade, effect, shut in (
         ("UDP", _note, "first requests are slower", [server for server in found if found[server] == (False, True)]),
@@ -354,23 +377,33 @@ async def _not_answering(server: ServerFolder) -> Finding:
     return _problem("the server is not running; start it with 'tenfold server run'")
 
 
-async def _reachability(census: Census, answering: list[ServerEntry], server: ServerFolder) -> Finding:
+async def _reachability(census: Census, answering: list[ServerEntry], server: ServerFolder, status: Status) -> Finding:
     """Only a call from outside shows whether a router or a firewall is in the way."""
-    replies = await census.ask_all(answering[:CALLERS], Reach())
+    if status.closed or status.router:
+        await census.ask(server.local_entry, Reach())
+    replies = await census.ask_all(answering[:CALLERS], Reach(status.address))
     verdicts = [reply for reply in replies if isinstance(reply, Reached)]
+    if status.introducers and not any(verdict.by_tcp for verdict in verdicts):
+        advice = access.improvement(status, server.roster, server.settings.listen)
+        grade = _problem if status.unreachable else _note
+        return grade(f"its port is {access.how_reached(status, server.roster)}. {advice}")
+    if answering and not verdicts:
+        return _note("other servers answer, but none could try this one's port in time; their name servers may be slow")
     if not verdicts:
         return _problem("no other server answers, so none could try this one's port")
     address = verdicts[0].address
     by_udp, by_tcp = any(verdict.by_udp for verdict in verdicts), any(verdict.by_tcp for verdict in verdicts)
     if by_udp and by_tcp:
-        return _ok(f"other servers reach it at {address}, by UDP and TCP")
+        asked = f"; the router forwards that, as asked by {status.router}" if access.is_mapped(status) else ""
+        return _ok(f"other servers reach it at {address}, by UDP and TCP{asked}")
     if by_udp or by_tcp:
         works, shut = ("UDP", "TCP") if by_udp else ("TCP", "UDP")
         return _problem(
             f"other servers reach {address} by {works}, but not by {shut}. Forward that port to "
             f"{server.settings.listen} for {shut} too, in the router and the firewall"
         )
+    seen = f". They see it at {status.outside}" if status.outside not in ("", address) else ""
     return _problem(
         f"its port is unreachable: other servers get no answer at {address}. Forward that port, for UDP and TCP, to "
-        f"{server.settings.listen} in the router and the firewall, or correct 'address' in the settings"
+        f"{server.settings.listen} in the router and the firewall, or correct 'address' in the settings{seen}"
     )

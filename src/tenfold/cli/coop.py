@@ -104,7 +104,10 @@ async def _informed(arguments: argparse.Namespace) -> AsyncIterator[Cooperative]
         with Cooperative.open(arguments.dir) as cooperative:
             identity, book = cooperative.identity(), cooperative.book
         with closing(Census(identity)) as census:
-            moves = await census.newer_moves(book)
+            heard = await census.newer_moves(book)
+        if heard is None:
+            print("No server answered. If some have moved or closed lately, add --status FILE.", file=sys.stderr)
+        moves = heard or []
     with Cooperative.open(arguments.dir) as cooperative:
         cooperative.learn(moves)
         yield cooperative

@@ -12,6 +12,7 @@ from typing import cast
 
 import msgspec
 
+from tenfold.admin import access
 from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import Losses
 from tenfold.admin.overview import state_of
@@ -33,7 +34,7 @@ from tenfold.server.run import run_server
 
 POLL_S = 0.25
 START_S = 60
-CHOSEN_ON_JOINING = ("disk", "bandwidth", "listen", "address", "metrics")
+CHOSEN_ON_JOINING = ("disk", "bandwidth", "listen", "address", "router", "metrics")
 
 
 def add_server(parser: argparse.ArgumentParser) -> None:
@@ -63,7 +64,7 @@ def _join(arguments: argparse.Namespace) -> None:
     values |= {name: value for name in CHOSEN_ON_JOINING if (value := getattr(arguments, name))}
     create_server(arguments.dir, invitation, values)
     print(f"Joined as {entry.name}. The settings are in {arguments.dir / SETTINGS_FILE}.")
-    print(f"Others must be able to reach {arguments.address or entry.address} by both UDP and TCP.")
+    print(f"It works best if others can reach {arguments.address or entry.address} by both UDP and TCP.")
     print("Start it with 'tenfold server run'.")
 
 
@@ -107,13 +108,15 @@ async def _status(arguments: argparse.Namespace) -> None:
     rate = server.settings.bandwidth_bytes_s
     limit = f"at most {show_size(rate)}/s each way, for repair and large transfers" if rate else "no limit"
     repaired = f"{status.repairs_done:,} done, {show_size(status.repair_bytes)} fetched"
-    closed = "closed to other servers. It " if status.unreachable else ""
+    advice = "It should be open for both UDP and TCP; 'tenfold doctor' has other servers try it"
+    if status.closed or status.unreachable:
+        advice = access.improvement(status, server.roster, server.settings.listen)
     allowed = show_size(min(status.disk_bytes, server.disk_bytes))
     print_table(
         [
             ("Server", f"{server.entry.name} at {status.address}"),
             ("Release", status.release),
-            ("Port", f"{closed}must be open for both UDP and TCP; 'tenfold doctor' has other servers try it"),
+            ("Port", f"{access.how_reached(status, server.roster)}. {advice}"),
             ("State", f"{state}, running for {timedelta(seconds=status.uptime_s)}, with roster {status.roster}"),
             ("Disk", f"{show_size(status.used_bytes)} of {allowed} in {server.settings.data}"),
             ("Groups", status.groups),

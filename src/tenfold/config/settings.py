@@ -25,6 +25,7 @@ class Settings(msgspec.Struct, frozen=True):
     bandwidth_bytes_s: int | None = None
     mount: Path | None = None
     metrics: str | None = None
+    asks_router: bool = True
 
 
 class Setting(NamedTuple):
@@ -52,6 +53,12 @@ def _parse_bandwidth(text: str) -> int | None:
     return rate
 
 
+def _parse_router(text: str) -> bool:
+    if text.lower() not in ("ask", "off"):
+        raise BadInputError(f"{text!r} is neither 'ask' nor 'off'")
+    return text.lower() == "ask"
+
+
 def _parse_path(text: str) -> Path:
     if text.startswith("~") and text[1:2] not in ("", "/"):
         raise BadInputError(f"write out {text!r} in full")
@@ -67,6 +74,9 @@ SETTINGS = {
     ),
     "listen": Setting("listen", parse_address, "HOST:PORT to listen on"),
     "address": Setting("address", parse_address, "HOST:PORT at which others reach it (default: as in the roster)"),
+    "router": Setting(
+        "asks_router", _parse_router, "'ask' a home's router to forward the port, or 'off' (default: ask)"
+    ),
     "metrics": Setting("metrics", parse_address, "HOST:PORT for Prometheus, such as 127.0.0.1:9310 (default: off)"),
 }
 REQUIRED = ("data", "listen")

@@ -7,7 +7,7 @@ from typing import Protocol
 
 from tenfold.net.calls import Calls, Need
 from tenfold.net.names import Endpoint
-from tenfold.net.tcp import Stream, ignore
+from tenfold.net.tcp import Stream, ignore, shorten_segments
 from tenfold.net.udp import Send
 from tenfold.net.uplink import Carrier, Owner, Path
 
@@ -105,6 +105,7 @@ class Carriers:
         owed_since = max(self._uplink.owed_since(self.stream), self.stream_heard_at)
         if self.stream.carrier and now > owed_since + self._stream_s + 2 * self._calls.lag.trip_s:
             self._stream_s *= 2
+            shorten_segments()
             self.drop_stream()
 
     def need(self) -> tuple[Need, float]:

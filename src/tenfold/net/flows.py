@@ -93,5 +93,6 @@ class Flows:
             self._calling.start(body, self._call_back(flow.endpoint, body))
 
     async def _call_back(self, endpoint: Endpoint, token: bytes) -> None:
+        tcp.shorten_segments()  # Only the caller would notice a stall, and it has no say in this leg.
         with contextlib.suppress(OSError):
             self._listener.adopt(await tcp.dial(endpoint)).send(bytes([CALLED_BACK]) + token)

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 from tenfold.base import system
 
 FRESH_S = 60.0
+UNANSWERED = "this machine's name server (DNS) does not answer"
 _FIRST_RETRY_S = 1.0
 """After a lookup has failed. It doubles with each failure, up to FRESH_S."""
 _PRIVATE = tuple(map(ipaddress.ip_network, ("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10")))
@@ -36,6 +37,8 @@ class _Name:
     def __init__(self, address: str) -> None:
         self.endpoints: list[Endpoint] = []
         self.failure = ""
+        self.is_unanswered = False
+        """No lookup has worked, and the last got no word on whether the name exists."""
         self.lookup: Future[None] = Future()
         self._address = address
         self._due_at, self._retry_s = -math.inf, _FIRST_RETRY_S
@@ -51,7 +54,9 @@ class _Name:
     def _settle(self, lookup: Future[None]) -> None:
         try:
             self.endpoints, rest_s, self._retry_s = _look_up(self._address), FRESH_S, _FIRST_RETRY_S
+            self.is_unanswered = False
         except OSError as error:
+            self.is_unanswered = error.errno in (socket.EAI_AGAIN, socket.EAI_FAIL) and not self.endpoints
             self.failure, rest_s, self._retry_s = str(error), self._retry_s, min(2 * self._retry_s, FRESH_S)
         self._due_at = system.now() + rest_s
         lookup.set_result(None)
@@ -93,6 +98,21 @@ def known(address: str) -> list[Endpoint]:
 async def resolve(address: str) -> list[Endpoint]:
     """Raises OSError if there are none."""
     return await resolve_any([address])
+
+
+async def is_unanswered(address: str) -> bool:
+    """Whether a name server keeps this machine from the address, so that nothing can be said of its server."""
+    try:
+        await resolve(address)
+    except OSError:
+        return _names[address].is_unanswered
+    return False
+
+
+def is_awaited(address: str) -> bool:
+    """The same without waiting, so also while its first lookup is under way."""
+    name = _names.get(address)
+    return name is not None and not name.endpoints and (name.is_unanswered or not name.failure)
 
 
 async def resolve_any(addresses: Sequence[str]) -> list[Endpoint]:

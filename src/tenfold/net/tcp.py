@@ -1,12 +1,15 @@
 """Packets over TCP, each after its length in four bytes. This carries what is too large for datagrams."""
 
 import asyncio
+import contextlib
 import itertools
+import math
 import socket
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any, cast
 
+from tenfold.base import system
 from tenfold.net.names import Endpoint, resolve
 
 ATTEMPT_GAP_S = 0.25
@@ -17,6 +20,20 @@ PUNCHING_PORTS = range(49152, 65536)
 
 MAX_PACKET_BYTES = 512 << 10
 _PREFIX_BYTES = 4
+_SHORT_SEGMENT_BYTES = 1200
+_SHORT_FOR_S = 600.0
+
+
+class _Segments:
+    short_until = -math.inf
+
+
+def shorten_segments() -> None:
+    """For a while, new streams use segments that fit any line, both ways. That costs 1% of a line's rate.
+
+    PPPoE or a tunnel may drop full-sized packets and say nothing, so that a stream opens and then stalls.
+    """
+    _Segments.short_until = system.now() + _SHORT_FOR_S
 
 
 def ignore(*_: object) -> None:
@@ -157,10 +174,19 @@ async def first_of(ways: Sequence[Dial], gap_s: float, if_silent: Sequence[Dial]
 
 async def dial(endpoint: Endpoint, own_port: int = 0, wait_s: float = CONNECT_S) -> Stream:
     """Raises OSError."""
-    loop, (host, port) = asyncio.get_running_loop(), endpoint.address[:2]
-    own = ("::" if endpoint.family == socket.AF_INET6 else "0.0.0.0", own_port) if own_port else None
-    async with asyncio.timeout(wait_s):
-        transport, stream = await loop.create_connection(Stream, host, port, family=endpoint.family, local_addr=own)
+    loop = asyncio.get_running_loop()
+    with contextlib.ExitStack() as undo:
+        made = undo.enter_context(socket.socket(endpoint.family, socket.SOCK_STREAM, socket.IPPROTO_TCP))
+        made.setblocking(False)
+        if own_port:
+            made.bind(("", own_port))
+        if system.now() < _Segments.short_until:
+            with contextlib.suppress(OSError, AttributeError):  # Windows has no such option.
+                made.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _SHORT_SEGMENT_BYTES)
+        async with asyncio.timeout(wait_s):
+            await loop.sock_connect(made, endpoint.address)
+        undo.pop_all()
+    transport, stream = await loop.create_connection(Stream, sock=made)
     if transport.is_closing():
         raise ConnectionResetError
     return stream

@@ -32,7 +32,7 @@ class Direct:
         self._server, self._address, self._known, self._calls = server, server.address, known, calls
 
     def endpoint(self) -> Endpoint | Awaitable[Endpoint]:
-        return self._known.endpoint or names.numeric(self._address) or self._look_up()
+        return self._known.endpoint or next(iter(names.known(self._address)), None) or self._look_up()
 
     async def stream(self) -> Stream:
         wait_s = max(tcp.CONNECT_S + self._calls.lag.trip_s, self._calls.lag.most_s())

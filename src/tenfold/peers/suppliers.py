@@ -5,15 +5,20 @@ from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 
 from tenfold.format import tree
-from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
+from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import Round
 from tenfold.peers.timing import LATE_S, PIN_EVERY_S
 from tenfold.protocol.file.reading import Source, distinct_shares
+from tenfold.protocol.membership.addresses import introducers_of
 from tenfold.protocol.wire.messages import Look, Message, Pin, Pinned, Report
+
+_RELAYED_S = 0.5
+"""What a stream from a closed server counts as. It takes longer to open, and may use a third volunteer's line."""
 
 
 class Suppliers:
@@ -41,8 +46,11 @@ class Suppliers:
 
     def by_cost(self, sources: list[Source], span: Span) -> list[Source]:
         def rank(source: Source) -> tuple[bool, float]:
-            return self.lacks(source, span), self.peers.cost_s(source[0]) + (source[0] in self.let_down)
+            cost_s = self.peers.cost_s(source[0]) + (source[0] in self.let_down)
+            may_be_relayed = needs_stream and introducers_of(self.peers.link(source[0]).server)
+            return self.lacks(source, span), cost_s + (_RELAYED_S if may_be_relayed else 0)
 
+        needs_stream = span[1] * RECORD_BYTES > MAX_DATAGRAM_MESSAGE_BYTES
         return sorted(sources, key=rank)
 
     def lacks(self, source: Source, span: Span) -> bool:

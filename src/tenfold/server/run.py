@@ -102,7 +102,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
                 stack.enter_context(serve_metrics(settings.metrics, server.reporter.status))
         with _listening(settings.listen):
             await server.start(settings.listen)
-        server.watch_port()
+        server.watch_port(asks_router=settings.asks_router)
         if not store.get_meta(_OWNER):
             with suppress(DiskFullError):
                 store.put_meta(

@@ -6,7 +6,9 @@ from importlib.metadata import version
 
 from msgspec.structs import replace
 
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.net import names
 from tenfold.net.knock import knock
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.summary import Summary, exists
@@ -67,7 +69,7 @@ class Reporter:
         if membership.departing:
             groups.update(councils, surplus.owed_groups())
         owed_files, access = surplus.owed_files(), membership.access
-        return Status(
+        status = Status(
             ready=membership.ready,
             leaving=membership.leaving,
             roster=membership.roster.serial,
@@ -105,10 +107,10 @@ class Reporter:
             failing_disk=membership.has_failing_disk,
             councils=len(councils),
             owed_files=len(owed_files),
-            closed=bool(access and access.port.is_closed),
-            introducers=tuple(access.introducers.chosen) if access else (),
+            unreached=tuple(membership.unreached()[:TOTAL_SHARES]),
             owed_examples=tuple(owed_files[:MAX_EXAMPLES]),
         )
+        return access.described(status) if access else status
 
     async def _old_files(self, seat: Seat) -> int:
         count = 0
@@ -134,18 +136,23 @@ class Reporter:
         await self._membership.leave()
         return Done()
 
-    async def reach(self, peer: Connection, request: Reach) -> Reached:
+    async def reach(self, peer: Connection, request: Reach) -> Reached | Done:
         """On a connection of its own, because one that is already open proves nothing about the port."""
         peers = self._peers
         entry = self._membership.book.find(peer.admission.key)
         if not entry:
             raise Refusal(Reason.NOT_ADMITTED, "only a server in the roster may ask that")
+        if entry.key == peers.key and self._membership.access:
+            self._membership.access.look_again()
+            return Done()
         if not self._knocks.has_room(entry.key):
             raise Refusal(Reason.BUSY, "too many addresses are being tried")
         entry = replace(entry, address=request.address or entry.address)
         through = self._membership.book.find(request.through) if request.through else None
         self._knocks.take(entry.key)
         try:
+            if await names.is_unanswered((through or entry).address):
+                raise Refusal(Reason.BUSY, "this server's name server does not answer")
             return Reached(
                 entry.address, *await knock(entry, peers.identity, through), through.key if through else None
             )

@@ -1,5 +1,6 @@
 """Cheroot, changed so that a client which connects and says nothing holds up no other."""
 
+import contextlib
 import select
 import socket
 import ssl
@@ -18,6 +19,10 @@ HAS_HUNG_UP = "tenfold.has_hung_up"
 
 _THREADS = 32
 _IDLE_S = 60
+_STALLED_S = 900
+"""For a client that is being sent something. Its system takes more only once it has read some hundred kilobytes."""
+_UNSENT_BYTES = 256 << 10
+"""Otherwise the system would hold megabytes, and show no progress until a third of those had gone."""
 _HEADER_BYTES = 64 * 1024
 
 
@@ -53,6 +58,16 @@ class _Connection(HTTPConnection):
 
 
 class _Gateway(wsgi.Gateway_10):
+    def write(self, chunk: bytes) -> None:
+        connection = self.req.conn.socket
+        with contextlib.suppress(OSError, AttributeError):  # Windows has no such option.
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+        connection.settimeout(_STALLED_S if len(chunk) > _HEADER_BYTES or self.req.sent_headers else _IDLE_S)
+        try:
+            super().write(chunk)
+        finally:
+            connection.settimeout(_IDLE_S)
+
     def get_environ(self) -> Any:
         connection = self.req.conn.socket
         environ = super().get_environ()  # type: ignore[no-untyped-call]

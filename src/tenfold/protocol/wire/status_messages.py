@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.protocol.membership.addresses import Address
+from tenfold.protocol.membership.addresses import Address, Numeric
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import MARK_BYTES, Key
 from tenfold.protocol.membership.view import Number, Record
@@ -13,6 +13,7 @@ from tenfold.protocol.wire.message import Message
 
 MAX_USAGE_MEMBERS = 8192
 MAX_EXAMPLES = 3
+ROUTER_OFF, ROUTER_SILENT = "off", "silent"
 
 Count = Number
 Word = Annotated[str, msgspec.Meta(max_length=64, pattern=r"^[!-~]*\Z")]
@@ -39,7 +40,7 @@ class Leave(Message):
 
 
 class Reach(Message):
-    """From a server: try to connect to me."""
+    """From a server: try to connect to me. From its own volunteer: have others try, and answer Done."""
 
     address: Address | None = None
     """By default the one that the receiver has for the sender."""
@@ -117,6 +118,13 @@ class Status(Message):
     closed: bool = False
     """Other servers cannot connect to its port."""
     introducers: Annotated[tuple[Key, ...], msgspec.Meta(max_length=TOTAL_SHARES)] = ()
+    router: Word = ""
+    """How it got its router to forward the port, or else ROUTER_OFF or ROUTER_SILENT. Empty if it has none to ask."""
+    inside: Numeric = ""
+    outside: Numeric = ""
+    """Its port at its own address, if that is private, and at the one that its peers see."""
+    unreached: Annotated[tuple[Key, ...], msgspec.Meta(max_length=TOTAL_SHARES)] = ()
+    """Some fellows that call it, and that it cannot call directly."""
 
 
 class GroupStatus(Record, frozen=True):

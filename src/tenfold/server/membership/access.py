@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections.abc import Callable, Collection
 
+from msgspec.structs import replace
+
 from tenfold.config.text import is_loopback
 from tenfold.net import names
 from tenfold.net.flows import Flows
@@ -12,9 +14,11 @@ from tenfold.net.listener import Listener
 from tenfold.protocol.membership.addresses import NO_WAYS, Ways
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire.features import PROTOCOL_5
+from tenfold.protocol.wire.status_messages import ROUTER_OFF, ROUTER_SILENT, Status
 from tenfold.server.membership.introducers import Introducers
 from tenfold.server.membership.local import Local
 from tenfold.server.membership.port_check import FAILURES, PortCheck
+from tenfold.server.membership.router import Router
 from tenfold.server.membership.whereabouts import Whereabouts
 
 log = logging.getLogger(__name__)
@@ -32,11 +36,16 @@ class Access:
         listener: Listener,
         whereabouts: Whereabouts,
         fellows: Callable[[], Collection[bytes]],
+        *,
+        asks_router: bool,
     ) -> None:
         self._local, self._identity, self._listener, self._whereabouts = local, identity, listener, whereabouts
         self.port = PortCheck(local, lambda: whereabouts.address, bool(whereabouts.ways.introducers), self._on_verdict)
         self.introducers = Introducers(
             local, Flows(local.signer, listener, local.host.wall_us), fellows, self._on_search
+        )
+        self._router = (
+            Router(local, listener.bound, lambda: whereabouts.address, self._on_port) if asks_router else None
         )
         self._introduced: asyncio.Task[None] | None = None
         self._has_searched = False
@@ -46,9 +55,38 @@ class Access:
         local.spawn(self.port.run(is_hasty=is_public or self.port.is_closed))
         if is_public:
             local.spawn(self._watch_home())
+        if is_public and self._router:
+            local.spawn(self._router.run())
         self._on_verdict()
 
+    def described(self, status: Status) -> Status:
+        router, outside = self._router, self._whereabouts.public_address()
+        method = router.mapping.method if router and router.mapping else ROUTER_SILENT
+        return replace(
+            status,
+            closed=self.port.is_closed,
+            introducers=tuple(self.introducers.chosen),
+            router=(method if router.was_asked else "") if router else ROUTER_OFF,
+            inside=self._inside(outside),
+            outside=outside,
+        )
+
+    def look_again(self) -> None:
+        """Its volunteer may just have opened the port."""
+        if self.port.is_closed:
+            self.port.check_soon()
+            self._whereabouts.try_soon()
+        if self._router:
+            self._router.renew_soon()
+
+    def _on_port(self, port: int) -> None:
+        self._whereabouts.mapped_port = port
+        self._whereabouts.try_soon()
+        self.port.check_soon()
+
     def _on_verdict(self) -> None:
+        if self._router and self.port.doubts:
+            self._router.renew_soon()
         if self.port.is_closed and not self._introduced:
             self._introduced, self._has_searched = self._local.spawn(self.introducers.run()), False
         elif self._introduced and not self.port.is_closed:

@@ -48,8 +48,9 @@ class PortCheck:
         """Nobody who answers gets through. That is enough to take introducers, which harms no open server."""
         self.failures = 0
         """Of tries in a row, counting only those by more peers than could be lying."""
+        self.doubts = 0
+        """The same, by any peers."""
         self._local, self._address, self._on_verdict = local, address, on_verdict
-        self._doubts = 0
         self._wake = asyncio.Event()
 
     def check_soon(self) -> None:
@@ -57,7 +58,7 @@ class PortCheck:
 
     async def run(self, *, is_hasty: bool) -> None:
         """`is_hasty` is for a server that nobody may ever have reached: its start counts as a first failure."""
-        gap_s, self._doubts = (FIRST_CHECK_S, 1) if is_hasty else (CHECK_S, 0)
+        gap_s, self.doubts = (FIRST_CHECK_S, 1) if is_hasty else (CHECK_S, 0)
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(gap_s):
@@ -65,7 +66,7 @@ class PortCheck:
             self._wake.clear()
             was_closed = self.is_closed
             await self.check()
-            if not self._doubts:
+            if not self.doubts:
                 gap_s, is_hasty = CHECK_S, False
             elif self.is_closed:
                 gap_s = min(max(2 * gap_s * was_closed, RECHECK_S), CLOSED_CHECK_S)
@@ -74,15 +75,15 @@ class PortCheck:
 
     async def check(self) -> None:
         peers, was_closed = some_peers(self._local), self.is_closed
-        is_in_doubt = self._doubts > 1 and self.failures < FAILURES
+        is_in_doubt = self.doubts > 1 and self.failures < FAILURES
         tries = {} if is_in_doubt else await self._try(peers[:1])
         if not (any(tries.values()) or (tries and self.failures >= FAILURES)):
             tries = await self._try(peers)
         if any(tries.values()):
-            self._doubts, self.failures, self.is_closed = 0, 0, False
+            self.doubts, self.failures, self.is_closed = 0, 0, False
         elif tries:
-            self._doubts, self.failures = self._doubts + 1, self.failures + (len(tries) > LIARS)
-            self.is_closed |= self._doubts >= FAILURES
+            self.doubts, self.failures = self.doubts + 1, self.failures + (len(tries) > LIARS)
+            self.is_closed |= self.doubts >= FAILURES
         if self.is_closed and not was_closed:
             log.warning("other servers cannot connect to this one, so it looks for introducers; is its port forwarded?")
         elif was_closed and not self.is_closed:

@@ -40,6 +40,8 @@ class Whereabouts:
         self._follows_roster = not settings
         self.address = self._configured = settings or self._listed()
         self.ways = NO_WAYS
+        self.mapped_port = 0
+        """One that the router says it forwards."""
         self.on_new_address: Callable[[], None] = lambda: None
         self._on_move, self._is_isolated = on_move, is_isolated
         self._told: dict[bytes, str] = {}
@@ -57,6 +59,9 @@ class Whereabouts:
         if ways != self.ways:
             self.ways = ways
             self._on_move()
+
+    def try_soon(self) -> None:
+        self._news.set()
 
     def public_address(self) -> str:
         """Its present port, at the IP address that most peers see. Empty until enough have said."""
@@ -89,11 +94,12 @@ class Whereabouts:
                     await self._news.wait()
                 gap_s = None
             self._news.clear()
-            choices = list(dict.fromkeys([self._configured, self.address, *self._seen]))
+            mapped = [f"{seen.rpartition(':')[0]}:{self.mapped_port}" for seen in self._seen if self.mapped_port]
+            choices = list(dict.fromkeys([self._configured, self.address, *self._seen, *mapped]))
             if len(choices) == 1:
                 gap_s, self._failures = None, 0
                 continue
-            if self.address == self._configured and await self._is_named(self._seen):
+            if self.address == self._configured and mapped in ([], self._seen) and await self._is_named(self._seen):
                 self._failures = 0
             else:
                 await self._try(choices)
