@@ -9,7 +9,7 @@ It is a witness for those files alone. `joining.py` has the steps, and `quorum.p
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from tenfold.protocol.membership.view import Term, View
+from tenfold.protocol.membership.view import Term
 
 MOST_FILES = 1 << 16
 """A member may ask about any number of files that do not exist. Further ones wait until the group is adopted."""
@@ -22,12 +22,11 @@ class EarlyVotes:
         self.slot, self.term = slot, term
         self.adopt = adopt
         """Returns whether enough sources answered."""
+        self.holds = asyncio.Event()
+        """Files are adopted while the council is told that this server holds the slot, but count only afterwards."""
         self.adopted: set[bytes] = set()
         """The files for which this server is a witness. Adopting one again would take its votes on twins back."""
         self.awaited: dict[bytes, asyncio.Task[None]] = {}
-
-    def counts_in(self, view: View) -> bool:
-        return (view.bids[self.slot].rank, view.holders[self.slot].rank) == (self.term.rank, self.term.tenure.rank)
 
     async def catch_up(self, index: bytes) -> None:
         """If it fails, the request is answered as by any holder that is no witness, and the next one tries again."""
@@ -43,6 +42,7 @@ class EarlyVotes:
     async def _catch_up(self, index: bytes) -> None:
         try:
             if await self.adopt(index):
+                await self.holds.wait()
                 self.adopted.add(index)
         finally:
             del self.awaited[index]
