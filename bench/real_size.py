@@ -2,8 +2,9 @@
 """The whole cooperative by simulation: how its disks fill, a repair storm, and a year of ordinary losses. Prints JSON.
 
 Placement, the choice of stand-ins, the time that absent holders are given and the order of repair are the product's
-own code. The rest is a model. Each group's files are stood for by a few samples of the mean size, links have fixed
-rates and carry nothing but repair, and disks and processors are never the limit.
+own code. The rest is a model. Each group's files are stood for by a few samples of the mean size, and links have
+fixed rates. Members are always active. That shows in two rates, which `python -m bench.field refill` measures on real
+servers: how fast one fetches beside them, and how much of its uplink a source has for records.
 """
 
 import argparse
@@ -39,7 +40,7 @@ _TURNS = 12
 """In one step a server's uplink is handed out in this many portions."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Task:
     rank: int
     start_s: float
@@ -47,6 +48,9 @@ class Task:
     """The servers that have a share of this sample. All its tasks have the same list."""
     left_bytes: float
     """From each of three sources."""
+    key: bytes
+    fellows: list["Task"]
+    """The unfinished tasks of its sample, itself among them."""
 
 
 class Cooperative:
@@ -108,12 +112,13 @@ class Storm:
             start_s = max(NOTICED_S, succession.grace_s(away) + 2 * service.TICK_S) + danger.patience_s(away)
             start_s += NOTICED_S * (len(live) < READ_QUORUM)  # Spare copies, since nobody can be admitted.
             for _ in range(options.samples):
-                index, sources = rng.randbytes(32), live.copy()
+                index, sources, tasks = rng.randbytes(32), live.copy(), list[Task]()
                 self.samples.append(sources)
                 for slot, key in stand_ins.items():
                     rank = danger.rank(index, slot, len(live), stand_ins if order.startswith("danger") else ())
-                    task = Task(rank * (order != "none"), start_s, sources, grid.share_bytes / options.samples)
-                    self._queues[key].append(task)
+                    size = grid.share_bytes / options.samples
+                    tasks.append(Task(rank * (order != "none"), start_s, sources, size, key, tasks))
+                    self._queues[key].append(tasks[-1])
         for queue in self._queues.values():
             queue.sort(key=lambda task: task.rank)
 
@@ -131,8 +136,8 @@ class Storm:
 
     def _step(self, now_s: float, step_s: float) -> None:
         """Sources serve the lowest rank first, and equal ranks in turn. Each request goes to the three least busy."""
-        up: dict[bytes, float] = defaultdict(lambda: self._options.uplink * step_s)
-        down = dict.fromkeys(self._queues, self._options.downlink * step_s / NEEDED_SHARES)
+        up: dict[bytes, float] = defaultdict(lambda: self._options.uplink * self._options.spare * step_s)
+        down = dict.fromkeys(self._queues, self._options.intake * step_s / NEEDED_SHARES)
         portion = self._options.uplink * step_s / _TURNS
         turns = [(0, 0, key) for key in self._queues]
         heapq.heapify(turns)
@@ -148,17 +153,28 @@ class Storm:
                 continue
             sources = heapq.nlargest(NEEDED_SHARES, task.sources, key=up.__getitem__)
             amount = min(portion, task.left_bytes, down[key], up[sources[-1]])
+            if receivers := self._receivers(task, now_s) if up[key] > 1 else []:
+                amount = min(amount, up[key] / len(receivers), *(one.left_bytes for one in receivers))
             if amount < 1e-6:
                 continue
             for source in sources:
                 up[source] -= amount
             down[key] -= amount
-            task.left_bytes -= amount
-            self.moved_bytes += NEEDED_SHARES * amount
-            if task.left_bytes < 1e-3:
-                del queue[at]
-                task.sources.append(key)
+            up[key] -= amount * len(receivers)
+            self.moved_bytes += (NEEDED_SHARES + len(receivers)) * amount
+            for one in task, *receivers:
+                one.left_bytes -= amount
+                if one.left_bytes < 1e-3:
+                    self._queues[one.key].remove(one)
+                    one.fellows.remove(one)
+                    one.sources.append(one.key)
             heapq.heappush(turns, (rank, turn + 1, key))
+
+    def _receivers(self, task: Task, now_s: float) -> list[Task]:
+        """Those to whom the server passes their shares on, if its uplink has room."""
+        if self._options.alone or task.rank < danger.SAVABLE:
+            return []
+        return [one for one in task.fellows if one is not task and one.start_s <= now_s]
 
 
 def storm(grid: Cooperative, lost: set[bytes], order: str, options: argparse.Namespace) -> dict[str, object]:
@@ -234,7 +250,9 @@ def main() -> None:
     add("--unequal", type=float, default=0.0, help="disks differ from the mean by up to this part of it")
     add("--one-ring", action="store_true", help="the placement of a grid that release 0.1.0 founded, unbalanced")
     add("--uplink", type=parse_rate, default=2_500_000)
-    add("--downlink", type=parse_rate, default=12_500_000)
+    add("--spare", type=float, default=0.8, help="the part of an uplink that carries records beside members")
+    add("--intake", type=parse_rate, default=5_800_000, help="the most that a server fetches beside members")
+    add("--alone", action="store_true", help="no share is passed on")
     add("--lost", type=int, nargs="+", help="servers' numbers; by default a random 15%%")
     add("--orders", nargs="+", choices=ORDERS, default=ORDERS[:1])
     add("--samples", type=int, default=32, help="for each group")

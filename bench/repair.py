@@ -4,7 +4,8 @@
   rebuild    one server restarts on an empty disk; with --saves, a device edits another file meanwhile
   return     one server misses some 4 KiB edits to each file, and restarts
   stand-in   four of a file's ten holders are killed, and a device keeps trying to save to it
-  storm      the servers in --lost are killed; prints the files by number of shares, for real_size.py to match
+  storm      the servers in --lost are killed; prints the files by number of shares, for real_size.py to match;
+             with --saves, a device edits other files meanwhile
 
 Bytes are all that the server received from its start until it had caught up, packet headers and joining
 included. `start_bytes` is the same for a restart with nothing to fetch.
@@ -133,15 +134,25 @@ async def stand_in(grid: LocalGrid, client: tenfold.Grid, options: argparse.Name
     return {"first_save_s": round(saved_s, 1), "ten_shares_s": round(ten_s, 1), "most_fetched_bytes": fetched}
 
 
+async def keep_saving(file: tenfold.File, rate: float) -> None:
+    while True:
+        await asyncio.sleep(random.expovariate(rate))
+        await file.write(0, os.urandom(4096))
+
+
 async def storm(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
     files = await together((client.create(Noise(options.size)) for _ in range(options.files)), 32)
+    edited = await together((client.create(os.urandom(4096)) for _ in range(64 * bool(options.saves))), 32)
     await asyncio.sleep(10)
+    members = [asyncio.ensure_future(keep_saving(file, options.saves / len(edited))) for file in edited]
     grid.signal(options.lost, signal.SIGKILL)
     started, timeline = time.monotonic(), {}
     for at_s in range(5, options.seconds, options.seconds // 10):
         await asyncio.sleep(started + at_s - time.monotonic())
         counts = Counter(await together((shares_of(client, file) for file in files), 32))
         timeline[at_s] = dict(sorted(counts.items()))
+    for member in members:
+        member.result() if member.done() else member.cancel()
     statuses = [await status(client, server) for server in grid.servers]
     return {"files_by_shares": timeline, "fetched_bytes": sum(one.repair_bytes for one in statuses if one)}
 
@@ -154,6 +165,7 @@ async def measure(grid: LocalGrid, options: argparse.Namespace) -> dict[str, obj
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", choices=["rebuild", "return", "stand-in", "storm"])
+    parser.add_argument("--servers", type=int, default=40, help="for stand-in and storm")
     parser.add_argument("--size", type=parse_size, default=8 << 20)
     parser.add_argument("--files", type=int, default=1)
     parser.add_argument("--edits", type=int, default=1)
@@ -164,7 +176,7 @@ def main() -> None:
     parser.add_argument("--scratch", type=Path, help="where the grid goes")
     options = parser.parse_args()
     enter_own_network()
-    with fresh_grid(40 if options.scenario in ("stand-in", "storm") else 10, options.scratch) as grid:
+    with fresh_grid(options.servers if options.scenario in ("stand-in", "storm") else 10, options.scratch) as grid:
         if options.bandwidth:
             grid.command("down")
             for settings in grid.folder.glob("servers/*/server.conf"):

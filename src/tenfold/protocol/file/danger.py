@@ -42,6 +42,11 @@ def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:
     return 2 * min(live + ahead, TOTAL_SHARES - 1) - bool(ahead)
 
 
+def expects_others(rank: int) -> bool:
+    """Whether the file has, or soon will have, seven shares, and another server would take it up sooner."""
+    return SAVABLE <= rank < LAST_SHARE and rank % 2 == 1
+
+
 def rank_among(index: bytes, share: int, summaries: Mapping[int, Summary], present: Iterable[int]) -> int:
     """`rank`, from what the other holders say by slot. The third newest number is about the newest recoverable."""
     numbers = sorted((summary.sequence for summary in summaries.values() if summary.sequence), reverse=True)

@@ -21,6 +21,7 @@ from tenfold.server.repair.miscoded import condemning, is_miscoded
 from tenfold.server.repair.patch import Patch
 from tenfold.server.repair.pull import Pull, window_of
 from tenfold.server.repair.room import Room
+from tenfold.server.repair.supply import Fetched
 from tenfold.server.serving.shares import Shares
 
 _OTHERS = 4
@@ -48,6 +49,10 @@ class _Turn:
 
     def rank(self) -> int:
         return danger.WAITED_FOR if self._is_needed(self._chunks) else self._job.rank
+
+    async def pass_on(self, fetched: Fetched) -> None:
+        if self._job.passing and not self._is_needed(self._chunks):
+            await self._job.passing.pass_on(fetched)
 
 
 class Filler:

@@ -12,8 +12,9 @@ from tenfold.base.tasks import stop
 from tenfold.base.waiting import Signal
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
-from tenfold.protocol.file.danger import RANKS, ROUTINE, SAVABLE
+from tenfold.protocol.file.danger import FEW_FILES, RANKS, ROUTINE, SAVABLE, expects_others
 from tenfold.protocol.membership.placement import Group
+from tenfold.server.repair.passing import Passing
 from tenfold.server.repair.patch import Patch
 from tenfold.server.serving.bases import CATCH_UP_S
 from tenfold.store.store import StoreError
@@ -82,6 +83,7 @@ class Job:
     express_at: float = -_FAR
     patch: Patch | None = None
     """What earlier attempts have staged."""
+    passing: Passing | None = None
     merged: list[bytes] | None = None
     """The versions whose copies this run has filled from each other."""
     outcome: asyncio.Future[Refusal | None] | None = None
@@ -95,7 +97,7 @@ class Jobs:
 
     def __init__(self, host: Host, work: Callable[[Job], Awaitable[None]]) -> None:
         self.jobs: dict[tuple[bytes, int], Job] = {}
-        self._now = host.now
+        self._now, self._random = host.now, host.random
         self._work = work
         self._queues: list[deque[Job]] = [deque() for _ in range(RANKS)]
         self._resting: list[tuple[float, int, Job]] = []
@@ -206,6 +208,8 @@ class Jobs:
     def _dispatch(self) -> None:
         for rank, queue in enumerate(self._queues):
             while queue and self._has_room(rank):
+                if expects_others(rank) and len(queue) > FEW_FILES:  # In step with them, each would rebuild every file.
+                    queue.rotate(self._random.randrange(len(queue)))
                 job = queue.popleft()
                 if job.queued and job.rank == rank:
                     self._start(job, self._workers)
@@ -235,7 +239,7 @@ class Jobs:
             log.exception("a repair failed")
             failure = Refusal(Reason.FAILED)
         finally:
-            job.running = False
+            job.running, job.passing = False, None
             self._workers.pop(job, None)
             self._express.pop(job, None)
         if postponed:

@@ -19,7 +19,7 @@ from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
 from tenfold.server.limits.budget import Transfers
 from tenfold.server.repair.patch import Fit, Patch
-from tenfold.server.repair.supply import Intake
+from tenfold.server.repair.supply import Fetched, Intake
 from tenfold.server.serving.shares import Shares, Step
 from tenfold.store.store import DamagedError, Run
 
@@ -40,6 +40,8 @@ class Turn(Protocol):
         """This many chunks are about to be fetched. Raises if other files must go first."""
 
     def rank(self) -> int: ...
+
+    async def pass_on(self, fetched: Fetched) -> None: ...
 
 
 def window_of(spans: Iterable[Span]) -> list[Span]:
@@ -256,6 +258,7 @@ class Pull:
                 self._patch.learn(fetched.header, fetched.proved)
                 await self._patch.add(fetched.run, in_memory=small)
                 self._fetched_chunks += span[1]
+                await self._turn.pass_on(fetched)
             elif len(pieces := intake.pieces(span)) > 1:
                 for piece in pieces:
                     await take(piece)

@@ -42,6 +42,9 @@ class Fetched(NamedTuple):
     header: Header
     proved: dict[Node, bytes]
     """The hashes of that version which came with the records."""
+    proof: bytes
+    coded: bytes = b""
+    """Every share follows from this. It is there only if the records were rebuilt, and not copied."""
 
 
 class _Offer(NamedTuple):
@@ -216,12 +219,12 @@ class Intake:
             fetcher.let_down[key] = None
             self._sources_in_doubt = True
         else:
-            good[share] = Fetched(Run(first, reply.records, leaves), header, proved)
+            good[share] = Fetched(Run(first, reply.records, leaves), header, proved, reply.proof)
 
     def _recode(self, good: dict[int, Fetched]) -> Fetched:
         sealed = chunks.decode(*((share, fetched.run.records) for share, fetched in good.items()))
-        records = chunks.records(chunks.encode(sealed), self._share)
-        run, header, proved = next(iter(good.values()))
+        records = chunks.records(coded := chunks.encode(sealed), self._share)
+        run, header, proved, proof, _ = next(iter(good.values()))
         if validate.leaves_of(records, self._share) != run.leaves:
             raise BadVersionError
-        return Fetched(Run(run.first, records, run.leaves), header, proved)
+        return Fetched(Run(run.first, records, run.leaves), header, proved, proof, coded)
