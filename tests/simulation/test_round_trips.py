@@ -132,7 +132,7 @@ async def test_a_write_that_was_overtaken_brings_the_next_claim_back_with_it(wor
 
 
 @simulated()
-async def test_frequent_saves_carry_a_claim_only_once_a_rival_has_been_met(world):
+async def test_a_save_carries_a_claim_only_after_a_pause(world):
     created, _, file = await elsewhere(world)
 
     async def carries_claim(pause_s):
@@ -144,7 +144,7 @@ async def test_frequent_saves_carry_a_claim_only_once_a_rival_has_been_met(world
         return any(claims)
 
     await file.write(50_000, b"first")
-    assert [await carries_claim(pause_s) for pause_s in (0.5, 2, 0.5)] == [False, True, False]
+    assert [await carries_claim(pause_s) for pause_s in (0, 0.5, 0.05)] == [False, True, False]
     await created.write(50_005, b"rival")
     await file.write(50_000, b"meets")
     assert [await carries_claim(pause_s) for pause_s in (0.5, 0)] == [True, False]
