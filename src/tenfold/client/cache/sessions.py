@@ -9,10 +9,11 @@ import contextlib
 import msgspec
 
 from tenfold.client.cache.database import Database
-from tenfold.format.statements import Header
+from tenfold.format.statements import Header, Version
 from tenfold.protocol.file.saving import Session, StandingClaim
 
 MAX_SESSIONS = 8192
+_MAX_READ = 1024
 
 _Stored = tuple[list[bytes], bytes, int, int]
 
@@ -21,9 +22,17 @@ class Sessions:
     def __init__(self, database: Database) -> None:
         self._database = database
         self._idle: dict[bytes, Session] = {}
+        self._read: dict[bytes, tuple[Version, int]] = {}
+        """What was last found of other files, and when. Their sessions stay in the folder, for any process to take."""
 
     def take(self, index: bytes) -> Session | None:
-        return self._idle.pop(index, None) or self._take_stored(index)
+        read = self._read.pop(index, None)
+        if idle := self._idle.pop(index, None):
+            return idle
+        stored = self._take_stored(index)
+        if read and stored and (claim := stored.claim) and claim.base and claim.base.version == read[0]:
+            stored.claim = claim.after_reading(read[0], max(read[1], claim.current_us))
+        return stored
 
     def take_newer(self, index: bytes, own: Session) -> Session | None:
         """One that another process of this device has left since, having overtaken this one."""
@@ -42,7 +51,11 @@ class Sessions:
     def note_current(self, header: Header, wall_us: int) -> None:
         """A read has found this version."""
         if session := self._idle.get(header.index):
-            session.claim = session.claim and session.claim.after_reading(header, wall_us)
+            session.claim = session.claim and session.claim.after_reading(header.version, wall_us)
+        else:
+            self._read[header.index] = header.version, wall_us
+            if len(self._read) > _MAX_READ:
+                del self._read[next(iter(self._read))]
 
     def save(self) -> None:
         """Leave the sessions to the next process."""
