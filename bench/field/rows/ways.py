@@ -40,8 +40,9 @@ class Ways:
     def __init__(self, desk, stack):
         self.desk, self.made, self.stack = desk, desk.made, stack
         self.content, self.at = bytearray(desk.rng.randbytes(FILE_BYTES)), 0
-        self.local, self.mounted, self.path = self.made.scratch / "local", desk.here / "a/note", f"{desk.cap}/a/note"
+        self.local, self.mounted, self.path = self.made.scratch / "local", desk.here / "a/note", "work:a/note"
         desk.new_folder("a")
+        self.command("alias", "add", "work", desk.cap)
         self.mounted.write_bytes(self.content)
         self.cap = self.command("cap", "write", self.path).strip()
         self.programs = [

@@ -12,15 +12,18 @@ from tenfold.cli.options import add_home
 from tenfold.cli.places import PLACE, SALVAGE, TIME, VERSION, on_grid, source_at
 from tenfold.cli.progress import progress_bar
 from tenfold.cli.unprinted import create_and_print, resume_and_print
+from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.names import parse_location
 from tenfold.client.local.tickets import is_resumable
+from tenfold.client.read.reader import SMALL_FILE_BYTES
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import POLL_S, STANDARD, open_input, open_output, pour
 
 INPUT = "a local file, or - for standard input"
+_USUAL_EDIT_BYTES = 4096
 
 
 def add_put(parser: argparse.ArgumentParser) -> None:
@@ -38,7 +41,7 @@ async def _put(grid: Grid, arguments: argparse.Namespace) -> None:
         raise BadInputError("put needs a file's name, not a directory; cp copies into one")
     with open_input(arguments.file) as data, progress_bar() as progress:
         if conditional:
-            file = await grid.path(arguments.cap).open()
+            file = await _to_edit(grid, arguments.cap, 0, SMALL_FILE_BYTES)
             stat = await file.replace(data, if_version=arguments.if_version, once=arguments.once, progress=progress)
             _tell_if_repeated(stat, arguments)
         elif arguments.cap is not None:
@@ -124,7 +127,7 @@ def add_write(parser: argparse.ArgumentParser) -> None:
 
 async def _write(grid: Grid, arguments: argparse.Namespace) -> None:
     with open_input(arguments.file) as data, progress_bar() as progress:
-        file = await grid.path(arguments.cap).open()
+        file = await _to_edit(grid, arguments.cap, arguments.offset, _USUAL_EDIT_BYTES)
         stat = await file.write(
             arguments.offset, data, if_version=arguments.if_version, once=arguments.once, progress=progress
         )
@@ -143,7 +146,7 @@ def add_append(parser: argparse.ArgumentParser) -> None:
 
 async def _append(grid: Grid, arguments: argparse.Namespace) -> None:
     with open_input(arguments.file) as data, progress_bar() as progress:
-        file = await grid.path(arguments.cap).open()
+        file = await _to_edit(grid, arguments.cap, None, 0)
         stat = await file.append(data, if_version=arguments.if_version, once=arguments.once, progress=progress)
     _tell_if_repeated(stat, arguments)
     if arguments.json:
@@ -160,7 +163,7 @@ def add_truncate(parser: argparse.ArgumentParser) -> None:
 
 
 async def _truncate(grid: Grid, arguments: argparse.Namespace) -> None:
-    file = await grid.path(arguments.cap).open()
+    file = await _to_edit(grid, arguments.cap, arguments.size, 1)
     _tell_if_repeated(
         await file.truncate(arguments.size, if_version=arguments.if_version, once=arguments.once), arguments
     )
@@ -194,6 +197,12 @@ async def _cap(arguments: argparse.Namespace) -> None:
         async with connect(arguments.home) as grid:
             cap = await grid.path(arguments.cap).cap()
     print({"write": cap.write_cap, "read": cap.read_cap, "verify": cap.verify_cap}[arguments.kind]())
+
+
+async def _to_edit(grid: Grid, place: str, offset: int | None, length: int) -> File:
+    """The file is claimed while its path is looked up."""
+    await (path := grid.path(place)).expect_edit(offset, length)
+    return await path.open()
 
 
 def _add_condition(parser: argparse.ArgumentParser) -> None:

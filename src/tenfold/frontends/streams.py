@@ -80,7 +80,7 @@ class Editor(Positioned):
     def __init__(self, file: File, *, appending: bool = False) -> None:
         self._failure: BaseException | None = None
         file.cap.write_cap()
-        file.expect_edit()
+        file.expect_edit(None if appending else 0)
         self._file = file
         self._appending = appending
         size = self.size

@@ -175,9 +175,9 @@ class File(_Twin[file.File]):
         with _entered(self.thread, self.twin.snapshot(near)) as version:
             yield Snapshot(self.thread, version)
 
-    def expect_edit(self) -> None:
+    def expect_edit(self, offset: int | None = 0, length: int = 0) -> None:
         async def expect() -> None:
-            self.twin.expect_edit()
+            self.twin.expect_edit(offset, length)
 
         self.thread.run(expect)
 
@@ -222,6 +222,7 @@ class GridPath(_Twin[path.GridPath]):
     trail = _blocking(path.GridPath.trail)
     cap = _blocking(path.GridPath.cap)
     open = _blocking(path.GridPath.open)
+    expect_edit = _blocking(path.GridPath.expect_edit)
     entries = _blocking(path.GridPath.entries)
     info = _blocking(path.GridPath.info)
     create = _blocking(path.GridPath.create)

@@ -12,6 +12,7 @@ from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_und
 from tenfold.errors import OverloadedError
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
 from tenfold.net import budget
+from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
 from tenfold.peers.survey import MAX_HINT_CHUNKS, NO_HINT, Hint
@@ -20,11 +21,13 @@ from tenfold.peers.timing import PIN_EVERY_S
 T = TypeVar("T")
 
 LAST_CHUNK: Hint = (None, 1)
+SMALL_FILE_BYTES = MAX_HINT_CHUNKS // 2 * CHUNK_BYTES
+"""So much is asked for along with a file's version, when all of it is wanted."""
 _DIRECTORY_CHUNKS = 8
 
 
 def hint_for(offset: int, length: int | None) -> Hint:
-    first, count = chunks_under(offset, MAX_HINT_CHUNKS // 2 * CHUNK_BYTES if length is None else length)
+    first, count = chunks_under(offset, SMALL_FILE_BYTES if length is None else length)
     return (first, count) if first < MAX_CHUNKS and count <= MAX_HINT_CHUNKS else NO_HINT
 
 
@@ -41,6 +44,11 @@ class Reader(Follower):
     def latest(self) -> Snapshot | None:
         """That version itself. Hold it in `pinned` to go on reading it."""
         return self._last._finder.latest
+
+    def cached(self) -> Snapshot | None:
+        """The version that any process of this device last saw. No server is asked whether it is current."""
+        header = self._finder.contents().header
+        return Snapshot(Fetcher(self._peers, header, []), self._finder.contents()) if header else None
 
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         """Bytes of one version: the last one saved before the call, or a newer one."""

@@ -1,0 +1,79 @@
+"""What a device's folder spares its next process, such as a command. Requests are counted, and nothing is timed."""
+
+import asyncio
+
+from tenfold.client.api.grid import Grid
+from tenfold.protocol.wire.messages import Fetch, Look, Propose
+from tests.simulation.world import simulated
+
+PLACE = "work:a/b/note"
+
+
+def start_in(world, folder, *, days=0):
+    device = world.device()
+    device.skew_s = days * 86_400
+    device.grid = Grid(device.grid.peers, folder, b"secret")
+    return device
+
+
+async def leave_a_note(world, folder):
+    async def make(grid):
+        await grid.aliases.create("work")
+        await grid.path(PLACE).parent.mkdir(parents=True)
+        return (await grid.path(PLACE).put(b"_" * 30_000)).cap
+
+    world.history.complete = False
+    device = start_in(world, folder)
+    cap = await device.run(make(device.grid))
+    await device.close()
+    return cap
+
+
+async def read(world, place):
+    device = start_in(world, None)
+    return await device.run((await device.run(device.grid.open(place))).read())
+
+
+@simulated()
+async def test_a_whole_path_is_looked_up_and_its_file_claimed_in_one_round_trip(world, tmp_path):
+    await leave_a_note(world, tmp_path)
+    colleague = start_in(world, None)
+    await colleague.run(colleague.grid.path(PLACE).put(b"C" * 30_000))
+    device = start_in(world, tmp_path, days=1)
+    aliases = device.grid.aliases.directory.cap.index
+    first_lookup = world.hold(Look, where=lambda look: look.index == aliases and not look.count)
+    save = device.run(device.grid.path(PLACE).put(b"A" + b"C" * 29_999))
+    await asyncio.sleep(0.1)
+    assert len(first_lookup.caught) > 3
+    later = []
+    world.hold(Look, Propose, Fetch, sources=[device], where=later.append)
+    first_lookup.release()
+    await save
+    assert [request for request in later if not (type(request) is Fetch and request.salts)] == []
+    assert await read(world, PLACE) == b"A" + b"C" * 29_999
+
+
+@simulated()
+async def test_a_path_that_has_changed_since_leads_to_its_new_file(world, tmp_path):
+    async def rearrange(grid):
+        await grid.path("work:a").rename(grid.path("work:old"))
+        await grid.path(PLACE).parent.mkdir(parents=True)
+        await grid.path(PLACE).put(b"new")
+
+    await leave_a_note(world, tmp_path)
+    colleague = start_in(world, None)
+    await colleague.run(rearrange(colleague.grid))
+    device = start_in(world, tmp_path, days=1)
+    await device.run(device.grid.path(PLACE).put(b"A"))
+    assert (await read(world, PLACE), await read(world, "work:old/b/note")) == (b"A", b"_" * 30_000)
+
+
+@simulated()
+async def test_a_read_renews_the_claim_that_was_left_yesterday(world, tmp_path):
+    cap = await leave_a_note(world, tmp_path)
+    device = start_in(world, tmp_path, days=1)
+    file, claims = await device.run(device.grid.open(cap)), []
+    world.hold(Propose, where=claims.append)
+    await device.run(file.read())
+    await device.run(file.append(b"A"))
+    assert not claims
