@@ -2,16 +2,17 @@
 
 import asyncio
 
-from tenfold.protocol.wire.messages import Propose, Write
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.protocol.wire.messages import Fetch, Propose, Write
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
 from tests.simulation.world import simulated
 
 
-async def writer_and_rivals(world, count):
+async def writer_and_rivals(world, count, size=1 << 20):
     for server in world.servers:
         server.latency_s = 0.02
-    file = await created(world, bytes(1 << 20))
+    file = await created(world, bytes(size))
     await file.write(0, b"takes a claim")
     return file, [await opened(world, file.cap) for _ in range(count)]
 
@@ -62,3 +63,19 @@ async def test_none_joins_a_batch_that_would_end_with_its_caller(world):
     slow.release()
     await asyncio.gather(*saves)
     assert (await file.read()).count(b"edit") == 3
+
+
+@simulated(converges=False)
+async def test_a_backlog_fetches_its_chunks_once_although_a_rival_saves_meanwhile(world):
+    """They are more than the cache usually holds."""
+    file, [rival] = await writer_and_rivals(world, 1, 4 << 20)
+    slow, fetches = world.hold(Write, sources=[file.device]), []
+    saves = []
+    for number in range(1, 180):
+        saves.append(file.write(5 * CHUNK_BYTES * number - 2, b"edit"))
+        await asyncio.sleep(0.003)
+    await rival.write(100, b"rival")
+    world.hold(Fetch, sources=[file.device], where=fetches.append)
+    slow.release()
+    await asyncio.gather(*saves)
+    assert (await rival.read()).count(b"edit") == 179 and len(fetches) < 20

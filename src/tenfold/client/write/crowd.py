@@ -8,6 +8,7 @@ from functools import cached_property
 
 from tenfold.client.read.finder import Finder
 from tenfold.format.crypto import Signer
+from tenfold.format.sections import Tag
 from tenfold.format.statements import NO_VERSION, Header
 from tenfold.net.link import Link
 from tenfold.peers import timing
@@ -48,9 +49,11 @@ class Crowd:
         self._newest, self._until = newest, self._now() + timing.LATE_S
 
     def note_saved(self, saved: Header, began_at: float) -> None:
-        """An append has met rivals. If it followed another at once, their headers show how many came between."""
+        """If an append has followed another at once, their headers show how many came between."""
         last, until = self._last_saved, self._now() + (self._now() - began_at) / 2
         self._last_saved = saved, until
+        if last and saved.parent == last[0].id and Tag.APPENDERS not in saved.tags:
+            return
         if last and began_at <= last[1]:
             top = max(last[0].editors.values(), default=0)
             if sum(mark > top for mark in saved.editors.values()) >= LEAST_CROWD:

@@ -105,12 +105,12 @@ class Posting:
                 self._batch.attempts.results[tag] = self._results(header, base.size + place)
                 self._session.note_tag(tag)
 
-    def end(self, saved: Header | None, began_at: float, *, contended: bool) -> None:
+    def end(self, saved: Header | None, began_at: float) -> None:
         if self.combiner:
             self.combiner.finish(saved)
         if self._offers:
             self._crowd.offered_on = max(self._crowd.offered_on, *(base.version for base in self._offers))
-        if saved and (contended or self._offers):
+        if saved:
             self._crowd.note_saved(saved, began_at)
 
     async def _post_at(self, mailbox: Link, base: Header, spool: Spool) -> tuple[Results | None, Header]:
