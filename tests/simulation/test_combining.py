@@ -2,9 +2,11 @@
 
 import asyncio
 import io
+from unittest import mock
 
 import pytest
 
+from tenfold.client.write import combiner
 from tenfold.errors import ConflictError, DeletedError, RefusedError, TenfoldError
 from tenfold.format.authors import appenders_of
 from tenfold.format.chunks import CHUNK_BYTES
@@ -23,6 +25,7 @@ from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
 from tests.simulation.test_meddling_servers import always, answer
 from tests.simulation.test_replaced_files import Log
+from tests.simulation.test_server_limits import known
 from tests.simulation.world import simulated
 
 
@@ -191,6 +194,28 @@ async def test_every_append_succeeds_once_although_the_first_three_mailboxes_are
     results = await append_all(files, 4)
     assert_landed(await files[0].read(), results)
     assert combined_versions(world)
+
+
+@known("a version whose clock is over two minutes ahead makes the file forget all but twelve tags")
+@simulated(converges=False)
+async def test_a_wrong_clock_does_not_hide_the_outcome_of_appends_whose_receipt_is_lost(world):
+    files = await crowd_of(world, 24)
+    lost, ahead = world.hold(Confirm), await world.device().open(files[0].cap)
+    ahead.device.skew_s = 300
+    appending = asyncio.ensure_future(append_all(files))
+    await world.until(lambda: lost.caught)
+    await ahead.write(0, b"H")
+    assert not [result for result in (await appending).values() if isinstance(result, TenfoldError)]
+
+
+@simulated(converges=False)
+async def test_more_devices_than_a_version_can_list_take_places_in_turn(world):
+    world.patches.enter_context(mock.patch.object(combiner, "_MOST_YOUNG", 16))
+    files = await crowd_of(world, 18)
+    results = await append_all(files, 6)
+    assert_landed(await files[0].read(), results)
+    firsts = [results[line(number)].offset for number in range(18)]
+    assert max(firsts) < min(results[line(number, 4)].offset for number in range(18))
 
 
 @simulated()

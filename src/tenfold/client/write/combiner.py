@@ -11,14 +11,14 @@ from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit, Results, apply_all
 from tenfold.client.write.once import AlreadyApplied, Landed, only_once
 from tenfold.errors import BadInputError, ConflictError, RefusedError
-from tenfold.format.authors import NONCE_BYTES, Member, appenders_section, credited
+from tenfold.format.authors import MAX_NAME_BYTES, NONCE_BYTES, Member, appenders_section, credited
 from tenfold.format.sections import Tag, has_room
 from tenfold.format.statements import Header
 from tenfold.net.link import Link
 from tenfold.peers import timing
 from tenfold.protocol.file import offers
 from tenfold.protocol.file.offers import Offer
-from tenfold.protocol.wire.mailbox_messages import Collect, Collected, Confirm
+from tenfold.protocol.wire.mailbox_messages import MAX_COLLECTED, Collect, Collected, Confirm
 
 COLLECTING_S = 0.4
 """About the most that collecting adds to a turn."""
@@ -33,7 +33,7 @@ class Combined(Struct):
     """What a version's editors must say of the offers in it."""
 
     marks: dict[bytes, int] = {}
-    replaced: list[bytes] = []
+    replaced: set[bytes] = set()
 
 
 async def _append(data: bytes, draft: Draft) -> Landed:
@@ -82,18 +82,18 @@ class Combiner:
     async def _add_offers(self, draft: Draft, base: Header) -> Combined:
         combined, members, host = Combined(), dict[Member, None](), self._peers.host
         since = offers.least_mark(base, host.wall_us()) - _YOUNG_US
-        young, names_bytes = {tag for tag, mark in base.editors.items() if mark > since}, 0
-        for offer in offers.usable(await self._collect(base), self._crowd.signer.seed, base, self._own):
+        collected = list(offers.usable(await self._collect(base), self._crowd.signer.seed, base, self._own))
+        combined.replaced = {tag for offer in collected for tag in offer.replaced}
+        young = sum(mark > since for tag, mark in base.editors.items() if tag not in combined.replaced)
+        most, names_bytes = min(_MOST_YOUNG - young, MAX_COLLECTED // 2), 0
+        for offer in collected:
             roster, place = self._peers.groups.roster, draft.size - base.size
-            if place >= offers.PLACES or not has_room(draft.sections, _RESERVED + bytes(names_bytes + 128)):
+            is_full = len(combined.marks) >= most or place >= offers.PLACES
+            if is_full or not has_room(draft.sections, _RESERVED + bytes(names_bytes + 2 * MAX_NAME_BYTES)):
                 break
-            if len(young) + len(combined.marks) >= _MOST_YOUNG and young.isdisjoint(offer.replaced):
-                continue
             member = credited(offer.credit, draft.spool.key, offer.digest(base), roster.cooperative)
             if member and member.key not in roster.revoked and await _apply(offer, draft):
                 combined.marks[offer.tag_at(place)] = offer.mark
-                combined.replaced += offer.replaced
-                young.difference_update(offer.replaced)
                 names_bytes += 0 if member in members else len(str(member).encode()) + 1
                 members[member] = None
         if members:

@@ -25,7 +25,7 @@ from tenfold.format.sections import Tag
 from tenfold.format.statements import SESSION_BYTES, Header
 from tenfold.net.link import Link
 from tenfold.peers.gathering import FetchError
-from tenfold.peers.round import Round
+from tenfold.peers.survey import Survey
 from tenfold.protocol.file import offers
 from tenfold.protocol.file.offers import Appended, Offer
 from tenfold.protocol.file.quorums import LIARS
@@ -63,8 +63,9 @@ class Posting:
         is_on = PROTOCOL_5 in crowd.finder.peers.groups.roster.features
         return cls(crowd, batch, session, lines) if is_small and is_on else None
 
-    def is_turned_away(self, claim: Round, *, has_rival: bool) -> bool:
+    def is_turned_away(self, claim: Survey, *, has_rival: bool) -> bool:
         """Whether a claim has failed because holders have a queue. Liars alone cannot send a device to a mailbox."""
+        self._close_offers(claim)
         replies = (reply for reply in claim.replies.values() if isinstance(reply, Refused))
         newest = [self._header(reply.highest) for reply in replies if reply.reason == Reason.CROWDED]
         if not (self.may_post and newest) or (has_rival and len(newest) <= LIARS):
@@ -138,6 +139,13 @@ class Posting:
             is_listed, self._misses = bool(results), self._misses + 1
         self._let_down(mailbox)
         return None, base
+
+    def _close_offers(self, claim: Survey) -> None:
+        """A claim may wait in a long queue. By the end of that, the file could have forgotten too much to do this."""
+        known = (header for answer in claim.answers.values() for header in answer.known.values())
+        if self._offers and (newest := max(known, key=lambda header: header.version, default=None)):
+            with suppress(OutcomeUnknownError):
+                self._look_in(newest, is_saved=False)
 
     def _look_in(self, header: Header, *, is_saved: bool) -> Results | None:
         self.recognize(header)

@@ -45,7 +45,7 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     tag: Annotated[bytes, msgspec.Meta(min_length=SESSION_BYTES, max_length=SESSION_BYTES)]
     mark: Annotated[int, msgspec.Meta(gt=0, lt=MAX_SEQUENCE)]
     replaced: tuple[bytes, ...]
-    """The tags that its session no longer needs."""
+    """The tags that its session no longer needs, whether or not the offer is taken."""
     lines: tuple[Appended, ...]
     credit: bytes = b""
     """Its member's signature of the `digest`."""

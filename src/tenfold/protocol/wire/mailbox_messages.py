@@ -7,7 +7,7 @@ import msgspec
 from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.wire.message import Message
 
-MAX_COLLECTED = 128
+MAX_COLLECTED = 256
 HELD_S = 2.0
 """The longest that a server sits on a `Post`."""
 

@@ -6,8 +6,10 @@ that wait then get its version, and the first of them to post again is the next 
 
 import asyncio
 import functools
+from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import accumulate
 
 from tenfold.base.waiting import wait
 from tenfold.format import crypto
@@ -38,6 +40,12 @@ _LONGEST_COLLECTION_S = 0.3
 def _index_for(writer: Writer, member: bytes) -> bytes:
     crypto.verify(writer.key, "mailbox", member, writer.signature)
     return crypto.storage_index(writer.key)
+
+
+def _fitting(offers: list[bytes]) -> list[bytes]:
+    """The first, as many as one version could take."""
+    ends = list(accumulate(map(len, offers[: MAX_COLLECTED // 2])))
+    return offers[: bisect_right(ends, 2 * PLACES)]
 
 
 @dataclass(slots=True, eq=False)
@@ -91,12 +99,11 @@ class _Mailbox:
         while self._expected and (left_s := min(deadline, self._stirred_at + quiet_s) - self._loop.time()) > 0.001:
             all_here.clear()
             await wait(all_here, left_s)
-        self._all_here, offers, room_bytes = None, list[bytes](), 2 * PLACES
-        for one in self._in_order():
-            if one.post.base == base.version and one.post.offer and room_bytes > 0 and len(offers) < MAX_COLLECTED:
-                offers.append(one.post.offer)
-                room_bytes -= len(one.post.offer)
-        return offers
+        self._all_here = None
+        offers = [one.post.offer for one in self._in_order() if one.post.base == base.version and one.post.offer]
+        first = _fitting(offers)
+        # The last were in the version before. Even if they do not fit this one, they free their tags for the first.
+        return first + _fitting(offers[len(first) :][::-1])
 
     def confirm(self, peer: Connection, saved: Header | None, receipt: bytes) -> None:
         if saved and saved.version >= self._news[0]:
