@@ -20,7 +20,7 @@ from tests.simulation.world import World
 
 
 def run_schedule(seed):
-    world = World(seed, packets=True)
+    world = World(seed, packets=True, history=True)
     return world, world.run(lambda world: Copies(world).play())
 
 

@@ -20,7 +20,7 @@ from tests.simulation.world import World
 
 
 def run_schedule(seed):
-    world = World(seed, packets=seed % 3 == 0)
+    world = World(seed, packets=seed % 3 == 0, history=True)
     world.features = (*world.features, PROTOCOL_5)
     return world, world.run(lambda world: (CopiedCrowds if seed % 9 == 0 else Crowds)(world).play())
 

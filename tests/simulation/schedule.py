@@ -33,7 +33,7 @@ AT_HOME_TRIP_S = 0.1
 
 def run_schedule(seed, only=None):
     """Returns the world and the violations. `only` names the one kind of fault to use. Else odd seeds have packets."""
-    world = World(seed, packets=not only and seed % 2 == 1)
+    world = World(seed, packets=not only and seed % 2 == 1, history=True)
     return world, world.run(lambda world: Schedule(world, only).play())
 
 

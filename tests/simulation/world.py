@@ -63,10 +63,9 @@ class World:
     So a world has at most `2 ** group_bits` groups. Pass 16 for the product's own number.
     """
 
-    features = ()
-    """Those of its first roster."""
-
-    def __init__(self, seed, group_bits=1, *, packets=False):
+    def __init__(self, seed, group_bits=1, *, packets=False, history=False):
+        self.features = (HISTORY,) * history
+        """Those of its first roster."""
         self.group_bits = group_bits
         self.one_ring = True
         """The placement of the first release, in which scripts can foresee the stand-ins."""
@@ -273,7 +272,9 @@ class _LogHandler(logging.Handler):
                 loop.call_exception_handler({"exception": record.exc_info[1]})
 
 
-def simulated(servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_bytes_s=None, packets=False):
+def simulated(
+    servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_bytes_s=None, packets=False, history=False
+):
     """Turn `async def test(world, ...)` into a test that runs once for each seed."""
 
     def decorate(script):
@@ -288,7 +289,7 @@ def simulated(servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_by
                     await world.converge()
 
             for seed in seeds:
-                world = World(seed, group_bits, packets=packets)
+                world = World(seed, group_bits, packets=packets, history=history)
                 try:
                     violations = world.run(whole)
                     assert not violations, "\n".join(map(str, violations))

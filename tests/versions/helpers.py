@@ -19,7 +19,7 @@ def on_device(**options):
             device = world.device()
             await device.run(script(world, device.grid, **arguments))
 
-        return simulated(**options)(run)
+        return simulated(history=True, **options)(run)
 
     return decorate
 

@@ -229,7 +229,7 @@ async def test_history_gives_way_on_disks_that_fill(world, grid):
     assert sum(server.server.store.archive.size < 100_000 for server in world.servers) > 3
 
 
-@simulated(servers=0)
+@simulated()
 async def test_a_tree_from_before_history_gets_it_under_the_same_caps(world):
     async def script(grid):
         root = grid.path((await grid.create(directory=True)).cap)
@@ -252,8 +252,6 @@ async def test_a_tree_from_before_history_gets_it_under_the_same_caps(world):
         with pytest.raises(DeletedError):
             await file.history()
 
-    world.amend(features=())
-    await world.add_servers(10)
     await (device := world.device()).run(script(device.grid))
 
 
