@@ -63,6 +63,8 @@ class Keeper:
         self._wake = asyncio.Event()
         self._pass_ended = asyncio.Event()
         self._reviewed_at = -math.inf
+        self._settle_s = SETTLE_S * (1 - shares.peers.key[0] / 1024)
+        """A file's holders see the same saves. If they settled it together, no seven would be quick."""
 
     # ---- With each save ----
 
@@ -117,7 +119,7 @@ class Keeper:
             self._hurried[index] = None
         if hurried or not self._waiting or len(self._waiting) > HURRIED_FILES:
             self._wake.set()
-        self._waiting.setdefault(index, self._host.now() + SETTLE_S)
+        self._waiting.setdefault(index, self._host.now() + self._settle_s)
 
     def held(self, index: bytes) -> list[Held]:
         """Oldest first."""
@@ -131,7 +133,7 @@ class Keeper:
 
     def ask_for_room(self, size: int, for_repair: bool) -> asyncio.Event | None:
         """Has history give way until the store has so much free. The event is set when it has done what it can."""
-        if not (self._space.want(size, for_repair=for_repair) or self._waiting):
+        if not self._space.want(size, for_repair=for_repair) and (for_repair or not self._waiting):
             return None
         self._hurried |= dict.fromkeys(islice(self._waiting, _BATCH_FILES))
         self._wake.set()
@@ -170,7 +172,7 @@ class Keeper:
             except Exception as error:  # One file must not leave all others' versions held.
                 if not isinstance(error, DiskFullError):
                     log.exception("earlier versions of file %s could not be put away", index.hex()[:16])
-                self._waiting.setdefault(index, self._host.now() + SETTLE_S)
+                self._waiting.setdefault(index, self._host.now() + self._settle_s)
             else:
                 owners[kept.stored.owner] = None
             await asyncio.sleep(0)

@@ -5,6 +5,7 @@ those of its bases, and they over the anchor. To drop one, its undo is laid unde
 copies a record. Whatever is read is validated against the version's signed root.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -110,6 +111,8 @@ async def difference(
                 leaves |= await compare(below, await _opened(base, {node: other[node]} if node in other else {}, level))
             else:
                 undo.tips[node] = Tip(hashed)
+            if node[0]:
+                await asyncio.sleep(0)  # What the disk has cached is read without a pause, and saves would wait.
             if node[0] == WINDOW_LEVEL:
                 undo.windows[node[1]] = hashed
                 for first, count in tree.merge((at, 1) for at in leaves):
