@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import random
 import signal
 import subprocess
@@ -78,6 +79,7 @@ class Chaos:
         async with tenfold.connect(self.grid.home) as grid:
             count = self._device_count
             files = [await recorder.create(grid, f"judge/{n}", self.random.randbytes(100_000)) for n in range(count)]
+            made_s = time.monotonic()
             caps = [file.cap for file in files] * 2
             devices = [Device(self, f"device{n}", caps[n : n + SHARED_BY]) for n in range(count)]
             observer = asyncio.create_task(self._observe(files))
@@ -96,6 +98,8 @@ class Chaos:
                     device.kill()
             for file in files:
                 self.found += await converge(file, self._look)
+                with contextlib.suppress(tenfold.UnavailableError):
+                    await file.earlier(made_s)
             observer.cancel()
         self._links.close()
         for index in range(self.grid.count):
