@@ -1,0 +1,78 @@
+# Keeping earlier versions
+
+## The problem
+
+An overwrite was final. Rewriting 100 files in one member's synced folder destroyed every copy of them in 4 s.
+
+## Four designs
+
+Bytes are for a 4 KiB edit of 2 GB. Memory is for a full server with 222,000 files and six kept versions of each. The first three rows were estimated from measurements of 0.5.0, and not built.
+
+| Design | Bytes | Memory | Why not |
+|---|---|---|---|
+| Holders pin each hour's last version in the row | 5.2 kB a holder | 680 MB | Memory. And by their own clocks, three holders chose the same version in only 86% of hours at 10 saves a second, and 3% at 156 |
+| The header lists all checkpoints | the same, and 40 B each in every save | the same | Both costs grow with history |
+| The device saves reverse deltas to a second file | a second save of 21 kB | 170 MB | It doubles the main job, and an overwrite uploads twice |
+| **The writer names a version, and holders keep undo blocks** | **4.2 kB**, measured, for an edit across two chunks | **37 MB**, measured | Chosen |
+
+A rule against a thief was left out: that holders also keep each hour's version by their own clocks, whatever is signed. It would have made `rm --final` erase nothing for 30 days.
+The section has spare flags and may grow, and a version's days are already its own.
+
+## Decisions
+
+**A name, not a flag.** The first plan was a flag, "keep my parent". A holder that misses that one header never hears of it, and a device cannot tell a liar's list from a true one.
+Each header instead names the newest ancestor to keep, in 8 bytes. Kept headers then form a signed chain.
+
+**Openers fit in the old record.** Kept ciphertext must not open under a later read cap, and share 0 alone has a third of each chunk. So a part of each key travels with the record, and is forgotten when that is kept.
+
+| Option | Result |
+|---|---|
+| Forget the salt, which is already in the pieces | The piece's hash no longer validates, and repair cannot rebuild another share |
+| Add 24 bytes to a record | 1.6% more of everything, and two record sizes in the store's places, the quotas and the native code |
+| Keep keys in pages of the file | A second chunk in every small save |
+| **Shorten the four hashes from 24 to 18 bytes, and hash the lock into each** | The same size. The old hashes allowed one guess to hit any of 2⁵⁰ nodes, so second preimages cost about what they did. Collisions fall from 2⁹⁶ to 2⁷², for the writer only |
+
+Two other things let a read cap test guesses at removed text: the checksum in a salt, and the digest in a directory's entry, which was masked by a header that now outlasts its version.
+The first is now masked by the opener, and the second by the write cap. So a read cap that updates a local copy fetches 3% of the file for comparing, where a writer fetches 2%.
+
+**A shelf beside the store.** Undo blocks in the store's own packs would have made each row, checkpoint and start grow with history. A file on disk for each history costs a sync and a block each.
+Packs by day of expiry cannot give space back early, which the allowance needs. The shelf is a second small log-structured store. A save only pins the replaced copy, and the log needs no record of that.
+
+**The anchor moves every minute.** Keeping the last kept version pinned until the next one would copy less, but pinned rows stay in memory, and their records open. So the newest undo is extended whenever its base is replaced.
+
+**Thinning by binary periods.** Dropping the version with the smallest gap, weighted by age, depends on each holder's clock. Near ties would fall differently, and each version would be left on too few holders.
+The rank is now the highest bit in which its signed time differs from the next one's. Dropping the lowest changes no other rank, and all files keep the same moments.
+
+**A name's history is its pointer's.** A save by renaming deletes the file before. That deletion now keeps its history, and the name's pointer, whose turns are versions too, leads to each such file. It takes no further save.
+
+**A restore goes through the device.** Holders could copy their own records back if they were sent the openers: 117 MB for all of 2 GB, in place of 7.2 GB. But that is a second kind of write.
+Fetching the chunks that differ and sealing them afresh takes 60 ms after a small edit. After a whole rewrite it costs what the rewrite did.
+
+## What failed
+
+- The middle one of the listed ages is a liar's when only four list a version. The model expires it early. The fourth highest is safe.
+- But then three liars and one honest holder can make a version new again, for ever. The first cure refused a version only if some holder also called it old; the model showed that one renewed holder is enough to go on.
+  Now a version that fewer than seven list is not adopted once its days are up by the signed times. The cost: if its writer's clock was a month slow too, it is not repaired.
+- Holders that drop what seven others lack would have emptied the old holders of a group that had just moved. That rule is gone; expiry does its work.
+- History gave way to each part of an upload, but not to its commit, which checks the reserve again. A filling disk refused new files with most of its space in history.
+- On a large grid each holder cut its part of a member's history once, by the fraction that it saw. Those that asked later saw less, and a third too much stayed. A holder that has cut now asks again.
+- The longer header made one small change through the mount move 137 kB, since each of seven looks brought ten copies of it. A look now names the header that its device has, and reports leave that out.
+- A directory first kept only the versions that changed a name. A restore would then have undone a `chmod` from before its time.
+
+## Costs
+
+`bench/versions.py`, on ten local servers of a machine that was fully loaded by other work:
+
+| What | Figure |
+|---|---|
+| Kept on a holder for 4 KiB across two chunks of a 2 GB file, of which 64 MiB are written | 4,167 bytes, with both tables |
+| Restoring that; reading the old version | 61 ms; 204 MB/s |
+| Restoring 300 rewritten files of 20 kB | 4.0 s |
+| A holder's time for a small save, in alternating runs of 2,000: without history; with | 2,122, 1,704, 1,512 and 1,359 µs; 1,572, 1,987, 1,483 and 1,467 |
+| Their p99: without; with | 27.6, 18.2, 8.3 and 6.4 ms; 19.1, 26.9, 32.0 and 5.9 |
+| The cards of 222,000 files of 40,000 members | 37.4 MB. With 12 bytes more in each it was 40.3. Rewriting or loading the table briefly takes a copy or three |
+
+The machine's noise is far above 5%, so these runs do not show whether the p99 stays within that. Each run also ended before its own file was settled.
+Settling took 0.27 ms of a holder's processor for each scattered chunk (one simulated server, 200 edits of 40 MiB). That is paid once for each chunk in each hour, and three quarters of it is reading hashes.
+
+Not measured: hard disks. Putting a chunk away reads it, so a scattered edit costs each holder a seek or two in the background, which it did not before.
