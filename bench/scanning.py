@@ -10,7 +10,7 @@ from pathlib import Path
 from tenfold.frontends.sync.planner import plan
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.scanning import SETTLED_NS, LocalTree
-from tenfold.frontends.sync.trees import TOP, Remote, Synced
+from tenfold.frontends.sync.trees import TOP, Remote, Synced, Tree
 
 
 def timed(name, work):
@@ -42,9 +42,10 @@ def measure(scratch: Path, files: int) -> None:
     timed("a scan after a restart", lambda: later.scan([TOP]))
     timed("a further scan", lambda: later.scan([TOP]))
     last.write_text("changed")
-    timed("looking at one changed file", lambda: later.scan([last.relative_to(top).as_posix()]))
+    path, remote = last.relative_to(top).as_posix(), Tree.of(remote)
+    timed("looking at one changed file", lambda: later.scan([path]))
     assert later.files_read == 1
-    assert len(timed("a plan", lambda: plan(later.nodes, remote, synced, {}))) == 1
+    assert len(timed("a plan", lambda: plan(later.nodes, remote, synced, {}, paths=[path]))) == 1
 
 
 if __name__ == "__main__":

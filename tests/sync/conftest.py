@@ -1,4 +1,5 @@
 import contextlib
+import functools
 import json
 import os
 import subprocess
@@ -6,6 +7,7 @@ import subprocess
 import pytest
 
 import tenfold
+from tenfold.frontends.sync import bookmark, engine, remote
 from tenfold.frontends.sync.running import sync_once
 from tests.live_grid import TENFOLD, wait_for
 from tests.live_grid import tenfold as run
@@ -117,3 +119,19 @@ def a(make_device):
 @pytest.fixture
 def b(make_device):
     return make_device("b")
+
+
+@pytest.fixture
+def as_if_large(monkeypatch):
+    """Any folder of this process, even for a single pass, starts from its bookmark, and closes all that it can."""
+
+    async def resuming(self):
+        found = None if self._folder.origin.is_copy else bookmark.read_bookmark(self._record)
+        self.remote.start = functools.partial(self.remote.start, found)
+        return await once(self)
+
+    once = engine.Engine.once
+    monkeypatch.setattr(engine.Engine, "once", resuming)
+    monkeypatch.setattr(engine, "TIDY_S", 0.02)
+    for module, name in (bookmark, "LEAST_PATHS"), (remote, "MOST_ENTRIES"), (remote, "KEPT_OPEN"):
+        monkeypatch.setattr(module, name, 0)

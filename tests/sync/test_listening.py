@@ -38,10 +38,9 @@ class Listener:
                     await remote.refresh(rules)
 
         remote.wake = woken.set
-        await remote.logs.start(self.top)
+        await remote.start()
         await remote.refresh(rules)
-        for identity in remote.caps:
-            remote.suspect(identity)  # In place of fetching it.
+        remote.doubt_all()  # In place of fetching them.
         woken.set()
         await until_one_ends(
             refresh(),

@@ -42,7 +42,11 @@ class Hints:
 
     @property
     def is_sent(self) -> bool:
-        return not self._sending or self._sending.done()
+        return not (self._unsent or self._is_sending)
+
+    @property
+    def _is_sending(self) -> bool:
+        return bool(self._sending and not self._sending.done())
 
     def note_read(self, directory: Cap, header: Header, entries: Iterable[Entry | None]) -> None:
         if header.section(Tag.CHANGE_LOG):
@@ -65,12 +69,12 @@ class Hints:
         for directory in directories:
             if isinstance(directory, WriteCap):
                 self._unsent.setdefault(directory, set()).add(index[:HINT_BYTES])
-        if self._unsent and self.is_sent:
+        if self._unsent and not self._is_sending:
             self._sending = self._peers.groups.spawn(self._keep_sending())
 
     async def flush(self, timeout_s: float | None = None) -> None:
         """Tries once more to send all that waits."""
-        if self._sending and not self.is_sent:
+        if self._sending and self._is_sending:
             self._hurry.set()
             try:
                 await asyncio.wait([self._sending], timeout=timeout_s)

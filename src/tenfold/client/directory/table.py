@@ -124,7 +124,8 @@ class Table:
             await tree.flush(draft)
             if draft.snapshot:
                 hints.note_read(cap, draft.snapshot.header, rows.written)
-            is_visible |= rows.names_changed or not all(row.hidden for row in rows.written)
+            if not any(row.move for row in rows.written):  # A move is told once it is done, and its new name first.
+                is_visible |= rows.names_changed or not all(row.hidden for row in rows.written)
             draft.sections |= sections | marks
             if take_over:
                 draft.take_over = True

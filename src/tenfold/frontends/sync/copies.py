@@ -112,6 +112,10 @@ class Origin:
         self._shown = b""
         self._show_turn()
 
+    @property
+    def is_copy(self) -> bool:
+        return self._is_copy
+
     def bind(self, directory: bytes, *, is_new_folder: bool) -> None:
         """What an earlier folder at this path left out does not count for a new one."""
         if self.spare and is_new_folder:

@@ -60,6 +60,8 @@ class Displaced:
         private: Container[str],
     ) -> None:
         self._synced, self._nodes, self._on_disk, self._private = synced, nodes, on_disk, private
+        self.differing: Callable[[], set[str]] = lambda: {*synced, *nodes}
+        """Gives at least the paths at which the record is unlike the folder."""
         self._not_found: set[str] = set()
         self._has_looked = False
         self._covered: dict[str, Local] = {}
@@ -69,19 +71,22 @@ class Displaced:
     def hide(self) -> None:
         for path in self.found:
             self._nodes.pop(path, None)
-        self._nodes.update(self._covered)
+        for path, node in self._covered.items():
+            self._nodes[path] = node
         self.found, self._covered = set(), {}
 
     def show(self, known: Mapping[str, Hideout], *, afresh: bool) -> dict[str, Hideout]:
         """Takes and returns where things are, by the identities with which they were synced."""
         nodes, is_first, self._has_looked = self._nodes, not self._has_looked, True
-        missing = {path: was.local for path in self._synced.keys() - nodes.keys() if (was := self._synced.get(path))}
+        paths = self.differing()
+        missing = {path: was.local for path in paths if path not in nodes and (was := self._synced.get(path))}
         if not missing:
             self._not_found = set()
             return {}
-        skipped = {path for path, node in nodes.items() if node.skip}
+        unlike = {path: nodes[path] for path in sorted(paths) if path in nodes}
+        skipped = {path for path, node in unlike.items() if node.skip}
         gone = {was.identity: path for path, was in missing.items() if was.identity and not is_within(path, skipped)}
-        seen = {node.identity: path for path, node in nodes.items() if node.identity in gone}
+        seen = {node.identity: path for path, node in unlike.items() if node.identity in gone}
         places = {one: os.fsdecode(known[one].path) for one in known.keys() & gone.keys() - seen.keys()}
         places = {one: at for one, at in places.items() if is_within(at, skipped) and _may_exist(self._on_disk(at))}
         places |= {one: at for one, at in seen.items() if at in skipped}
@@ -176,7 +181,7 @@ class Displaced:
     def _walk(self) -> Iterator[tuple[str, os.DirEntry[str] | None]]:
         """All that the scan has skipped, and under that. None stands for the names in an unreadable directory."""
         tops: dict[str, set[str]] = {}
-        for path, node in list(self._nodes.items()):
+        for path, node in ((at, node) for at in sorted(self.differing()) if (node := self._nodes.get(at))):
             is_directory = node.kind is Kind.DIRECTORY and node.skip not in ("", OTHER_DISK)
             if (is_directory or node.skip == TWINS) and path not in self.found and not is_for_deleted(path):
                 tops.setdefault(parent_of(path), set()).add(name_of(path))

@@ -1,9 +1,12 @@
-"""One number for all that a folder syncs, by which `--status` sees that it has changed since the last scan."""
+"""One number for all that a folder syncs, by which `--status` sees that it has changed since the last scan.
+
+It is the sum of a number for each path.
+"""
 
 import os
 import stat
 import zlib
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterator
 from pathlib import Path
 
 from tenfold.client.directory.names import fold
@@ -11,16 +14,12 @@ from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import stamp_of
 from tenfold.frontends.sync.health import printable
 from tenfold.frontends.sync.ignoring import Rules, read_lists
-from tenfold.frontends.sync.trees import TOP, Local, child_of
-
-
-def of_scan(nodes: Mapping[str, Local]) -> int:
-    return sum(_of(path, node.stamp, node.content) for path, node in nodes.items() if not node.skip)
+from tenfold.frontends.sync.trees import TOP, child_of
 
 
 def of_disk(top: Path, left_out: Container[str]) -> int:
     """It reads no file but lists and side files. `left_out` has paths as the status shows them."""
-    return _of(TOP) + sum(_parts(str(top), left_out))
+    return of_one(TOP) + sum(_parts(str(top), left_out))
 
 
 def _parts(top: str, left_out: Container[str]) -> Iterator[int]:
@@ -34,13 +33,13 @@ def _parts(top: str, left_out: Container[str]) -> Iterator[int]:
                 continue
             if stat.S_ISDIR(found.st_mode):
                 waiting.append((path, place, rules))
-                yield _of(path)
+                yield of_one(path)
             elif stat.S_ISLNK(found.st_mode):
-                yield _of(path, content=os.fsencode(os.readlink(place)))
+                yield of_one(path, content=os.fsencode(os.readlink(place)))
             elif stat.S_ISREG(found.st_mode) and not databases.is_companion(place):
-                yield _of(path, stamp_of(found)) + databases.is_live_log(f"{place}-wal")
+                yield of_one(path, stamp_of(found)) + databases.is_live_log(f"{place}-wal")
 
 
-def _of(path: str, stamp: str = "", content: bytes = b"") -> int:
+def of_one(path: str, stamp: str = "", content: bytes = b"") -> int:
     """Without the inode, which some disks change at each mount."""
     return zlib.crc32(os.fsencode(f"/{path}/{stamp.rpartition(':')[0]}") + (b"" if stamp else content))

@@ -63,6 +63,7 @@ from tenfold.frontends.sync.trees import (
     Local,
     Remote,
     Synced,
+    Tree,
     above,
     child_of,
     footing_of,
@@ -70,6 +71,7 @@ from tenfold.frontends.sync.trees import (
     is_within,
     name_of,
     parent_of,
+    with_all_above,
 )
 
 Attempts = Mapping[str, Sequence[Attempt]]
@@ -131,17 +133,19 @@ def plan(
     *,
     is_another: Callable[[str, str], bool] = operator.ne,
     is_same: Callable[[str, str], bool] = operator.eq,
-    shared: Container[str] = (),
+    is_shared: Callable[[str], bool] = lambda _: False,
     links: Collection[str] = (),
     skipped: Collection[str] = (),
+    paths: Collection[str] | None = None,
 ) -> list[Step]:
     """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied.
 
     `is_another` says, of the identity that a local directory had and the one it has, whether it must be a new one.
-    `is_same` says whether it must be the old one. `shared` are the grid's directories for which, or for one of whose
-    files, someone may have been given a cap.
+    `is_same` says whether it must be the old one. `is_shared` says whether someone may have been given a cap of the
+    grid's directory at a path, or of one of its files. `paths` has at least those at which the trees differ.
     """
-    planning = _Planning(local, remote, synced, attempts, is_another, links)
+    paths = {*local, *remote, *synced} if paths is None else paths
+    planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_another, links)
     if lost := planning.revived() + planning.unmounted():
         return [Step(Do.MERGE, path) for path in lost]
     if forgotten := planning.missing_from(skipped):
@@ -151,7 +155,7 @@ def plan(
     # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
     steps = planning.steps(hopeless=())
     steps = planning.steps(hopeless) if (hopeless := planning.hopeless(steps)) else steps
-    steps = planning.sparing(doubted, steps) if (doubted := planning.in_doubt(shared, is_same)) else steps
+    steps = planning.sparing(doubted, steps) if (doubted := planning.in_doubt(is_shared, is_same)) else steps
     for top in sorted(at for at in skipped if at in synced and not is_within(parent_of(at), skipped)):
         steps = planning.evicting(top, steps)
     return steps
@@ -228,24 +232,47 @@ def _is_same(node: Local | Remote | None, was: Local | Remote) -> bool:
     return node is not None and (node.kind, node.identity or node.content) == (was.kind, was.identity or was.content)
 
 
+class _Past(Mapping[str, Local | Remote]):
+    """One side of the record."""
+
+    def __init__(self, synced: Tree[Synced], *, is_local: bool) -> None:
+        self._synced, self._is_local, self.under = synced, is_local, synced.under
+
+    def __getitem__(self, path: str) -> Local | Remote:
+        return self._synced[path].local if self._is_local else self._synced[path].remote
+
+    def __contains__(self, path: object) -> bool:
+        return path in self._synced
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._synced)
+
+    def __len__(self) -> int:
+        return len(self._synced)
+
+
 class _Side:
     """The folder or the grid, with the steps that bring its changes to the other."""
 
-    def __init__(self, tree: Mapping[str, Local | Remote], synced: Mapping[str, Synced], *, is_local: bool) -> None:
-        self.tree = tree
-        self.was: dict[str, Local | Remote] = {p: s.local if is_local else s.remote for p, s in synced.items()}
+    def __init__(
+        self, tree: Tree[Local] | Tree[Remote], synced: Tree[Synced], paths: Collection[str], *, is_local: bool
+    ) -> None:
+        self.tree: Mapping[str, Local | Remote] = tree
+        self._children = tree.children
+        self.was = _Past(synced, is_local=is_local)
         self.add_there = Do.ADD_REMOTE if is_local else Do.ADD_LOCAL
         self.move_there = Do.MOVE_REMOTE if is_local else Do.MOVE_LOCAL
         self.remove_here = Do.REMOVE_LOCAL if is_local else Do.REMOVE_REMOTE
-        self.unlike = [path for path, node in tree.items() if node != self.was.get(path)]
-        self.gone = self.was.keys() - tree.keys()
+        self.unlike = sorted(
+            path for path in paths if path in tree and (path not in synced or tree[path] != self.was[path])
+        )
+        self.gone = {path for path in paths if path in synced and path not in tree}
         changed = [path for path in self.unlike if not tree[path].skip and has_changed(tree[path], self.was.get(path))]
-        self.kept = {*changed, *(directory for path in changed for directory in above(path))}
+        self.kept = with_all_above(changed)
         """What must outlast a deletion on the other side."""
 
-    @cached_property
-    def parents(self) -> set[str]:
-        return {parent_of(path) for path, node in self.tree.items() if not is_litter(path, node)}
+    def is_empty(self, path: str) -> bool:
+        return path != TOP and all(is_litter(at, self.tree[at]) for at in self._children(path))
 
     @cached_property
     def identities(self) -> set[str]:
@@ -263,7 +290,7 @@ class _Side:
         others = (self.tree[at] for at in self.unlike) if was.identity in self.identities else ()
         if any(one.identity == was.identity and not one.skip for one in others):
             return False
-        files = (at for at in self.was if at.startswith(f"{path}/") and self.was[at].kind is not Kind.DIRECTORY)
+        files = (at for at in self.was.under(path) if self.was[at].kind is not Kind.DIRECTORY)
         return was.kind is not Kind.DIRECTORY or any(_is_same(self.tree.get(at), self.was[at]) for at in files)
 
     def is_directory(self, path: str) -> bool:
@@ -298,7 +325,8 @@ class _Side:
         """The directories whose names others have taken, whether those were synced or are new."""
         if not (paths := {path for path in self._reused.values() if self.is_directory(path)}):
             return set()
-        places = {was.identity: path for path, was in self.was.items() if was.kind is Kind.DIRECTORY}
+        moved = ((path, self.was.get(path)) for path in (*self.unlike, *self.gone))
+        places = {was.identity: path for path, was in moved if was and was.kind is Kind.DIRECTORY}
         moved_onto = {
             at for at in paths if (old := places.get(self.tree[at].identity)) and not self._is_renumbered(old, at)
         }
@@ -307,8 +335,8 @@ class _Side:
     def _is_renumbered(self, source: str, to: str) -> bool:
         """Whether the files have stayed, with new identities. After a mount of FAT, two directories may swap theirs."""
         stayed = went = 0
-        for path, was in self.was.items():
-            if isinstance(was, Local) and was.kind is Kind.FILE and path.startswith(f"{source}/"):
+        for path in self.was.under(source):
+            if isinstance(was := self.was[path], Local) and was.kind is Kind.FILE:
                 old, new = self.tree.get(path), self.tree.get(to + path[len(source) :])
                 stayed += bool(old and old.content == was.content and old.identity != was.identity)
                 went += bool(new and (new.content == was.content or new.identity == was.identity))
@@ -318,16 +346,18 @@ class _Side:
 class _Planning:
     def __init__(
         self,
-        local: Mapping[str, Local],
-        remote: Mapping[str, Remote],
-        synced: Mapping[str, Synced],
+        local: Tree[Local],
+        remote: Tree[Remote],
+        synced: Tree[Synced],
         attempts: Attempts,
+        paths: Collection[str],
         is_another: Callable[[str, str], bool],
         links: Collection[str],
     ) -> None:
         self._is_another, self._links = is_another, links
         self._local, self._remote, self._synced, self._attempts = local, remote, synced, attempts
-        self._here, self._there = _Side(local, synced, is_local=True), _Side(remote, synced, is_local=False)
+        self._here = _Side(local, synced, paths, is_local=True)
+        self._there = _Side(remote, synced, paths, is_local=False)
         self._sides = (self._here, self._there), (self._there, self._here)
         skips = [(path, side.tree[path].skip) for side, _ in self._sides for path in side.unlike]
         self._skipped = {path for path, skip in skips if skip}
@@ -395,21 +425,21 @@ class _Planning:
         troubled = self._skipped - self._left_out
         if is_within(top, troubled) or any(is_inside(step) or (step.to and step.path in above(top)) for step in steps):
             return steps
-        paths = [at for at in self._local if is_within(at, [top]) and not is_within(at, self._left_out)]
+        paths = [at for at in (top, *self._local.under(top)) if at in self._local and not is_within(at, self._left_out)]
         agreed = (at for at in paths if at not in self._here.kept and not is_within(at, troubled))
-        evictions = [self._step(Do.EVICT, at) for at in agreed if at in self._remote and at not in self._here.parents]
+        evictions = [self._step(Do.EVICT, at) for at in agreed if at in self._remote and self._here.is_empty(at)]
         is_done = not evictions and all(self._here.is_directory(at) and at not in troubled for at in paths)
         return steps + evictions + [Step(Do.MERGE, top)] * is_done
 
-    def in_doubt(self, shared: Container[str], is_same: Callable[[str, str], bool]) -> set[str]:
+    def in_doubt(self, is_shared: Callable[[str], bool], is_same: Callable[[str, str], bool]) -> set[str]:
         here, doubted = self._here, set()
         relinked = {at for at in self._links if at in here.was and not _is_same(self._remote[at], self._there.was[at])}
-        for path in (at for at in {*here.unlike, *relinked} if at and at in shared and here.is_directory(at)):
+        for path in (at for at in {*here.unlike, *relinked} if at and here.is_directory(at) and is_shared(at)):
             was = here.was[path].identity if path in here.was and path not in relinked else ""
             now = here.tree[path].identity
             if was == now or is_same(was, now):
                 continue
-            files = [at for at in here.was if at.startswith(f"{path}/") and here.was[at].kind is Kind.FILE]
+            files = [at for at in here.was.under(path) if here.was[at].kind is Kind.FILE]
             is_as_synced = files and path not in here.kept and not any(path in above(at) for at in here.gone)
             witnesses = (at for at in files if parent_of(at) == path and self._is_untouched(at))
             if not (is_as_synced or (footing_of(was) == footing_of(now) and any(witnesses))):
@@ -643,7 +673,7 @@ class _Planning:
                 return Do.RECORD
         for side, other in self._sides:
             if path in side.tree and path not in side.kept:
-                if path not in side.parents:
+                if side.is_empty(path):
                     return side.remove_here
                 if path not in other.tree or not any(path in above(skipped) for skipped in self._skipped):
                     return None  # What it holds goes first. What is skipped never does.

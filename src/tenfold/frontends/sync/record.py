@@ -8,6 +8,7 @@ But any change may reach the disk at once, so the files that it describes must b
 import hashlib
 import os
 import sqlite3
+import sys
 from collections.abc import Container, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -19,7 +20,7 @@ from msgspec.structs import astuple
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.frontends.sync import legacy
-from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, Times, is_unknown, is_within
+from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, Times, Tree, is_unknown, is_within
 
 FORMAT = 2
 RECORD_FILE = "synced.db"
@@ -36,9 +37,10 @@ DELETE FROM times WHERE path NOT IN (SELECT path FROM synced);
 CREATE TABLE IF NOT EXISTS past (content BLOB UNIQUE);
 DELETE FROM past WHERE rowid <= (SELECT max(rowid) FROM past) - {MOST_PAST};
 CREATE TABLE IF NOT EXISTS unknown_past (path TEXT PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS unsettled (path TEXT PRIMARY KEY, is_changed INTEGER) WITHOUT ROWID;
 PRAGMA user_version = {FORMAT};
 """
-_WITHIN = "path = ?1 OR (path >= ?1 || '/' AND path < ?1 || '0')"
+_KINDS = {kind.value: kind for kind in Kind}
 _T = TypeVar("_T")
 
 
@@ -48,7 +50,7 @@ def _encode(node: Synced) -> bytes:
 
 def _decode(raw: bytes) -> Synced:
     (kind, *local), (remote_kind, *remote) = msgspec.msgpack.decode(raw)
-    return Synced(Local(Kind(kind), *local), Remote(Kind(remote_kind), *remote))
+    return Synced(Local(_KINDS[kind], *local), Remote(_KINDS[remote_kind], *remote))
 
 
 def _encode_attempt(attempt: Attempt) -> bytes:
@@ -60,6 +62,10 @@ def _encode_attempt(attempt: Attempt) -> bytes:
 def _decode_attempt(raw: bytes) -> Attempt:
     sent, to, executable, agreed, *rest = msgspec.msgpack.decode(raw)
     return Attempt(sent and Local(Kind(sent[0]), *sent[1:]), to, executable, agreed and _decode(agreed), *rest)
+
+
+def _on_grid(node: Synced | None) -> Remote | None:
+    return node.remote if node else None
 
 
 def _past(path: str, digest: bytes) -> bytes:
@@ -126,8 +132,14 @@ class Record:
                 raise sqlite3.DatabaseError
             legacy.note_unknown_pasts(self._connection, written_in)
             self._connection.executescript(_TABLES)
-            self.synced = {path: _decode(node) for path, node in self._run("SELECT * FROM synced")}
-            self.times = {path: Times(*msgspec.json.decode(raw)) for path, raw in self._run("SELECT * FROM times")}
+            self.synced = Tree[Synced]()
+            for path, raw in self._run("SELECT * FROM synced"):
+                self.synced[path] = _decode(raw)
+            self.unsettled = {sys.intern(path): bool(one) for path, one in self._run("SELECT * FROM unsettled")}
+            """See `bookmark.py`."""
+            self.times = {
+                sys.intern(path): Times(*msgspec.json.decode(raw)) for path, raw in self._run("SELECT * FROM times")
+            }
             self.notes: dict[str, bytes] = dict(self._run("SELECT * FROM notes"))
             self.attempts: dict[str, list[Attempt]] = {}
             for path, raw in self._run("SELECT * FROM attempts ORDER BY rowid"):
@@ -168,9 +180,7 @@ class Record:
 
         The attempts that are `begun` are noted for the old path in the same commit.
         """
-        with self._explaining():
-            within = self._run(f"SELECT path FROM synced WHERE {_WITHIN}", (top,))
-            old = {path: self.synced[path] for (path,) in within} if top else dict(self.synced)
+        old = {path: self.synced[path] for path in (top, *self.synced.under(top)) if path in self.synced}
         nodes: dict[str, Synced | None] = dict.fromkeys(old)
         attempts: dict[str, list[Attempt]] = {path: [] for path in self.attempts if is_within(path, [top])}
         if to:
@@ -181,6 +191,19 @@ class Record:
         self._write(nodes, attempts | {top: list(begun)} if begun else attempts)
         self.put_times(times)
         return old
+
+    def settle_all_but(self, paths: set[str], key: str, note: bytes) -> None:
+        """Together with a note."""
+        unsettled = dict.fromkeys(paths, False)
+        if (unsettled, note) != (self.unsettled, self.notes.get(key)):
+            with self._explaining(), self._connection:
+                self._run("BEGIN")
+                for path in self.unsettled.keys() - paths:
+                    self._run("DELETE FROM unsettled WHERE path = ?", (path,))
+                for pair in unsettled.items() - self.unsettled.items():
+                    self._run("REPLACE INTO unsettled VALUES (?, ?)", pair)
+                self._run("REPLACE INTO notes VALUES (?, ?)", (key, note))
+            self.unsettled, self.notes[key] = unsettled, note
 
     def put_times(self, times: Mapping[str, Times | None]) -> None:
         """They go when their paths are forgotten."""
@@ -215,10 +238,12 @@ class Record:
         self._run("REPLACE INTO attempts VALUES (?, ?)", (path, _encode_attempt(attempt)))
 
     def _write(self, nodes: Mapping[str, Synced | None], attempts: Mapping[str, list[Attempt]]) -> None:
+        unsettled = [at for at, node in nodes.items() if _on_grid(node) != _on_grid(self.synced.get(at))]
         timeless = dict.fromkeys(path for path, node in nodes.items() if not node and path in self.times)
         with self._explaining(), self._connection:
             self._run("BEGIN")
             self._write_times(timeless)
+            self._connection.executemany("REPLACE INTO unsettled VALUES (?, 1)", zip(unsettled))
             for path, node in nodes.items():
                 was = self.synced.get(path)
                 if was and was.local.kind is Kind.FILE and not (node and node.local.content == was.local.content):
@@ -231,6 +256,7 @@ class Record:
                 self._run("DELETE FROM attempts WHERE path = ?", (path,))
                 for attempt in left:
                     self._add_attempt(path, attempt)
+        self.unsettled |= dict.fromkeys(unsettled, True)
         _update(self.synced, nodes)
         _update(self.times, timeless)
         _update(self.attempts, attempts)

@@ -39,7 +39,7 @@ class Refilling:
             self._overtaken -= ended
         synced = self._record.synced
         self._unreached = {at: until for at, until in self._unreached.items() if system.now() < until}
-        if reached := (self._unreached.keys() & synced.keys()) - local.keys() - busy:
+        if reached := {at for at in self._unreached if at in synced and at not in local} - busy:
             present = {node.identity for node in local.values()}
             gone = {at: synced[at] for at in reached if synced[at].local.identity not in present}
             self._forgotten |= {path: was for path, was in gone.items() if was.local.kind is Kind.FILE}

@@ -1,14 +1,12 @@
-"""The grid's tree: each directory's entries and each file's version, read again only when there is reason to."""
+"""Reading the grid: each directory's entries and each file's version, and again only when there is reason to."""
 
 import asyncio
-import itertools
-from collections import Counter
-from collections.abc import Callable, Collection, Container, Iterator, Mapping
+from collections import ChainMap, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from stat import S_IXUSR
 
-from tenfold.base import system
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.change_log import KEPT_RECORDS
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
@@ -22,43 +20,32 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.frontends.sides import Side, side_of
-from tenfold.frontends.sync.changes import HINT_DIGITS, ChangeLogs, log_of
+from tenfold.frontends.sync.bookmark import Bookmark
+from tenfold.frontends.sync.changes import ChangeLogs, log_of
 from tenfold.frontends.sync.content import ChangedError
+from tenfold.frontends.sync.grid_tree import GridTree, Listed, identity_of, is_link, node_of
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
 from tenfold.frontends.sync.share import ElsewhereError, Name, Share, lost_of, names_on
 from tenfold.frontends.sync.trees import (
-    LEFT_OUT,
-    LINKED,
     TOP,
-    UNKNOWN,
     Remote,
     Synced,
     above,
     child_of,
-    is_within,
     name_of,
     parent_of,
+    with_all_above,
 )
 
 FILES_AT_ONCE = 256
 """So many are checked between two plans, so that checking a large tree holds up no change."""
-_MOST_NAMES = 2
-"""A directory has two while it is being moved. With no limit, one that holds itself would make an endless tree."""
+MOST_ENTRIES = 3000
+"""With more than these at hand, the directories in which there is nothing to do are closed."""
+KEPT_OPEN = 32
 
 
 class OutdatedError(ChangedError):
     """The step cannot tell what to do before the next plan has looked at the grid again. It has not failed."""
-
-
-def identity_of(cap: Cap) -> str:
-    return cap.index.hex()
-
-
-def node_of(entry: Entry, version: str = "", revival: bytes = b"") -> Remote:
-    if not entry.cap:
-        return Remote(entry.kind, entry.target.encode())
-    executable = entry.kind is Kind.FILE and bool(entry.mode & S_IXUSR)
-    return Remote(entry.kind, version.encode(), identity_of(entry.cap), executable, revival)
 
 
 class RemoteTree:
@@ -78,84 +65,124 @@ class RemoteTree:
         self.grid, self.top, self._place = grid, trail[-1], place or grid.path(trail[-1])
         self._share, self._way_in = Share(grid), names_on(place, trail) if place else []
         self._above = {identity_of(name.holder): name.holder for name in self._way_in}
-        self._side_files: set[tuple[str, Cap | None]] = set()
-        self._wals: dict[str, str] = {}
-        """By identity, the paths of those that may hold commits. They are watched, though they are never fetched."""
+        self._above_stats = dict.fromkeys(self._above, Stat(0, 0, ""))
+        self.tree = GridTree(self.top, synced, attempted)
+        self.nodes, self.failures = self.tree.nodes, self.tree.failures
         self.logs = ChangeLogs(grid, self.top, self._on_hints)
         self.wake: Callable[[], None] = lambda: None
         """Is called when a log has brought news."""
         self._trail, grid.hints.is_automatic = trail, False
-        self._paths: dict[str, str] = {}
-        self._revivals: dict[str, bytes] = {}
-        self.nodes: dict[str, Remote] = {}
-        self.entries: dict[str, Entry] = {}
-        self.shared: set[str] = set()
-        """The directories that, or one of whose files, have had their caps asked for, or may have other names."""
-        self.links: set[str] = set()
-        """The paths of those that lead to directories, and are synced."""
-        self._off: Mapping[str, str] = {}
-        self.caps: dict[str, Cap] = {}
-        """By identity, as are the next two."""
-        self.stats = dict.fromkeys(self._above, Stat(0, 0, ""))
-        self.failures: dict[str, TenfoldError] = {}
-        self._synced, self._attempted = synced, attempted
-        self._listings: dict[str, list[Entry]] = {}
-        self._deleted: set[str] = set()
-        """Found so since the tree was last built."""
         self._stale: set[str] = set()
-        self._unchecked: set[str] = set()
-        """Files that are less likely to have changed than the stale ones."""
+        """The identities of what is to be read."""
+        self._changed: set[str] = set()
+        """Those of the files that have been read since the tree was last built."""
+        self._wanted = {TOP}
+        """The paths of the directories that are to be opened."""
+        self._other_ends: set[str] = set()
+        """The identities of directories that may have the other end of a move."""
         self._hints: set[str] = set()
         self._unannounced: set[str] = set()
         self._moved_out: dict[str, str] = {}
         """By identity, the shared directory that this device has moved it out of."""
         self._links_sought: dict[Cap, str] = {}
         """By register, its version when all directories were last read for its file's names."""
-        self._rules: Rules | None = None
-        self._outdated = True
+        self._outdated = self._is_all_outdated = True
+        self._lately = deque[str](maxlen=KEPT_OPEN)
+
+    @property
+    def entries(self) -> Mapping[str, Entry]:
+        return self.tree.entries
+
+    @property
+    def stats(self) -> Mapping[str, Stat]:
+        """By identity."""
+        return ChainMap(self.tree.stats, self._above_stats)
+
+    def cap_of(self, identity: str) -> Cap | None:
+        return self.tree.cap_of(identity) or self._above.get(identity)
 
     # ---- Reasons to look ----
 
+    async def start(self, bookmark: Bookmark | None = None) -> bool:
+        """Returns whether every file is going to be read."""
+        if not (bookmark and self.top.index in bookmark.positions):
+            await self.logs.start(self.top)
+            return True
+        self.logs.positions = bookmark.positions
+        for path, was in self.tree.synced.items():
+            self.nodes[path] = was.remote
+        unsettled = {*bookmark.unsettled, *self.tree.attempted}
+        self._wanted |= with_all_above(unsettled)
+        self._stale.update(self.nodes[path].identity for path in unsettled if path in self.nodes)
+        changed = {
+            at for path, is_changed in bookmark.unsettled.items() if is_changed for at in (path, parent_of(path))
+        }
+        for path in changed if len(changed) <= KEPT_RECORDS else ():  # More are from a first fetch.
+            if path in self.nodes and self.nodes[path].identity:
+                self.announce(self.nodes[path].identity)
+        try:
+            await self.logs.read(self.top)
+        except TenfoldError:
+            self.doubt_all()
+            return True
+        return False
+
     @property
     def is_current(self) -> bool:
-        return not (self._stale or self._unchecked or self._hints or self._outdated)
+        return not (self._stale or self.tree.unchecked or self._hints or self._outdated or self._wanted)
 
     @property
     def unchecked(self) -> int:
-        return len(self._unchecked)
+        return len(self.tree.unchecked)
 
     def suspect(self, identity: str, *, unannounced: bool = False) -> None:
         self._stale.add(identity)
         if unannounced:
             self._unannounced.add(identity)
 
+    def want(self, directories: Iterable[str]) -> int:
+        """Has the next `refresh` open these and all above them. Returns how many of those are closed."""
+        closed = list(filter(self.tree.is_closed, with_all_above(directories)))
+        self._wanted.update(closed)
+        self._lately += closed
+        return len(closed)
+
+    def read_time(self, path: str) -> None:
+        """For `time_of`, where that has never been read."""
+        node = self.nodes[path]
+        if node.kind is Kind.FILE:
+            self.suspect(node.identity)
+        self.want([path])
+
+    def doubt_all(self, top: str = TOP, *, files: bool = True) -> None:
+        for node in filter(None, map(self.nodes.get, (top, *self.nodes.under(top)))):
+            if node.kind is Kind.DIRECTORY:
+                self._stale.add(node.identity)
+            elif files and node.identity:
+                self.tree.unchecked.add(node.identity)
+
     def leave_off(self, off: Mapping[str, str]) -> None:
         """The directories with these paths, or these identities, are not entered."""
-        self._outdated |= off != self._off
-        self._off = off
-
-    def _on_hints(self, directory: Cap, hints: set[str] | None) -> None:
-        self.take_hints(hints)
-        self.wake()
-
-    def take_hints(self, hints: set[str] | None) -> None:
-        if hints is None:
-            self._stale.update(self._listings)
-            self._unchecked.update(self.stats.keys() - self._listings.keys())
-        else:
-            self._hints |= hints
+        self._outdated |= off != self.tree.off
+        self.tree.off = off
 
     def note(self, identity: str, stat: Stat, revival: bytes = b"") -> None:
         """A step has read or saved this version."""
-        self.stats[identity], self._revivals[identity] = stat, revival
+        self.tree.stats[identity], self.tree.revivals[identity] = stat, revival
+        self._changed.add(identity)
         self._outdated = True
+
+    def _on_hints(self, directory: Cap, hints: set[str] | None) -> None:
+        for path in self.tree.paths_of(identity_of(directory)) if hints is None else ():
+            self.doubt_all(path)
+        self._hints |= hints or set()
+        self.wake()
 
     # ---- For steps ----
 
     def announce(self, identity: str) -> None:
         """Tells every folder that has this file or directory, also those that sync a directory above or below."""
-        path = self._paths.get(identity, TOP)
-        around = (self.entries[at].cap for at in (path, *above(path)) if at in self.entries)
+        around = (self.entries[at].cap for at in with_all_above(self.tree.paths_of(identity)) if at in self.entries)
         hints = self.grid.hints
         hints.announce(bytes.fromhex(identity), {self.top} | hints.logged.intersection([*around, *self._trail]))
 
@@ -187,11 +214,11 @@ class RemoteTree:
             seen = register.file.last_seen or await register.file.stat()
             if self._links_sought.get(register.file.cap) != seen.version:
                 self._links_sought[register.file.cap] = seen.version
-                self._stale.update(self._listings)
+                self.doubt_all(files=False)
                 raise OutdatedError
 
     def has_shared_within(self, top: str) -> bool:
-        return any(is_within(path, [top]) for path in self.shared)
+        return any(map(self.tree.is_shared, (top, *self.nodes.under(top))))
 
     def note_move(self, path: str, to: str, identity: str) -> None:
         source, target = ([*above(end)][::-1] for end in (path, to))
@@ -201,20 +228,20 @@ class RemoteTree:
     @property
     def warnings(self) -> list[str]:
         """One ends when `unshare` has given the file another identity, or it is back in the shared directory."""
-        moved = [(share, self._paths[one]) for one, share in self._moved_out.items() if one in self._paths]
+        moved = [(share, at) for one, share in self._moved_out.items() for at in self.tree.paths_of(one)[-1:]]
         return [
             still_shared(*(str(self._place / at) for at in ends)) for ends in moved if ends[0] not in above(ends[1])
         ]
 
     def leave_out(self, path: str, entry: Entry) -> None:
         """It has turned out to be an SQLite side file."""
-        self._side_files.add((path, entry.cap))
-        self._outdated = True
+        self.tree.side_files.add((path, entry.cap))
+        self._outdated = self._is_all_outdated = True
 
     @property
     def lacking_commits(self) -> dict[str, Side | None]:
         """The databases whose logs on the grid hold commits, and the side to which each is known to belong."""
-        filled = (path for one, path in self._wals.items() if one in self.stats and self.stats[one].size)
+        filled = (at for at, cap in self.tree.wals.items() if (stat := self.stats.get(identity_of(cap))) and stat.size)
         databases = (database for path in filled if (database := path.removesuffix("-wal")) in self.entries)
         stats = {path: self.stats.get(self.nodes[path].identity) for path in databases}
         return {at: side_of(Header.parse(stat.header)) if stat and stat.header else None for at, stat in stats.items()}
@@ -249,14 +276,13 @@ class RemoteTree:
 
     def _names_of(self, entry: Entry) -> dict[tuple[str, str], str]:
         """A path for each, by its directory's identity. A directory that has two names shows each of its own twice."""
-        identity = identity_of(entry.cap) if entry.cap else None
-        paths = (at for at, node in self.nodes.items() if at and node.identity == identity)
+        paths = filter(None, self.tree.paths_of(node_of(entry).identity))
         counted = (at for at in paths if self.entries.get(at, entry).counted)
         return {(self.nodes[parent_of(at)].identity, name_of(at)): at for at in counted}
 
     def time_of(self, path: str) -> int | None:
         """None until it has been read."""
-        stat = self.stats.get((node := self.nodes[path]).identity)
+        stat = self.tree.stats.get((node := self.nodes[path]).identity) if path in self.tree.entries else None
         if not (stat and stat.header) or (node.kind is Kind.FILE and stat.last_change != node.content.decode()):
             return None
         return self.entries[path].modified_ns(stat)
@@ -267,22 +293,52 @@ class RemoteTree:
     # ---- Looking ----
 
     async def refresh(self, rules: Rules) -> None:
-        """The tree changes only at the very end, so the steps that run meanwhile see the one that was planned on."""
-        if self._hints:
-            self._stale.update(identity for identity in self.caps if identity[:HINT_DIGITS] in self._hints)
-            self._hints = set()
-        due = self._stale | set(itertools.islice(self._unchecked, FILES_AT_ONCE))
-        self._stale, self._unchecked = set(), self._unchecked - due
+        """The tree changes only once all directories are read, so no step that runs meanwhile sees half of a move."""
+        tree = self.tree
+        due = self._stale | {self.nodes[path].identity for hint in self._hints for path in tree.paths_of(hint)}
+        due.update(tree.unchecked.pop() for _ in range(min(FILES_AT_ONCE, len(tree.unchecked))))
+        self._stale, self._hints = set(), set()
+        if rules is not tree.rules:
+            tree.rules, self._outdated, self._is_all_outdated = rules, True, True
+        self._unannounced |= {self.nodes[path].identity for path in self._wanted if tree.is_closed(path)} - due
+        self.want(path for identity in due for path in tree.paths_of(identity))
         # A directory that has changed with no word from another folder may have been moved out, and be private by now.
-        found = [self._paths[one] for one in due & self._unannounced & self._listings.keys() & self._paths.keys()]
+        found = [at for one in due & self._unannounced if one in tree.listings for at in tree.paths_of(one)]
+        later = {identity for identity in due if not self.cap_of(identity)}
         await self._look_at(due)
         holders = {self.nodes[at].identity for path in found for at in above(path)}
         self._unannounced |= holders
         await self._look_at(holders | self._above.keys() if found else set())
-        if rules is not self._rules or self._outdated:
-            self._rules = rules
-            while unlisted := self._build(rules):
-                await each(unlisted, self._look)
+        await self._build()
+        await self._look_at({one for one in later if one not in tree.listings and one not in self.failures})
+        await self._build()
+
+    def rest(self, directories: Collection[str]) -> None:
+        """Closes all but these and the last that were wanted, if many entries are at hand."""
+        if len(self.entries) > MOST_ENTRIES and not (self._changed or self.tree.unchecked):
+            self.tree.close_all_but([*directories, *self._lately, *map(parent_of, self.followed)])
+
+    @property
+    def followed(self) -> dict[str, Cap]:
+        """The directories whose logs matter."""
+        logged, pairs = self.grid.hints.logged, self.tree.directories.items()
+        return {at: one.cap for at, one in pairs if one.cap and (one.given or is_link(one) or one.cap in logged)}
+
+    async def _build(self) -> None:
+        asked: set[str] = set()
+        while self._outdated or self._wanted or self._other_ends:
+            ends, self._other_ends = self._other_ends - asked, set()
+            asked |= ends
+            self.want(path for identity in ends for path in self.tree.paths_of(identity))
+            await self._look_at(ends)
+            if self._other_ends - asked:
+                continue
+            if unread := self.tree.build(self._wanted, self._changed, is_whole=self._is_all_outdated):
+                await each(unread, self._look)
+                self._outdated = True
+            else:
+                self._wanted, self._changed, self._outdated, self._is_all_outdated = set(), set(), False, False
+                self.logs.follow(set(self.followed.values()))
 
     async def check_lists(self, directories: set[str]) -> None:
         """Asks the grid for their lists of what to leave out, so that the next `refresh` shows those as they are."""
@@ -296,171 +352,91 @@ class RemoteTree:
 
         nodes = {at: self.nodes[at] for at in directories & self.nodes.keys()}
         listed = [at for at, node in nodes.items() if node.kind is Kind.DIRECTORY and not node.skip]
-        lists = (node for at, node in self.nodes.items() if is_list(at) and parent_of(at) in directories)
+        lists = (self.nodes[at] for path in listed for at in self.nodes.children(path) if is_list(at))
         await asyncio.gather(each(listed, check_name), self._look_at({one.identity for one in lists if not one.skip}))
 
     async def _look_at(self, identities: set[str]) -> None:
         await each([self._above[identity] for identity in identities & self._above.keys()], self._look_above)
-        await each([self.caps[identity] for identity in identities & self._paths.keys() if identity], self._look)
+        await each(list(filter(None, map(self.tree.cap_of, identities))), self._look)
 
     async def _look_above(self, cap: Cap) -> None:
         """The sweep also visits the directories that lead here, and comes again to one that could not be read."""
-        lost, stat = [], self.stats[identity_of(cap)]
+        lost, stat = [], self._above_stats[identity_of(cap)]
         with suppress(TenfoldError):
             with suppress(NotFoundError):
                 stat = await self.grid.file(cap).stat()
             lost = await self._share.lost(self._way_in)
-            self.stats[identity_of(cap)] = stat
+            self._above_stats[identity_of(cap)] = stat
         if lost:
             raise ElsewhereError
 
     async def _look(self, cap: Cap) -> None:
-        identity, file = identity_of(cap), self.grid.file(cap)
-        revival = self._revivals.get(identity, b"")
-        before, unannounced = self.stats.get(identity), identity in self._unannounced
+        tree, identity, file = self.tree, identity_of(cap), self.grid.file(cap)
+        revival = tree.revivals.get(identity, b"")
+        before, unannounced = tree.stats.get(identity), identity in self._unannounced
         self._unannounced.discard(identity)
+        tree.unchecked.discard(identity)
         try:
             if cap.directory:
                 changed, listed = await self._list(cap, unannounced=unannounced)
             stat = (cap.directory and file.last_seen) or await file.stat()
         except TenfoldError as error:
             if isinstance(error, DeletedError) and not isinstance(self.failures.get(identity), DeletedError):
-                self._deleted.add(identity)
+                self._note_deleted(cap)
             self.failures[identity], self._outdated = error, True
+            self._changed.add(identity)
             return
-        self._revivals[identity] = file.latest.header.section(Tag.REVIVAL) if file.latest else b""
+        tree.revivals[identity] = file.latest.header.section(Tag.REVIVAL) if file.latest else b""
         if log_of(file) and cap.index not in self.logs.positions:
             self._outdated = True
-            if not before:  # All under it is about to be read, and so is it again, after its log.
+            if not tree.paths_of(identity):  # All under it is about to be read, and so is it again, after its log.
                 await self.logs.start(cap)
                 self._stale.add(identity)
         if not cap.directory:
             changed = not before or before.last_change != stat.last_change
         elif stat.version != listed:
             stat = Stat(0, 0, listed, stat.modified_ns)  # A step has read a later version, which the sweep must find.
-        if self.stats.get(identity) is before:
-            self.stats[identity] = stat
+        if tree.stats.get(identity) is before:
+            tree.stats[identity] = stat
         else:
             self._stale.add(identity)  # A step has noted a version meanwhile, and either may be the newer.
-        if self.failures.pop(identity, None) or changed or self._revivals[identity] != revival:
+        self.nodes.changed.update(tree.paths_of(identity))  # Its time may have.
+        if self.failures.pop(identity, None) or changed or tree.revivals[identity] != revival:
             self._outdated = True
+            self._changed.add(identity)
         if changed and unannounced:
             self.announce(identity)
 
+    def _note_deleted(self, cap: Cap) -> None:
+        """Only its directory can say what has become of it."""
+        pairs = self.tree.listings.items()
+        self._stale.update(one for one, listed in pairs if any(cap == entry.cap for entry in listed.entries.values()))
+
     async def _list(self, cap: Cap, *, unannounced: bool) -> tuple[bool, str]:
         """Returns whether the entries have changed, and the version that has them."""
-        identity, directory = identity_of(cap), self.grid.directory(cap)
+        tree, identity, directory = self.tree, identity_of(cap), self.grid.directory(cap)
         deleted = {what for what, error in self.failures.items() if isinstance(error, DeletedError)}
-        old, entries = self._listings.get(identity), []
+        old, entries = tree.listings.get(identity), []
         listed, version = await directory.entries_with_version()
         for entry in listed:
+            if old and (same := old.entries.get(fold(entry.name))) == entry:
+                entry = same or entry  # Its index has been worked out already.
             if not (entry.cap and identity_of(entry.cap) in deleted and entry.counted and not entry.next_cap):
                 entries.append(entry)
             elif isinstance(cap, WriteCap):
                 with suppress(TenfoldError):  # A device has deleted the file, and not yet removed its name.
                     await directory.remove(entry.name, seen=entry, final=True)
-        if unannounced and {entry.cap for entry in old or ()} - {entry.cap for entry in entries}:
+        if old and entries == list(old.entries.values()):
+            return False, version
+        tree.listings[identity], self._outdated = (new := Listed(entries)), True
+        paths = tree.paths_of(identity)
+        had = {name_of(at): self.nodes[at].identity for path in paths for at in self.nodes.children(path)}
+        has = {name: node_of(entry).identity for name, entry in new.entries.items()}
+        if unannounced and {*had.values()} - {*has.values(), ""}:
             # What is gone may have been moved, and nobody has said where.
-            others = [self.caps[other] for other in self._listings if other != identity and other in self.caps]
-            await each(others, self._look)
-        self._listings[identity] = entries
-        return entries != old, version
-
-    def _build(self, rules: Rules) -> list[Cap]:
-        """Returns the directories and files that have to be looked at first, if there are any."""
-        nodes: dict[str, Remote] = {}
-        entries, caps, unlisted = {}, dict(self._above), []
-        entered: Counter[str] = Counter()
-        logs: dict[str, str] = {}
-        known = {was.remote.identity: was.remote for was in self._synced.values()}
-        attempted = {self._synced[path].remote.identity for path in self._attempted if path in self._synced}
-        waiting = [(TOP, Entry.for_cap("", self.top, owned=True))]
-        links: set[str] = set()
-        for path, entry in _links_last(waiting, self._synced):
-            identity = identity_of(entry.cap) if entry.cap else ""
-            if path and entry.kind is Kind.DIRECTORY and (path in self._off or identity in self._off.values()):
-                nodes[path] = Remote(entry.kind, identity=identity, skip=LEFT_OUT)
-                continue
-            if identity in self._deleted and path != TOP:
-                self._stale.add(nodes[parent_of(path)].identity)  # Only the directory can say what has become of it.
-            if skip := LEFT_OUT if (path, entry.cap) in self._side_files else _reason_to_skip(path, entry, rules):
-                nodes[path] = Remote(entry.kind, identity=identity if skip == LEFT_OUT else "", skip=skip)
-                if entry.cap and path.endswith("-wal") and (path, entry.cap) in self._side_files:
-                    caps[identity], logs[identity] = entry.cap, path
-                    unlisted += [entry.cap] * (identity not in self.stats and identity not in self.failures)
-                continue
-            if entry.kind is Kind.DIRECTORY and identity in caps and (_is_link(entry) or is_within(path, links)):
-                nodes[path] = Remote(entry.kind, skip=LINKED)
-                continue
-            entries[path] = entry
-            links.update([path] * _is_link(entry))
-            if identity in self.failures:
-                nodes[path] = Remote(entry.kind, identity=identity, skip=str(self.failures[identity]))
-            elif entry.kind is Kind.FILE and (identity in self.stats or identity not in attempted):
-                nodes[path] = self._file_node(path, identity, entry, known.get(identity))
-            elif entry.kind is Kind.SYMLINK:
-                nodes[path] = node_of(entry)
-            elif entered[identity] >= _MOST_NAMES:
-                nodes[path] = Remote(entry.kind, identity=identity, skip="this directory has too many other names")
-            elif identity in self._listings:
-                entered[identity] += 1
-                nodes[path] = node_of(entry, revival=self._revivals[identity])
-                waiting += [(child_of(path, fold(below.name)), below) for below in self._listings[identity]]
-            elif entry.cap:
-                unlisted.append(entry.cap)
-            if entry.cap:
-                caps[identity] = entry.cap
-        if not unlisted:
-            self.nodes, self.entries, self.caps, self._outdated = nodes, entries, caps, False
-            self._paths = {node.identity: path for path, node in nodes.items() if node.skip != LEFT_OUT} | logs
-            self._wals = logs
-            marked = (path for path, entry in entries.items() if entry.given or entry.pointers or entry.register)
-            self.shared = {path if entries[path].kind is Kind.DIRECTORY else parent_of(path) for path in marked}
-            self.shared |= {
-                at for at, entry in entries.items() if entry.kind is Kind.DIRECTORY and is_within(at, links)
-            }
-            self.links = links
-            directories = ((one, one.cap) for one in entries.values() if one.cap and one.kind is Kind.DIRECTORY)
-            logged = self.grid.hints.logged
-            self.logs.follow({cap for one, cap in directories if one.given or _is_link(one) or cap in logged})
-            self._deleted.clear()
-            for table in self._listings, self.stats, self.failures, self._revivals:
-                for identity in table.keys() - caps.keys():
-                    del table[identity]
-        return unlisted
-
-    def _file_node(self, path: str, identity: str, entry: Entry, anywhere: Remote | None) -> Remote:
-        """A file that was synced, under any name, is taken to be unchanged until checked. A new one needs no check."""
-        synced = self._synced.get(path)
-        was = synced.remote if synced and synced.remote.identity == identity else anywhere
-        if was and identity not in self.stats:
-            self.stats[identity] = Stat(0, 0, "" if was.content == UNKNOWN else was.content.decode())
-            self._unchecked.add(identity)
-        version = self.stats[identity].last_change if identity in self.stats else ""
-        return node_of(entry, version, self._revivals.get(identity, was.revival if was else b""))
-
-
-def _is_link(entry: Entry) -> bool:
-    return entry.kind is Kind.DIRECTORY and not entry.counted
-
-
-def _links_last(waiting: list[tuple[str, Entry]], synced: Container[str]) -> Iterator[tuple[str, Entry]]:
-    """Empties a list that the caller adds to. So a directory is met by its own name first, or else a synced link's."""
-    links: list[tuple[str, Entry]] = []
-    while waiting or links:
-        level, waiting[:] = waiting[:], []
-        links += (pair for pair in level if _is_link(pair[1]))
-        yield from (pair for pair in level if not _is_link(pair[1]))
-        if links and not waiting:
-            links.sort(key=lambda pair: (pair[0] not in synced, pair[0]))
-            yield links.pop(0)
-
-
-def _reason_to_skip(path: str, entry: Entry, rules: Rules) -> str:
-    if path == TOP:
-        return ""
-    if rules.leaves_out(path, entry.kind is Kind.DIRECTORY):
-        return LEFT_OUT
-    if fault := system.fault_in_name(entry.name):
-        return f"the grid has it, but it cannot be a name here: {fault}"
-    return ""
+            ends = {node.identity for node in self.nodes.values() if node.kind is Kind.DIRECTORY}
+        else:
+            sources = (parent_of(at) for one in {*has.values()} - {*had.values()} for at in tree.paths_of(one))
+            ends = {self.nodes[at].identity for at in sources if at in self.nodes}
+        self._other_ends |= ends - {identity}
+        return bool(old) or had != has, version

@@ -11,11 +11,11 @@ from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.local.source import check_size
 from tenfold.errors import BadInputError
-from tenfold.frontends.sync import databases
+from tenfold.frontends.sync import databases, fingerprint
 from tenfold.frontends.sync.content import digest_of, stamp_of
 from tenfold.frontends.sync.displaced import Displaced
 from tenfold.frontends.sync.exclusions import INNER, PRIVATE, Exclusions, Spare
-from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
+from tenfold.frontends.sync.ignoring import CONFLICT, IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
 from tenfold.frontends.sync.system import identity_of, is_open_for_writing, keeps_births
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
@@ -24,6 +24,7 @@ from tenfold.frontends.sync.trees import (
     TWINS,
     Local,
     Synced,
+    Tree,
     above,
     child_of,
     footing_of,
@@ -62,7 +63,9 @@ class LocalTree:
         spare: Spare | None = None,
     ) -> None:
         self.top, self._is_being_written = top, is_being_written
-        self.nodes: dict[str, Local] = {}
+        self.nodes = Tree[Local](on_change=self._count)
+        self.files = self.fingerprint = 0
+        self.conflicts: set[str] = set()
         self.exclusions = Exclusions(top, synced, self._has_unseen, spare)
         self.off: Container[str] = ()
         """The skipped directories that are not, or no longer, in the record."""
@@ -88,6 +91,16 @@ class LocalTree:
     @property
     def rules(self) -> Rules:
         return self.exclusions.rules
+
+    def _count(self, path: str, old: Local | None, new: Local | None) -> None:
+        for node, sign in (old, -1), (new, 1):
+            if node and not node.skip:
+                self.files += sign * (node.kind is Kind.FILE)
+                self.fingerprint += sign * fingerprint.of_one(path, node.stamp, node.content)
+        if new and new.skip != LEFT_OUT and CONFLICT.search(path):
+            self.conflicts.add(path)
+        elif old:
+            self.conflicts.discard(path)
 
     def on_disk(self, path: str) -> str:
         steps = [(parent_of(at), name_of(at)) for at in (path, *above(path)) if at]
@@ -213,7 +226,9 @@ class LocalTree:
                 self.exclusions.keep_out(directory, self.nodes[directory].identity, self.nodes, INNER)
                 continue
             self.exclusions.read_lists(directory, place, listed)
-            self.directory_times[directory] = found.st_mtime_ns, found.st_ctime_ns
+            if self.directory_times.get(directory) != (times := (found.st_mtime_ns, found.st_ctime_ns)):
+                self.directory_times[directory] = times
+                self.nodes.changed.add(directory)
             names, twins = {}, set()
             for spelling in listed:
                 if (name := fold(spelling)) in names:

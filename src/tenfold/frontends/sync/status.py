@@ -3,7 +3,7 @@
 import os
 import shlex
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -17,7 +17,7 @@ from tenfold.frontends.sync.displaced import moved_out
 from tenfold.frontends.sync.exclusions import INNER
 from tenfold.frontends.sync.folder import LOCK_FILE
 from tenfold.frontends.sync.health import LOOKING, Health, State, printable, read_health
-from tenfold.frontends.sync.ignoring import CONFLICT, OWN_FOLDER
+from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.planner import Do, has_changed
 from tenfold.frontends.sync.progress import Progress
 from tenfold.frontends.sync.scanning import LocalTree
@@ -128,17 +128,21 @@ def describe(
     synced: Mapping[str, Synced],
     waits: dict[str, str],
     problems: dict[str, str],
+    paths: Collection[str] | None = None,
 ) -> Status:
-    """Adds what the folder shows. A change there waits even if no step is planned, as when the grid is out of reach."""
-    local, rules, gone = tree.nodes, tree.rules, synced.keys() - tree.nodes.keys()
-    files, conflicts = 0, []
+    """Adds what the folder shows. A change there waits even if no step is planned, as when the grid is out of reach.
+
+    `paths` has at least those at which the trees differ.
+    """
+    paths = {*tree.nodes, *remote, *synced} if paths is None else paths
+    local = {path: tree.nodes[path] for path in paths if path in tree.nodes}
+    remote = {path: remote[path] for path in paths if path in remote}
+    synced = {path: synced[path] for path in paths if path in synced}
+    rules, gone = tree.rules, synced.keys() - local.keys()
     unsent = {path: Do.REMOVE_REMOTE.value for path in gone if is_within(path, problems)}
     not_synced = {path for path, node in remote.items() if node.skip == LEFT_OUT}
     for path, node in local.items():
-        if CONFLICT.search(path) and node.skip != LEFT_OUT:
-            conflicts.append(printable(path))
         if not node.skip:
-            files += node.kind is Kind.FILE
             is_unsent = path and has_changed(node, synced[path].local if path in synced else None)
             if is_unsent and not is_within(path, not_synced):
                 unsent[path] = Do.SEND.value
@@ -162,15 +166,15 @@ def describe(
     left_out |= {path: kept.pop(path) for path in inner}
     warnings = rules.warnings + [f"{path!r} is not synced with this folder, because {INNER}" for path in inner]
     return Status(
-        files,
+        tree.files,
         _in_order({path: what for path, what in waits.items() if path not in problems}),
-        sorted(conflicts),
+        sorted(map(printable, tree.conflicts)),
         _in_order(problems),
         _in_order({path: rule for path, rule in left_out.items() if path not in kept}),
         _in_order(kept),
         list(map(printable, warnings)) + [PUT_OFF] * bool(tree.exclusions.put_off),
         sorted(printable(path) for path in kept if out[path] is Kind.DIRECTORY),
-        fingerprint=0 if waits or problems else fingerprint.of_scan(local),
+        fingerprint=0 if waits or problems else tree.fingerprint,
     )
 
 

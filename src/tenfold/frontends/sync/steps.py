@@ -38,6 +38,7 @@ from tenfold.frontends.sync import databases, legacy, undoing
 from tenfold.frontends.sync.checks import Checks, MountsDatabaseError
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.grid_tree import identity_of, node_of
 from tenfold.frontends.sync.ignoring import BY_RSYNC, is_list
 from tenfold.frontends.sync.patience import MUCH_S
 from tenfold.frontends.sync.planner import (
@@ -52,7 +53,7 @@ from tenfold.frontends.sync.planner import (
 )
 from tenfold.frontends.sync.progress import Meter
 from tenfold.frontends.sync.recent import key_of
-from tenfold.frontends.sync.remote import OutdatedError, RemoteTree, identity_of, node_of
+from tenfold.frontends.sync.remote import OutdatedError, RemoteTree
 from tenfold.frontends.sync.room import Disk, Quota
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of

@@ -15,11 +15,13 @@ from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.frontends.sync.health import Pulse
 from tenfold.frontends.sync.remote import RemoteTree
+from tenfold.frontends.sync.trees import parent_of
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.wire.messages import Look, Report
 
 GAP_S = 0.87
 """Between two requests. Watching the change log takes the rest of two a second."""
+GLANCE_S = 3 * GAP_S
 LEAST_LAP_S = 20.0
 LAP = 500
 RECENT = 150
@@ -40,6 +42,7 @@ class Sweep:
         self._random = self._peers.host.random
         self._salt = self._random.getrandbits(256)
         self._rest: list[str] = []
+        self._recent: dict[str, int] = {}
 
     async def run(self) -> None:
         await until_one_ends(self._go_round(), self._retry(), self._keep_few_connections())
@@ -49,7 +52,7 @@ class Sweep:
             if not self._rest:
                 self._pulse.begin_round()
             await asyncio.sleep(GAP_S)  # The first pass is finding the files.
-            await asyncio.sleep(LEAST_LAP_S - (len(self._remote.stats) + 1) * GAP_S)
+            await asyncio.sleep(LEAST_LAP_S - (len(self._directories()) + 1) * GAP_S)
             lap = self.next_lap()
             for identity in lap:
                 await asyncio.gather(self._visit(identity), asyncio.sleep(GAP_S))
@@ -58,14 +61,21 @@ class Sweep:
 
     def next_lap(self) -> list[str]:
         """Shuffled, so that several devices look at different files. The first to find a change announces it."""
-        stats = self._remote.stats
-        by_age = sorted(stats, key=lambda identity: -stats[identity].modified_ns)
-        if len(by_age) <= LAP:
+        directories, stats = self._directories(), self._remote.stats
+        if len(directories) <= LAP:
             self._rest = []
-            return sorted(by_age, key=self._place)
-        self._rest = self._rest or sorted(by_age, key=self._place)
+            return sorted(directories, key=self._place)
+        self._rest = self._rest or sorted(directories, key=lambda one: hash((self._salt, directories[one])))
         lap, self._rest = self._rest[: LAP - RECENT], self._rest[LAP - RECENT :]
-        return sorted({*lap, *by_age[:RECENT]}, key=self._place)
+        self._recent |= {identity: stat.modified_ns for identity, stat in stats.items() if stat.modified_ns}
+        self._recent = dict(sorted(self._recent.items(), key=lambda pair: -pair[1])[:RECENT])
+        return sorted({*lap, *self._recent}, key=self._place)
+
+    def _directories(self) -> dict[str, int]:
+        """A number for the directory of each thing to visit. A large tree is swept by directory, to open each once."""
+        nodes = self._remote.nodes.items()
+        found = {node.identity: hash(parent_of(path)) for path, node in nodes if node.identity and not node.skip}
+        return dict.fromkeys(self._remote.stats, 0) | found
 
     async def _retry(self) -> None:
         """Tries one failed file at a time, so that an outage costs little. Once that answers, all are read again."""
@@ -76,7 +86,7 @@ class Sweep:
             if not failed:
                 pause_s = RETRY_S[0]
                 continue
-            if (cap := self._remote.caps.get(self._random.choice(failed))) and await self._answers(cap):
+            if (cap := self._remote.cap_of(self._random.choice(failed))) and await self._answers(cap):
                 for identity in failed:
                     self._remote.suspect(identity, unannounced=True)
                 self._wake()
@@ -105,7 +115,10 @@ class Sweep:
         return True
 
     async def _visit(self, identity: str) -> None:
-        cap = self._remote.caps.get(identity)
+        if closed := self._remote.want(self._remote.tree.paths_of(identity)):
+            self._wake()
+            await asyncio.sleep(closed * READ_REQUESTS * GAP_S)
+        cap = self._remote.cap_of(identity)
         if cap and identity not in self._remote.failures:
             headers, is_own = await self._glance_through(cap)
             known = self._remote.stats.get(identity)
@@ -130,7 +143,7 @@ class Sweep:
         """The versions that one holder has."""
         holders = self._peers.groups.holders(cap.index)
         key = self._random.choice([key for key in holders.servers if not self._peers.link(key).down] or holders.servers)
-        report = await self._peers.ask(key, Look(holders.stamp, cap.index), GAP_S * 3)
+        report = await self._peers.ask(key, Look(holders.stamp, cap.index), GLANCE_S)
         if not isinstance(report, Report):
             return []
         if sum(not self._peers.link(holder).down for holder in holders.servers) >= WRITE_QUORUM:

@@ -17,7 +17,7 @@ from tenfold.frontends.sync.planner import Do, Step
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.trees import MOUNTED, Times, above, is_within
+from tenfold.frontends.sync.trees import MOUNTED, Local, Times, above, is_within, parent_of, with_all_above
 from tenfold.frontends.sync.workers import paths_of
 
 GRID_NS, COARSE_NS = 1000, 2 * 10**9
@@ -34,18 +34,26 @@ class Timekeeper:
     def __init__(self, record: Record, local: LocalTree, remote: RemoteTree, *, keeps_ctime: bool) -> None:
         self._record, self._local, self._remote, self._keeps_ctime = record, local, remote, keeps_ctime
         self._grain_ns = GRID_NS if keeps_ctime else COARSE_NS
+        self.pending: set[str] = set()
+        """The paths whose times have yet to be settled."""
 
-    def steps(self, others: list[Step], busy: Iterable[str]) -> list[Step]:
-        """Records the times that need no step. `others` are the planner's, and `busy` the paths that have one."""
+    def steps(self, others: list[Step], busy: Iterable[str], touched: set[str]) -> list[Step]:
+        """Records the times that need no step. `others` are the planner's, and `busy` the paths that have one.
+
+        Only the `touched` paths can have other times than at the last call.
+        """
         held = {*busy, *(path for step in others for path in paths_of(step))}
-        unfinished = {at for path in held - {step.path for step in others if step.do is Do.SEND} for at in above(path)}
+        unfinished = with_all_above(map(parent_of, held - {step.path for step in others if step.do is Do.SEND}))
         steps, agreed = [], {}
-        for path, was in self._record.synced.items():
-            if not (now := self._times_of(path)) or now == (last := self._record.times.get(path)):
+        paths, self.pending = touched | self.pending, set()
+        for path in paths:
+            was, last = self._record.synced.get(path), self._record.times.get(path)
+            if not (was and (now := self._times_of(path))) or now == last:
                 continue
             if is_within(path, held) or path in unfinished or path in self._local.open_files:
-                continue
-            if do := self._decide(path, now, last) if last else None:
+                self.pending.add(path)
+            elif do := self._decide(path, now, last) if last else None:
+                self.pending.add(path)
                 steps.append(Step(do, path, was.local, was.remote, was))
             elif not (last and self._is_close(now, last)):
                 agreed[path] = now
@@ -58,11 +66,28 @@ class Timekeeper:
         if not path or local != was.local or remote != was.remote or was.local.kind is Kind.SYMLINK:
             return None
         if (remote_ns := self._remote.time_of(path)) is None:
+            if self._may_be_set(path, was.local):
+                self._remote.read_time(path)
             return None
         if was.local.kind is Kind.FILE:
             return Times(modified_ns(was.local.stamp), remote_ns)
         found = self._local.directory_times.get(path)
         return found and of_directory(*found, self._remote.entries[path], keeps_ctime=self._keeps_ctime)
+
+    def _may_be_set(self, path: str, node: Local) -> bool:
+        """Whether either side shows a reason to ask for the grid's time."""
+        if not (last := self._record.times.get(path)) or None in last:
+            return bool(last)
+        if (entry := self._remote.entries.get(path)) and entry.ctime_ns:
+            set_ns = entry.mtime_ns if node.kind is Kind.FILE else entry.ctime_ns
+            if _differ(set_ns, last.remote, GRID_NS):
+                return True
+        if node.kind is Kind.FILE:
+            return bool(node.stamp) and _differ(modified_ns(node.stamp), last.local, self._grain_ns)
+        mtime_ns, ctime_ns = self._local.directory_times.get(path, (0, 0))
+        if self._keeps_ctime:
+            return mtime_ns != ctime_ns and mtime_ns + ctime_ns != last.local
+        return mtime_ns < (last.local or 0)
 
     def _is_close(self, now: Times, last: Times) -> bool:
         return not (_differ(now.local, last.local, self._grain_ns) or _differ(now.remote, last.remote, GRID_NS))

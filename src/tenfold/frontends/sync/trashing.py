@@ -18,10 +18,11 @@ from tenfold.client.directory.names import fold
 from tenfold.client.directory.trash import put_back, remove_unless_changed
 from tenfold.client.directory.walking import Place, items_at
 from tenfold.errors import DeletedError
+from tenfold.frontends.sync.grid_tree import identity_of, node_of
 from tenfold.frontends.sync.patience import MUCH_S
 from tenfold.frontends.sync.planner import has_changed
 from tenfold.frontends.sync.record import Record
-from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
+from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.trees import child_of
 
 _NOTE = "deletion"

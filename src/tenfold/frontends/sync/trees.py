@@ -3,8 +3,9 @@
 A tree maps paths to nodes. A path is names in Unicode's form NFC, joined by slashes. The top is the empty path.
 """
 
-from collections.abc import Container, Iterator
-from typing import NamedTuple
+import sys
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -24,6 +25,65 @@ DELETED = b"\0deleted:"
 """Before the digest of a file whose deletion has been noted. Nothing has that content either."""
 MOUNTED = ":mounted"
 """How a local identity ends if something is mounted at that very place."""
+_Node = TypeVar("_Node")
+
+
+class Tree(dict[str, _Node]):
+    """It knows what each directory holds, and what has changed. Change it only by assignment and by `pop`."""
+
+    def __init__(self, on_change: Callable[[str, _Node | None, _Node | None], None] | None = None) -> None:
+        self.changed: set[str] = set()
+        self._children: dict[str, dict[str, None]] = {}
+        self._on_change = on_change
+
+    @staticmethod
+    def of(nodes: Mapping[str, _Node]) -> "Tree[_Node]":
+        if isinstance(nodes, Tree):
+            return nodes
+        tree = Tree[_Node]()
+        for path, node in nodes.items():
+            tree[path] = node
+        return tree
+
+    def __setitem__(self, path: str, node: _Node) -> None:
+        if (old := self.get(path)) == node:
+            return
+        path = sys.intern(path)  # All trees then share it.
+        super().__setitem__(path, node)
+        at = path
+        while at and at not in (siblings := self._children.setdefault(parent := at.rpartition("/")[0], {})):
+            siblings[at] = None
+            at = TOP if parent in self else parent  # The record may lack a directory on the way.
+        self.changed.add(path)
+        if self._on_change:
+            self._on_change(path, old, node)
+
+    def pop(self, path: str, default: Any = None, /) -> Any:
+        if (old := super().pop(path, None)) is None:
+            return default
+        at = path
+        while at and at not in self and at not in self._children:
+            del (siblings := self._children[parent := parent_of(at)])[at]
+            if not siblings:
+                del self._children[parent]
+            at = parent
+        self.changed.add(path)
+        if self._on_change:
+            self._on_change(path, old, None)
+        return old
+
+    def take_changed(self) -> set[str]:
+        changed, self.changed = self.changed, set()
+        return changed
+
+    def children(self, directory: str) -> Iterable[str]:
+        return filter(self.__contains__, self._children.get(directory, ()))
+
+    def under(self, top: str) -> list[str]:
+        paths = list(self._children.get(top, ()))
+        for path in paths:
+            paths += self._children.get(path, ())
+        return [path for path in paths if path in self]
 
 
 class Local(msgspec.Struct, frozen=True, gc=False):
@@ -114,6 +174,17 @@ def above(path: str) -> Iterator[str]:
         yield (path := parent_of(path))
 
 
+def with_all_above(paths: Iterable[str]) -> set[str]:
+    found: set[str] = set()
+    for path in paths:
+        while path not in found:
+            found.add(path)
+            path = parent_of(path)
+    return found
+
+
 def is_within(path: str, tops: Container[str]) -> bool:
     """Whether the path is one of these, or lies under one."""
-    return path in tops or any(directory in tops for directory in above(path))
+    while path and path not in tops:
+        path = path.rpartition("/")[0]
+    return path in tops

@@ -27,11 +27,12 @@ from tenfold.errors import ConflictError, NotFoundError, RefusedError
 from tenfold.format.caps import WriteCap
 from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, digest_of, modified_ns, shares_block
 from tenfold.frontends.sync.folder import Folder, conflict_name
+from tenfold.frontends.sync.grid_tree import node_of
 from tenfold.frontends.sync.patience import goes_back
 from tenfold.frontends.sync.planner import Do, Step
 from tenfold.frontends.sync.recent import PAUSE_S, Note, key_of, mark_of
 from tenfold.frontends.sync.record import Record
-from tenfold.frontends.sync.remote import RemoteTree, node_of
+from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trees import TOP, Local, is_within
 from tenfold.frontends.sync.uploading import upload
@@ -148,14 +149,15 @@ async def bring_back(
             else:
                 await Restoring(grid, item).run(partial(holder_of, item))
 
-    tops = {at: remote.entries[at].cap for at in {top, *remote.links} if is_within(at, [top])}
+    tops = {at: remote.entries[at].cap for at in {top, *remote.tree.links} if is_within(at, [top])}
     places = (Place.of(cap)._replace(names=split_path(at, ())) for at, cap in tops.items() if isinstance(cap, WriteCap))
     walk = await Walk(grid := remote.grid).through(places)
     by_age = sorted((item for item in walk.items if item.label), key=lambda item: item.removed_us)
     latest = {(*item.place.names, item.name): item for item in by_age if _key_in_trash(item) in owed}
     for depth in sorted({len(names) for names in latest}):
         await each([item for names, item in latest.items() if len(names) == depth], restore, _AT_ONCE)
-    remote.take_hints(None)  # Directories may have been made on the way.
+    if latest:
+        remote.doubt_all(top, files=False)  # Directories may have been made on the way.
 
 
 async def _put_back(remote: RemoteTree, local: LocalTree, kept: Entry, note: Note, scratch: str) -> bool:
@@ -174,7 +176,7 @@ async def _put_back(remote: RemoteTree, local: LocalTree, kept: Entry, note: Not
         is_restored = bool(here and mark_of(here.content) == note.backed_up)
         return mark_of(digest) == note.backed_up or (is_restored and digest_of(local.on_disk(path), size) == digest)
 
-    path = next((at for at in remote.entries if remote.nodes[at].identity == note.version_of), None)
+    path = next((at for at in remote.tree.paths_of(note.version_of) if at in remote.entries), None)
     if path is None:
         return False
     check = partial(remote.check_shared, path, entry := remote.entries[path])
