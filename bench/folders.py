@@ -19,7 +19,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from xml.etree import ElementTree
 
-from bench.field.rows.synced import SYNCTHING_OPTIONS
+from bench.field.rows.synced import SYNCTHING_OPTIONS, make_tree
 from bench.localgrid import cpu_s, fresh_grid, memory_mib, tenfold
 
 LIMIT_S = 3600
@@ -126,15 +126,6 @@ class Syncthing(Pair):
             device.find("address").text = f"tcp://127.0.0.1:{22001 - side}"
             config.getroot().extend([shared, device])
             config.write(self.homes[side] / "config.xml")
-
-
-def make_tree(rng, count):
-    """With 25 files to a directory, of 3.3 kB on average."""
-    directories = [Path()]
-    for number in range(count // 25):
-        directories.append(rng.choice(directories) / f"directory {number}")
-    sizes = (min(1 + int(rng.expovariate(1 / 3300)), 60_000) for _ in range(count))
-    return {rng.choice(directories) / f"file {number}.txt": rng.randbytes(size) for number, size in enumerate(sizes)}
 
 
 def measure(pair, programs, options):

@@ -279,6 +279,35 @@ def train(pair):
     return {"all_kept_s": round(done_at - back_at, 1), "names": sorted(map(str, files_of(folder)))}
 
 
+@row
+def many(pair):
+    """A member adds 2,000 small files. Then 200 are moved to another directory, and deleted one by one."""
+
+    def add(number):
+        for path, content in make_tree(pair.rng, 2000).items():
+            (staging / path).parent.mkdir(parents=True, exist_ok=True)
+            (staging / path).write_bytes(content)
+        staging.rename(folder / f"tree{number}")
+
+    names = (f"{side}{n}/{name}" for side in "ab" for n in range(pair.options.repeats) for name in range(201))
+    files = {name: pair.rng.randbytes(3300) for name in names if name.startswith("a") or name.endswith("/200")}
+    folder, staging = pair.prepare("many", files), pair.made.scratch / "staging"
+    return {
+        "add": pair.timed("many", add),
+        "move": pair.timed("many", lambda number: sh(f"cd a{number}; mv $(seq 0 199) ../b{number}", folder)),
+        "delete": pair.timed("many", lambda number: sh(f"cd b{number}; rm $(seq 0 199)", folder)),
+    }
+
+
+def make_tree(rng, count):
+    """With 25 files to a directory, of 3.3 kB on average."""
+    directories = [Path()]
+    for number in range(count // 25):
+        directories.append(rng.choice(directories) / f"directory {number}")
+    sizes = (min(1 + int(rng.expovariate(1 / 3300)), 60_000) for _ in range(count))
+    return {rng.choice(directories) / f"file {number}.txt": rng.randbytes(size) for number, size in enumerate(sizes)}
+
+
 def idle(made, devices=12, files=500, seconds=100):
     """What idle devices cost the servers. They all sync one directory, from one household."""
 

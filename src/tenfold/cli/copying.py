@@ -19,7 +19,8 @@ from tenfold.cli.progress import progress_bar
 from tenfold.cli.unfinished_copies import UnfinishedCopy
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.directory import Directory, Upload
+from tenfold.client.directory.copier import CALLS_AT_ONCE, SMALL_BYTES, Copier
+from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.names import is_location
@@ -27,9 +28,6 @@ from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.errors import BadInputError, NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
 
 FILES_AT_ONCE = 64
-SMALL_BYTES = 128 << 10
-BATCH_FILES = 32
-"""New files of up to SMALL_BYTES share their directory's two saves, which would otherwise take as much as they do."""
 LARGE_AT_ONCE = 1
 """A file longer than a window takes several windows of memory, and fills the link by itself."""
 SKIPPED_SHOWN = 10
@@ -95,7 +93,6 @@ class Job(NamedTuple):
     """Only the content is copied, into a directory that keeps its own mode."""
 
 
-Small = tuple[End, GridEnd, Item, Upload]
 Sourced = tuple[End, Item]
 
 
@@ -128,7 +125,8 @@ class Copy:
         self._levels: list[list[tuple[Job, Item]]] = []
         self._unread: Counter[object] = Counter()
         """By identity, the sources that have not been copied yet."""
-        self._small: dict[Directory, list[Small]] = {}
+        self._small: dict[Directory, list[Step]] = {}
+        self._copier = Copier(replace=True)
         self._copied = 0
         self._changes_grid = False
         self._failure: TenfoldError | None = None
@@ -205,16 +203,15 @@ class Copy:
         while ready := [step for step in steps if not self._unread[step.ends]]:
             steps = [step for step in steps if self._unread[step.ends]]
             await each(ready, self._copy, FILES_AT_ONCE)
-            await self._upload_small_files()
+            small, self._small = [step for steps in self._small.values() for step in steps], {}
+            await each(small, self._copy_small, CALLS_AT_ONCE)
         self._skipped += [(step.job.source, PathError(_IN_THE_WAY)) for step in steps]
 
     async def _copy(self, step: Step) -> None:
         job, item, progress, _ = step
         with self._skipping(job.source):
             if isinstance(job.target, GridEnd) and job.target.new_in and item.size <= SMALL_BYTES:
-                upload = await job.target.upload_of(job.source, item, progress)
-                self._small.setdefault(job.target.new_in, []).append((job.source, job.target, item, upload))
-                return
+                return self._small.setdefault(job.target.new_in, []).append(step)
             if not await job.target.is_copy_of(job.source, item):
                 async with self._large if item.size > WINDOW_BYTES else nullcontext():
                     await job.target.make_file(job.source, item, progress)
@@ -222,46 +219,25 @@ class Copy:
             self._copied += 1
             self._unread[item.identity] -= 1
 
-    async def _upload_small_files(self) -> None:
-        under_way, ended = 0, asyncio.Condition()
+    async def _copy_small(self, step: Step) -> None:
+        (source, target, *_), item, progress, _ = step
+        assert isinstance(target, GridEnd) and target.new_in
 
-        async def upload(batch: tuple[Directory, list[Small]]) -> None:
-            nonlocal under_way
-            async with ended:
-                await ended.wait_for(lambda: under_way < 2 * FILES_AT_ONCE - BATCH_FILES)
-            under_way += len(batch[1])
+        async def check() -> None:
+            if self._failure:
+                raise self._failure
+            await target.check_place()
+
+        with self._skipping(source):
             try:
-                await self._upload(*batch)
-            finally:
-                under_way -= len(batch[1])
-                async with ended:
-                    ended.notify_all()
-
-        batches = [
-            (directory, files[at : at + BATCH_FILES])
-            for directory, files in self._small.items()
-            for at in range(0, len(files), BATCH_FILES)
-        ]
-        self._small = {}
-        await each(batches, upload, FILES_AT_ONCE)
-
-    async def _upload(self, directory: Directory, files: list[Small]) -> None:
-        if self._failure:
-            return
-        try:
-            await files[0][1].check_place()
-            outcomes = await directory.create_each([upload for *_, upload in files], replace=True)
-        except TenfoldError as error:
-            outcomes = [error] * len(files)
-        self._copied += sum(not isinstance(outcome, Exception) for outcome in outcomes)
-        for (source, target, item, upload), outcome in zip(files, outcomes, strict=True):
-            with self._skipping(source):
-                if isinstance(outcome, Exception):
-                    raise outcome
-                self._unread[item.identity] -= 1
-                await target.check_digest(source, item, outcome)
-                if upload.progress:
-                    upload.progress(item.size, item.size)
+                made = await self._copier.create(target.new_in, await target.upload_of(source, item, progress), check)
+            except TenfoldError:
+                await asyncio.sleep(0)  # The others of its batch are counted first.
+                raise
+            self._copied += 1
+            self._unread[item.identity] -= 1
+            await target.check_digest(source, item, made)
+            progress(item.size, item.size)
 
     async def _enter(self, job: Job, item: Item) -> list[Job]:
         if not self._recursive:

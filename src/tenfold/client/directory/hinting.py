@@ -19,9 +19,10 @@ from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.peers.peers import Peers
 
-GAP_S, RETRY_S = 0.3, 3.0
+GAP_S, BULK_GAP_S, RETRY_S = 0.3, 1.0, 3.0
 """From one save of a log to the next, so that a busy session's hints share one."""
 CLOSING_S = 2.0
+_BULK_HINTS = 1
 _REMEMBERED = 1 << 15
 """At least so many of the files that were last met or saved."""
 
@@ -83,6 +84,7 @@ class Hints:
 
     async def _keep_sending(self) -> None:
         while self._unsent:
+            is_bulk = any(len(hints) > _BULK_HINTS for hints in self._unsent.values())
             try:
                 await each(list(self._unsent), self._send)
             except TenfoldError:
@@ -90,7 +92,7 @@ class Hints:
                     return
                 await self._pause(RETRY_S)
             else:
-                await self._pause(GAP_S)
+                await self._pause(BULK_GAP_S if is_bulk else GAP_S)
 
     async def _pause(self, pause_s: float) -> None:
         with suppress(TimeoutError):

@@ -22,6 +22,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 
+from tenfold.client.api.file import File
 from tenfold.client.directory import nesting, pointers, pointing, rules, sealing, tickets, unlinking
 from tenfold.client.directory.asking import verdict_on
 from tenfold.client.directory.chores import Chore, ended
@@ -120,6 +121,8 @@ class Change:
         self._session, self._freeing = session, freeing
         self._marked: dict[Upkeep, str] = {}
         self._ticket: Ticket | None = None
+        self._judge: File | None = None
+        """While it is held, it remembers the verdict. Rewrites that share a save would each ask for theirs in turn."""
 
     async def mark(self, holder: Upkeep, rows: Rows, row: Entry, move: Move) -> None:
         key, row = fold(row.name), row.but(move=move)
@@ -159,7 +162,8 @@ class Change:
     async def _commit(self) -> bool:
         assert self._ticket
         with suppress(BygoneError):  # The key was used before disks were lost.
-            return await self._session.file(self._ticket.cap).decide(self._ticket.number, done=True) is Verdict.DONE
+            self._judge = self._session.file(self._ticket.cap)
+            return await self._judge.decide(self._ticket.number, done=True) is Verdict.DONE
         return False
 
     async def _rewrite(self) -> None:

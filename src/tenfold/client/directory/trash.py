@@ -103,7 +103,9 @@ async def remove_unless_changed(
         holder.session.chores.births.forget(entry)
         is_tree = entry.kind is Kind.DIRECTORY
         how = How.EMPTIED if is_tree and entry.counted else How.REMOVED
-        await unlinking.remove(holder, entry.name, recursive=is_tree, seen=entry, how=how, began_us=began_us)
+        # A recursive removal reads its fingerprint before the edit, so removals that share a save read side by side.
+        recursive = is_tree or entry.sole_name
+        await unlinking.remove(holder, entry.name, recursive=recursive, seen=entry, how=how, began_us=began_us)
         if not await has_changed():
             return
         await put_back(holder, entry)

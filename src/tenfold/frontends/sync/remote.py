@@ -5,6 +5,7 @@ from collections import ChainMap, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 
+from tenfold.base import system
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.change_log import KEPT_RECORDS
 from tenfold.client.directory.concurrency import each
@@ -42,6 +43,7 @@ FILES_AT_ONCE = 256
 MOST_ENTRIES = 3000
 """With more than these at hand, the directories in which there is nothing to do are closed."""
 KEPT_OPEN = 32
+RECEIVING_S, MOST_ROUNDS = 60.0, 20
 
 
 class OutdatedError(ChangedError):
@@ -64,6 +66,7 @@ class RemoteTree:
     ) -> None:
         self.grid, self.top, self._place = grid, trail[-1], place or grid.path(trail[-1])
         self._share, self._way_in = Share(grid), names_on(place, trail) if place else []
+        self.find = self._share.find
         self._above = {identity_of(name.holder): name.holder for name in self._way_in}
         self._above_stats = dict.fromkeys(self._above, Stat(0, 0, ""))
         self.tree = GridTree(self.top, synced, attempted)
@@ -80,6 +83,8 @@ class RemoteTree:
         """The paths of the directories that are to be opened."""
         self._other_ends: set[str] = set()
         """The identities of directories that may have the other end of a move."""
+        self._receiving: dict[str, float] = {}
+        """When each was last found to have such an end."""
         self._hints: set[str] = set()
         self._unannounced: set[str] = set()
         self._moved_out: dict[str, str] = {}
@@ -325,13 +330,13 @@ class RemoteTree:
         return {at: one.cap for at, one in pairs if one.cap and (one.given or is_link(one) or one.cap in logged)}
 
     async def _build(self) -> None:
-        asked: set[str] = set()
+        """Two directories are never read at one moment, so the ends of moves are read again until neither changes."""
+        rounds = 0
         while self._outdated or self._wanted or self._other_ends:
-            ends, self._other_ends = self._other_ends - asked, set()
-            asked |= ends
-            self.want(path for identity in ends for path in self.tree.paths_of(identity))
-            await self._look_at(ends)
-            if self._other_ends - asked:
+            ends, self._other_ends = self._other_ends, set()
+            if ends and (rounds := rounds + 1) <= MOST_ROUNDS:
+                self.want(path for identity in ends for path in self.tree.paths_of(identity))
+                await self._look_at(ends)
                 continue
             if unread := self.tree.build(self._wanted, self._changed, is_whole=self._is_all_outdated):
                 await each(unread, self._look)
@@ -432,11 +437,17 @@ class RemoteTree:
         paths = tree.paths_of(identity)
         had = {name_of(at): self.nodes[at].identity for path in paths for at in self.nodes.children(path)}
         has = {name: node_of(entry).identity for name, entry in new.entries.items()}
-        if unannounced and {*had.values()} - {*has.values(), ""}:
+        gone = {*had.values()} - {*has.values(), ""}
+        if unannounced and gone:
             # What is gone may have been moved, and nobody has said where.
             ends = {node.identity for node in self.nodes.values() if node.kind is Kind.DIRECTORY}
         else:
             sources = (parent_of(at) for one in {*has.values()} - {*had.values()} for at in tree.paths_of(one))
             ends = {self.nodes[at].identity for at in sources if at in self.nodes}
+        if gone:  # One that was read just before may be receiving a stream of moves.
+            ends |= {one for one, at in self._receiving.items() if at > system.now() - RECEIVING_S}
+        elif ends:
+            self._receiving = {one: at for one, at in self._receiving.items() if at > system.now() - RECEIVING_S}
+            self._receiving[identity] = system.now()
         self._other_ends |= ends - {identity}
         return bool(old) or had != has, version

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from tenfold.base import system
 from tenfold.base.system import attributes
 from tenfold.base.waiting import together
+from tenfold.client.directory.copier import SMALL_BYTES, Copier
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
@@ -75,7 +76,7 @@ from tenfold.frontends.sync.trees import (
 )
 from tenfold.frontends.sync.undoing import Suspicion, Suspicions
 from tenfold.frontends.sync.uploading import upload
-from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
+from tenfold.frontends.sync.workers import LARGE_BYTES, is_small_addition, paths_of
 
 log = logging.getLogger(__name__)
 
@@ -90,6 +91,7 @@ _IN_FOLDER = Do.ADD_LOCAL, Do.REMOVE_LOCAL, Do.EVICT, Do.MOVE_LOCAL, Do.MODE_LOC
 class Steps:
     def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
         self.meter, self.throttle = Meter(), Throttle(remote.grid.peers.host)
+        self._copier = Copier(replace=False)
         self._quota, self._disk = Quota(remote.grid), Disk(folder.own)
         self._folder, self._local, self._remote = folder, local, remote
         self._record = folder.record
@@ -270,6 +272,9 @@ class Steps:
     async def _add_remote(self, step: Step) -> None:
         @asynccontextmanager
         async def opened() -> AsyncIterator[Data]:
+            if size <= SMALL_BYTES:  # It may have waited for its batch.
+                self._check.place(step)
+                self._check.still_allowed(step.path)
             yield data
             if size > LARGE_BYTES:  # The directory may have left the share during the upload.
                 await self._check.no_log_to_meet(step.path)
@@ -283,8 +288,12 @@ class Steps:
         check_holder = partial(self._remote.check_shared, parent := parent_of(step.path), self._remote.entries[parent])
         with ExitStack() as stack:
             data, mtime_ns = await self._open(step, stack) if step.local.kind is Kind.FILE else (b"", 0)
+            if size <= SMALL_BYTES and not isinstance(data, bytes):  # So that hundreds can wait with no file open.
+                data = data.read(size)
+                stack.close()
             await self._check.no_log_to_meet(step.path)
-            await check_holder()
+            if not is_small_addition(step):
+                await check_holder()
             self._check.place(step)
             self._check.still_allowed(step.path)
             if is_part := step.local.kind is Kind.FILE and self._is_unfinished(place, step.local):
@@ -305,6 +314,8 @@ class Steps:
                 )
                 if size > RESUMABLE_BYTES and self._grid.folder:
                     entry = await create_resumably(holder, new, self._grid.folder, replace=False)
+                elif size <= SMALL_BYTES:
+                    entry = await self._copier.create(holder, new, check_holder)
                 else:
                     entry = await holder.create_one(new, replace=False)
                 file = self._grid.file(entry.write_cap)
@@ -327,7 +338,7 @@ class Steps:
         if is_link := entry.kind is Kind.DIRECTORY and not entry.counted:
             await self._undo_deletions_in(step.path)
         with self._remote.changing(holder), self._remote.doubting(step.remote.identity):
-            now = await holder.get(entry.name)
+            (now,) = await self._remote.find([(holder.cap, entry.name)])
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
                 raise ChangedError
             self._check.place(step)
@@ -364,7 +375,7 @@ class Steps:
         await self._check.no_log_to_meet(step.to)
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
-            old, new = await asyncio.gather(source.get(entry.name), target.get(name))
+            old, new = await self._remote.find([(source.cap, entry.name), (target.cap, name)])
             if not (old and old.names_same(entry)):
                 raise ChangedError
             was_shared = step.is_replaced and (old.given or self._remote.has_shared_within(step.path))

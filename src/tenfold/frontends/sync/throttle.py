@@ -12,7 +12,7 @@ from tenfold.net.cap import Cap
 from tenfold.net.host import Host
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
 
-SAVE_BYTES, READ_BYTES = 80_000, 20_000
+SAVE_BYTES, READ_BYTES = 50_000, 20_000
 _SMALL_BYTES = 3 * MAX_DATAGRAM_MESSAGE_BYTES
 """A share is a third of its file."""
 

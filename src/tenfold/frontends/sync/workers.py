@@ -6,13 +6,24 @@ from collections.abc import Awaitable, Callable, Container
 from typing import NamedTuple
 
 from tenfold.base import system
-from tenfold.base.tasks import until_one_ends
+from tenfold.base.tasks import stop, until_one_ends
+from tenfold.client.directory.copier import CALLS_AT_ONCE, SMALL_BYTES
+from tenfold.client.directory.entry import Kind
 from tenfold.errors import ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.planner import Do, Step
-from tenfold.frontends.sync.trees import above, is_within
+from tenfold.frontends.sync.trees import above, is_within, parent_of
 
-LANES = {"new": 24, "large": 4, "removals": 16, "changes": 8, "open": 16, "times": 8}
+LANES = {
+    "new": 24,
+    "small": CALLS_AT_ONCE,
+    "large": 4,
+    "removals": 128,
+    "moves": 128,
+    "changes": 8,
+    "open": 16,
+    "times": 16,
+}
 """Each kind of step has its own workers, so that a heap of new photos or open logs holds up no document's save."""
 LARGE_BYTES = 1 << 20
 FIRST_PAUSE_S, PASSING_PAUSE_S, LASTING_PAUSE_S = 1.0, 20.0, 120.0
@@ -40,6 +51,15 @@ def paths_of(step: Step) -> tuple[str, ...]:
     return (step.path, step.to) if step.to else (step.path,)
 
 
+def is_small_addition(step: Step) -> bool:
+    return bool(step.do is Do.ADD_REMOTE and step.local and step.local.kind is Kind.FILE) and not _bulk_of(step)
+
+
+def _bulk_of(step: Step) -> int:
+    """Small files go directory by directory, and so share its reads and saves."""
+    return step.local.size if step.local and step.local.size > SMALL_BYTES else 0
+
+
 def _essence(step: Step) -> object:
     return step.do, step.to, step.remote, step.local and (step.local.content, step.local.stamp)
 
@@ -58,7 +78,7 @@ class Workers:
         self._run, self._on_ended = run, on_ended
         self.running: list[Step] = []
         self._queues = {lane: deque[Step]() for lane in LANES}
-        self._given = asyncio.Event()
+        self._given = {lane: asyncio.Event() for lane in LANES}
 
     @property
     def queued(self) -> int:
@@ -96,13 +116,15 @@ class Workers:
             queue.clear()
         now = system.now()
         since = self._queued_at = {step.path: self._queued_at.get(step.path, now) for step in steps}
-        for step in sorted(steps, key=lambda step: (since[step.path], step.local.size if step.local else 0)):
+        for step in sorted(steps, key=lambda step: (since[step.path], _bulk_of(step), parent_of(step.path))):
             if not (self.has_failed(step) and now < self.failures[step.path].until_s):
                 self._queues[self._lane_of(step)].append(step)
-        self._given.set()
+        for lane, queue in self._queues.items():
+            if queue:
+                self._given[lane].set()
 
     async def work(self) -> None:
-        await until_one_ends(*(self._serve(self._queues[lane]) for lane, count in LANES.items() for _ in range(count)))
+        await until_one_ends(*(self._serve(lane) for lane in LANES))
 
     def _lane_of(self, step: Step) -> str:
         if step.do in (Do.REMOVE_LOCAL, Do.REMOVE_REMOTE, Do.EVICT):
@@ -111,15 +133,31 @@ class Workers:
             return "open"
         if step.do in (Do.TIME_LOCAL, Do.TIME_REMOTE):
             return "times"
+        if step.do in (Do.MOVE_REMOTE, Do.MOVE_LOCAL) and step.remote and step.remote.kind is Kind.FILE:
+            return "moves"
+        if is_small_addition(step):
+            return "small"
         if step.synced:
             return "changes"
         return "large" if step.local and step.local.size > LARGE_BYTES else "new"
 
-    async def _serve(self, queue: deque[Step]) -> None:
-        while True:
-            while not queue:
-                self._given.clear()
-                await self._given.wait()
+    async def _serve(self, lane: str) -> None:
+        queue, given, tasks = self._queues[lane], self._given[lane], set[asyncio.Task[None]]()
+        try:
+            while True:
+                await given.wait()
+                given.clear()
+                for task in [task for task in tasks if task.done()]:
+                    tasks.remove(task)
+                    task.result()
+                for _ in range(min(len(queue), LANES[lane] - len(tasks))):
+                    tasks.add(task := asyncio.create_task(self._drain(queue)))
+                    task.add_done_callback(lambda _: given.set())
+        finally:
+            await stop(tasks)
+
+    async def _drain(self, queue: deque[Step]) -> None:
+        while queue:
             self.running.append(step := queue.popleft())
             self._queued_at.pop(step.path, None)
             try:

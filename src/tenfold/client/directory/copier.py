@@ -1,0 +1,81 @@
+"""Uploading many small new files.
+
+A new file takes two saves of its directory, one for its key and one for its name, and each sends as much as a small
+file does. So files that are waiting for the same directory go as one batch, and share those. Only so many are under
+way at once. That keeps the line full, and lets the next batches fill up meanwhile.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from tenfold.base.waiting import ignore_failure
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory, Upload
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import EntryExistsError
+from tenfold.format.caps import Cap
+
+SMALL_BYTES = 128 << 10
+BATCH_FILES, FILES_UNDER_WAY = 32, 96
+CALLS_AT_ONCE = 2 * FILES_UNDER_WAY + BATCH_FILES
+"""So many keep it busy, if they come directory by directory."""
+
+Check = Callable[[], Awaitable[object]]
+
+
+@dataclass
+class _Batch:
+    uploads: list[Upload] = field(default_factory=list)
+    sending: asyncio.Task[list[Entry | Exception]] = field(init=False)
+
+
+class Copier:
+    def __init__(self, *, replace: bool) -> None:
+        self._replace = replace
+        self._waiting: dict[Cap, _Batch] = {}
+        self._under_way = 0
+        self._turn, self._ended = asyncio.Lock(), asyncio.Event()
+
+    async def create(self, directory: Directory, upload: Upload, check: Check) -> Entry:
+        """As `Directory.create_one`. Cancelling one call cancels its batch.
+
+        The `check` of a batch's first file runs just before anything is sent, and may call all of it off by raising.
+        """
+        batch = self._waiting.get(directory.cap)
+        if not batch or len(batch.uploads) == BATCH_FILES or batch.sending.cancelling():
+            batch = self._waiting[directory.cap] = _Batch()
+            batch.sending = asyncio.create_task(self._send(directory, batch, check))
+            ignore_failure(batch.sending)
+        number = len(batch.uploads)
+        batch.uploads.append(upload)
+        if isinstance(outcome := (await batch.sending)[number], Exception):
+            raise outcome
+        return outcome
+
+    async def _send(self, directory: Directory, batch: _Batch, check: Check) -> list[Entry | Exception]:
+        counted = 0
+        try:
+            async with self._turn:
+                while self._under_way >= FILES_UNDER_WAY:
+                    self._ended.clear()
+                    await self._ended.wait()
+                self._under_way += (counted := len(batch.uploads))
+            try:
+                await check()
+            finally:
+                if self._waiting.get(directory.cap) is batch:
+                    del self._waiting[directory.cap]
+            self._under_way, counted = self._under_way - counted + len(batch.uploads), len(batch.uploads)
+            return await self._create_each(directory, batch.uploads)
+        finally:
+            self._under_way -= counted
+            self._ended.set()
+
+    async def _create_each(self, directory: Directory, uploads: list[Upload]) -> list[Entry | Exception]:
+        try:
+            return await directory.create_each(uploads, replace=self._replace)
+        except EntryExistsError as error:  # One taken name has kept all from getting theirs.
+            if len(uploads) == 1:
+                return [error]
+        return [outcome for (outcome,) in await each(uploads, lambda one: self._create_each(directory, [one]))]
