@@ -97,8 +97,9 @@ class Tenfold(Pair):
     def command(self, side):
         return [self.program, "sync", "home:", self.folders[side], "--home", self.homes[side]]
 
-    def upload(self):
-        subprocess.run([*self.command(0), "--once"], check=True)
+    def prepare(self):
+        """`cp` is the quickest way there. `bench.field synced many` times a folder's own first upload."""
+        tenfold("cp", "-r", f"{self.folders[0]}/.", "home:", "--home", self.homes[0])
 
 
 class Syncthing(Pair):
@@ -108,8 +109,7 @@ class Syncthing(Pair):
     def command(self, side):
         return [self.program, "serve", f"--home={self.homes[side]}", "--no-browser", "--no-restart", "--no-upgrade"]
 
-    def upload(self):
-        """It has nowhere to send anything until the other device runs. This only introduces the two."""
+    def prepare(self):
         for home in self.homes:
             command = self.program, "generate", f"--home={home}", "--no-port-probing"
             subprocess.run(command, check=True, capture_output=True)
@@ -139,10 +139,8 @@ def measure(pair, programs, options):
 
     rng, pair.program = random.Random(options.seed), programs[0]
     pair.write(files := make_tree(rng, options.files))
-    paths, began_s, before = list(files), time.monotonic(), wire_bytes()
-    pair.upload()
-    report("first upload", s=round(time.monotonic() - began_s, 1), kb_each=(wire_bytes() - before) // len(files) / 1e3)
-    before = wire_bytes()
+    pair.prepare()
+    paths, before = list(files), wire_bytes()
     pair.start(0), pair.start(1)
     took_s = pair.wait_for_arrival(files)
     pair.settle()
