@@ -7,6 +7,7 @@ import pytest
 
 from tenfold.cli.copying import Copy
 from tenfold.cli.ends import GridEnd, LocalEnd
+from tenfold.client.directory.copier import Copier
 from tenfold.errors import BadInputError, UnavailableError
 from tests.operations.test_cooperative import Member
 
@@ -100,7 +101,7 @@ def test_a_file_that_changed_during_a_copy_and_was_put_back_is_copied_again(cli,
         accounts.rename(backup)
         accounts.write_bytes(b"xxxx")
 
-    copy(tmp_path, root / "work", Copy, "_upload_small_files", mistake)
+    copy(tmp_path, root / "work", Copier, "create", mistake)
     backup.rename(accounts)
     cli("cp", "-r", f"{tmp_path}/.", f"{root.cap()}/work")
     assert contents(root) == {"work/accounts": b"1000"}

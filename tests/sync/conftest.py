@@ -85,8 +85,9 @@ def live(shared_grid):
 
 @pytest.fixture
 def root(live):
-    """A new directory."""
+    """A new directory. What is changed through it is not announced, so a running folder is at first unaware."""
     with tenfold.connect_blocking(live.home) as grid:
+        grid.twin.hints.is_automatic = False
         yield grid.path(grid.create(directory=True).cap)
 
 
