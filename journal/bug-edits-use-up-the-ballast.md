@@ -1,4 +1,4 @@
-# On a disk that another program has filled, members' edits use up the ballast (open)
+# On a disk that another program has filled, members' edits used up the ballast
 
 **Found by** an independent tester of the operator's tools.
 
@@ -15,5 +15,10 @@ Two parts of it stay. A write that fails for lack of room lets go of its file, s
 
 **A burst does the same** with a few megabytes left: the cleaner has hundreds of rows written again, for which no room is promised, and that append waits until the volunteer makes room.
 
-**Tests.** Expected failures in `tests/simulation/test_room_on_disks.py`: `test_a_server_restarts_after_many_edits_on_a_disk_that_another_program_has_filled` and `test_it_then_frees_deleted_files`.
-Two more are in `tests/store/test_shared_disks.py`, with the test of the open file.
+**Fix.** The catalog [uses its own blocks again](rows-on-disk.md), holds room ready for rows to grow, and splits a checkpoint into commits that each fit. When that room is nearly gone it refuses
+changes that lengthen rows, new files first, but never a deletion that frees records. Unlike the first attempt, this begins only after about two missed edits for every file on the server.
+One file's edits also get at most half of the ballast's share for edits, so that a busy file leaves room for removing its name.
+
+**Cost.** About 5 kB of disk for each file is taken beforehand. Before, 3 kB was only counted as reserved, and another program could take it.
+
+**Tests.** `tests/simulation/test_room_on_disks.py` and `tests/store/test_shared_disks.py`, where these were expected failures. `test_rows_change_without_end_in_the_room_that_the_catalog_holds` runs with no ballast at all.

@@ -1,4 +1,4 @@
-# With four filled disks, a file whose edit fails cannot be read (open)
+# With four filled disks, a file whose edit fails could not be read
 
 **Found by** an independent tester of the operator's tools.
 
@@ -9,6 +9,8 @@ All were read within 10 s of there being room. 0.4.0 read them all.
 
 **A failed attempt.** Below three quarters of the ballast the store took only changes that add a doubt. Those used it up all the same, and 12 of 191 reads on real processes still failed. It also refused claims and deletions, and was undone.
 
-**Why it stays.** Any reserve is finite, and each such file takes some. A header that is only in memory is no promise to go on knowing it, and showing the version on six would bring back [edits that are shown and then dropped](bug-shown-edit-dropped-on-ten.md).
+**Fix.** The catalog [holds room ready](rows-on-disk.md) for about two missed versions of every file, and eight in a small store.
 
-**Test.** An expected failure in `tests/simulation/test_room_on_disks.py`: `test_files_are_read_after_their_edits_have_failed_on_four_filled_disks`.
+**What stays.** Any reserve is finite, and each such file takes some. A header that is only in memory is no promise to go on knowing it, and showing the version on six would bring back [edits that are shown and then dropped](bug-shown-edit-dropped-on-ten.md).
+
+**Test.** `tests/simulation/test_room_on_disks.py`: `test_files_are_read_after_their_edits_have_failed_on_four_filled_disks`.

@@ -16,6 +16,6 @@ That fix removed the catalog's old mirrors one at a time, to make room for new o
 
 **Fix.** The renewal is undone, so a server keeps both mirrors however full its disk is. A renewal beside the old mirrors was not kept either: it would spend ballast, and could lose the room that it frees in the same way.
 
-**Cost.** The older bug is back. It loses nothing, and ends when the volunteer makes room.
+**Cost.** The older bug was back, until the catalog [used its own blocks again](rows-on-disk.md).
 
-**Test.** `tests/store/test_shared_disks.py`: `test_both_mirrors_of_the_catalog_stay_while_the_ballast_runs_out`.
+**Test.** `tests/store/test_shared_disks.py`: `test_rows_change_without_end_in_the_room_that_the_catalog_holds`.

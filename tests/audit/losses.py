@@ -105,19 +105,19 @@ def damage_while_down(grid, watch, random):
 def damage_to_each_kind(grid, watch, random):
     """One kind of file at a time has bits flipped on all ten disks. Then one of its two copies is deleted."""
 
-    def catalogs():
-        return {path for index in grid.everyone for path in grid.disk(index).glob("catalog-*")}
+    def have_both_mirrors():
+        sizes = ([path.stat().st_size for path in grid.disk(index).glob("catalog-*")] for index in grid.everyone)
+        return all(len(pair) == 2 and pair[0] == pair[1] for pair in sizes)
 
-    library, halved = Library(grid, random), set()
-    for pattern in ("manifest-*", "catalog-*", "log-*", "ballast", "manifest-0", "catalog-*-a", "catalog-*-b"):
+    library = Library(grid, random)
+    for pattern in ("manifest-*", "catalog-*", "log-*", "ballast", "manifest-0", "catalog-rows-a", "catalog-rows-b"):
         library.edit()
         watch.start()
-        watch.within(20, "two mirrors again", lambda old=halved: not old & catalogs())
+        watch.within(20, "two mirrors again", have_both_mirrors)
         grid.kill(*grid.everyone)
         for index in grid.everyone:
             for path in grid.disk(index).glob(pattern):
                 flip_bits_in(path, 10, random) if pattern.endswith("*") else path.unlink()
-        halved = catalogs() if pattern.startswith("catalog-*-") else set()
         grid.start(*grid.everyone)
         watch.start()
         watch.within(20, f"every file right after harm to {pattern}", library.reads)
@@ -134,7 +134,7 @@ def misplaced_sector(grid, watch, random):
     time.sleep(6)
     grid.kill(*grid.everyone)
     for index in grid.everyone:
-        with max(grid.disk(index).glob("catalog-*-a")).open("r+b") as file:
+        with (grid.disk(index) / "catalog-rows-a").open("r+b") as file:
             sectors = file.read()
             file.seek(len(sectors) // SECTOR_BYTES * 3 // 4 * SECTOR_BYTES)
             file.write(sectors[:SECTOR_BYTES])

@@ -151,7 +151,7 @@ async def test_a_member_who_deletes_without_end_is_slowed_down(world):
 @simulated()
 async def test_files_cannot_take_all_of_a_servers_memory(world):
     for server in world.servers:
-        server.server.quota.max_row_bytes = 5000
+        server.server.quota.max_row_bytes = 800
     files = [await world.device().create(b"x") for _ in range(12)]
     await asyncio.sleep(120)
     with pytest.raises(RefusedError):

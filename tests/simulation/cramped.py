@@ -20,11 +20,11 @@ LIMITS = (
     {"client.cache.device.MAX_MEMORY_BYTES": 8192},
     {"server.repair.mender.SEGMENT_CHUNKS": 0, "server.repair.mender.MAX_SUPPLY_CHUNKS": 0},
     {"server.repair.pull.WINDOW_CHUNKS": 32, "server.repair.pull.MAX_SUPPLY_CHUNKS": 2},
-    {"store.files.CACHED_BYTES": 0, "store.maps.CACHED_NODES": 4},
+    {"store.files.CACHED_BYTES": 0, "store.maps.CACHED_NODES": 4, "store.recovery.CHECKED_ROWS": 0},
     {"store.files.GRACE_S": 0.01},
     {"store.packs.MIN_PACK_BYTES": 16 << 10, "store.cleaner.MIN_DEAD_BYTES": 1024},
     {"store.upkeep.CHECKPOINT_S": 0.05, "store.upkeep.TICK_S": 0.05, "store.upkeep.IDLE_S": 0.1},
-    {"store.regions.REGION_LEVEL": 5, "store.regions.ROW_NODES": 2, "store.checkpoint.COPIED_BYTES": 0},
+    {"store.regions.REGION_LEVEL": 5, "store.regions.ROW_NODES": 2, "store.catalog.MIN_SLICE_BYTES": 1},
 )
 
 

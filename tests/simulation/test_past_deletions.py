@@ -24,7 +24,7 @@ def in_memory(server):
 @simulated()
 async def test_deleted_files_do_not_count_against_a_servers_memory(world):
     for server in world.servers:
-        server.server.quota.max_row_bytes = 5000
+        server.server.quota.max_row_bytes = 800
     device = world.device()
     for _ in range(3):
         for _ in range(8):

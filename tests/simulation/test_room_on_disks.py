@@ -94,7 +94,6 @@ async def test_a_name_can_be_removed_while_another_program_has_filled_disks(worl
     assert not await device.run(path.find())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="claims and notices use the ballast up")
 @simulated(converges=False)
 async def test_a_server_restarts_after_many_edits_on_a_disk_that_another_program_has_filled(world):
     files = [await created(world, world.random.randbytes(20_000)) for _ in range(40)]
@@ -111,7 +110,6 @@ async def test_a_server_restarts_after_many_edits_on_a_disk_that_another_program
     assert server.server and server.server.store.free_bytes == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="claims and notices use the ballast up")
 @pytest.mark.parametrize(("count", "size"), [(60, 100_000), (150, 20_000)])
 @simulated(converges=False)
 async def test_it_then_frees_deleted_files(world, count, size):
@@ -133,7 +131,6 @@ async def test_it_then_frees_deleted_files(world, count, size):
     assert server.server and server.server.store._parts.packs.size < count * size // 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the four cannot record the version that six hold")
 @simulated(converges=False)
 async def test_files_are_read_after_their_edits_have_failed_on_four_filled_disks(world):
     device = world.device()
@@ -148,7 +145,6 @@ async def test_files_are_read_after_their_edits_have_failed_on_four_filled_disks
     assert not {str(read) for read in reads if isinstance(read, TenfoldError)}
 
 
-@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edit from any other")
 @simulated(converges=False)
 async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world):
     device = world.device()

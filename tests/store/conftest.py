@@ -16,7 +16,12 @@ def small_limits(monkeypatch):
         "cleaner.BURIED_AT_ONCE": 12,
         "cleaner.PLOTS_AT_ONCE": 3,
         "graves.PLOT_GRAVES": 8,
-        "checkpoint.COPIED_BYTES": 2 << 10,
+        "catalog.MIN_SLICE_BYTES": 200,
+        "catalog.MAX_SLICE_BYTES": 400,
+        "catalog.STEP_BLOCKS": 2,
+        "mirrors.PIECE_BLOCKS": 1,
+        "packed.PAGE_RECORDS": 4,
+        "recovery.CHECKED_ROWS": 0,
         "regions.REGION_LEVEL": 6,
         "regions.ROW_NODES": 4,
         "regions.WORTH_A_READ_NODES": 30,
@@ -25,7 +30,7 @@ def small_limits(monkeypatch):
         "maps.CACHED_NODES": 40,
         "parts.MAX_LOG_BYTES": 256 << 10,
         "upkeep.MAX_DIRTY_FILES": 4,
-        "upkeep.CATALOG_SLACK_BYTES": 8 << 10,
+        "catalog.SLACK_BYTES": 8 << 10,
     }
     for name, value in limits.items():
         monkeypatch.setattr(f"tenfold.store.{name}", value)

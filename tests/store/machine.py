@@ -8,8 +8,8 @@ from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import exists, is_current, summarize
 from tenfold.store import trees
-from tenfold.store.heads import decode_row
 from tenfold.store.packs import OFFSET_BITS, joined
+from tenfold.store.rows import decode_row
 from tenfold.store.store import DiskFullError, Store
 from tests.simulation.disk import Drive, SimDisk
 from tests.simulation.loop import Loop, Scheduler
@@ -175,7 +175,8 @@ async def check_totals(store, files):
 async def check_live_bytes(store):
     """On a store at rest: each pack's count is the sum over the rows, and covers what a walk of every tree finds."""
     parts, counted, found = store._parts, Counter(), set()
-    for row in map(decode_row, parts.heads.rows.values()):
+    for head in list(parts.heads.all()):
+        row = decode_row(await parts.read_row(head.file))
         counted.update(row.used)
         rooted = trees.decode(row.trees)
         for tip, _, _ in list(trees.tips(rooted)):
@@ -185,6 +186,7 @@ async def check_live_bytes(store):
         for tip, level, _ in trees.tips(rooted):
             found.update(tip.ranges(level) if isinstance(tip, trees.Block) else ())
     assert counted == {pack.number: pack.live for pack in parts.packs.all.values() if pack.live}
+    assert parts.catalog.sums == counted + parts.heads.usage
     packs = parts.packs.all.values()
     assert (parts.packs.live_bytes, parts.packs.dead_bytes) == (counted.total(), sum(max(0, p.dead) for p in packs))
     assert parts.packs.unused.keys() == {pack for pack in packs if not pack.live}

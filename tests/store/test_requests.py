@@ -154,7 +154,7 @@ async def test_a_folder_emptied_under_a_running_store_stops_it(tmp_path, synced)
     await store.close()
 
 
-async def cold_store(machine, files=1, chunks=2048):
+async def cold_store(machine, files=1, chunks=2048, with_rows=True):
     store, made = await machine.start(), [ModelFile(number) for number in range(files)]
     for file in made:
         await machine.run(file.edit(store, chunks, staged=[(0, chunks)]))
@@ -162,6 +162,8 @@ async def cold_store(machine, files=1, chunks=2048):
             await machine.run(file.edit(store, chunks, runs=[(at % chunks, 1)]))
     await machine.run(store.close())
     store = await machine.start()
+    for file in made if with_rows else ():
+        await machine.run(store.load(file.index))
     machine.drive.spin()
     machine.drive.counts.clear()
     return store, *made
@@ -179,7 +181,7 @@ def test_a_cold_chunk_and_its_proof_take_two_reads_at_most(chunks, chunk, reads)
     simulate(scenario)
 
 
-def test_saves_to_cold_files_read_nothing_even_at_their_checkpoint():
+def test_saves_to_cold_files_read_each_row_once_and_nothing_else_even_at_their_checkpoint():
     async def work(store, files):
         for at in range(5):
             for file in files:
@@ -188,9 +190,9 @@ def test_saves_to_cold_files_read_nothing_even_at_their_checkpoint():
         await asyncio.sleep(100)
 
     async def scenario(machine):
-        store, *files = await cold_store(machine, files=3, chunks=1024)
+        store, *files = await cold_store(machine, files=3, chunks=1024, with_rows=False)
         await machine.run(work(store, files))
-        assert not machine.drive.counts["read"] and machine.drive.counts["sync"] < 15 + 20
+        assert machine.drive.counts["read"] == len(files) and machine.drive.counts["sync"] < 15 + 20
 
     simulate(scenario)
 
@@ -330,7 +332,7 @@ def test_a_meta_value_reaches_the_disk_and_leaves_nothing_running():
 
 
 def test_changes_lists_each_file_once_under_its_last_number(monkeypatch):
-    monkeypatch.setattr("tenfold.store.heads.SPARE_CHANGES", 0)
+    monkeypatch.setattr("tenfold.store.packed.PAGE_RECORDS", 2)
 
     async def work(store, files):
         for number in 0, 1, 2, 1, 0, 1, 0, 1, 0:

@@ -4,7 +4,6 @@ import asyncio
 import errno
 import os
 import zlib
-from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -12,11 +11,11 @@ from msgspec.structs import replace
 
 from tenfold.protocol.file.state import Fence
 from tenfold.store.disk import FolderDisk
-from tenfold.store.errors import StoreError
+from tenfold.store.errors import DiskFullError, StoreError
 from tenfold.store.store import Store
 from tests.simulation.disk import SimDisk
 from tests.store.machine import simulate
-from tests.store.model import SHARE
+from tests.store.model import SHARE, ModelFile, Nowhere
 from tests.store.test_damage import saved_files
 
 
@@ -62,7 +61,6 @@ async def change_rows(store, durable, rounds):
             durable[file] = state
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a full disk has no room to renew the catalog")
 def test_changed_rows_do_not_use_up_the_ballast():
     async def scenario(machine):
         durable = await crowded(machine, 100)
@@ -76,12 +74,11 @@ def test_changed_rows_do_not_use_up_the_ballast():
     simulate(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no room is promised for them, and the append waits")
 def test_nor_do_rows_that_the_cleaner_has_rewritten():
     async def touch(store, durable):
         parts = store._parts
         for file in durable:
-            parts.files.touch(parts.files.get(file.index))
+            parts.files.touch(await parts.files.load(file.index))
         await change_rows(store, dict([durable.popitem()]), 1)
 
     async def scenario(machine):
@@ -94,13 +91,60 @@ def test_nor_do_rows_that_the_cleaner_has_rewritten():
     simulate(scenario)
 
 
-def test_both_mirrors_of_the_catalog_stay_while_the_ballast_runs_out():
+@pytest.mark.parametrize("at_once", [1, 7, 140])
+def test_rows_change_without_end_in_the_room_that_the_catalog_holds(at_once):
+    """Not even the ballast's room is to be had, as when root has filled the disk."""
+
+    async def change(store, durable, rng, number):
+        changed = {file: replace(durable[file], fence=Fence(number)) for file in rng.sample(list(durable), at_once)}
+        for file, state in changed.items():
+            store.save(file.index, state)
+        await store.sync()
+        durable |= changed
+
     async def scenario(machine):
-        durable, drive = await crowded(machine, 140), machine.drive
-        mirrors = {name for name in drive.files if name.startswith("catalog")}
-        with suppress(TimeoutError):
-            await asyncio.wait_for(machine.run(change_rows(machine.store, durable, 10)), 600)
-        assert "ballast" not in drive.files and mirrors <= drive.files.keys()
+        durable = await crowded(machine, 140)
+        machine.kill()
+        machine.drive.restore({name: data for name, data in machine.drive.snapshot().items() if name != "ballast"})
+        machine.drive.fill()
+        sizes = machine.sizes
+        for run in range(10):
+            store = await machine.start()
+            for file, state in durable.items():
+                assert await machine.run(store.load(file.index)) == state
+            for step in range(280 // at_once):
+                await asyncio.wait_for(machine.run(change(store, durable, machine.random, 1000 * run + step)), 5)
+            machine.cut_power()
+        assert machine.sizes == sizes
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("at_once", [1, 1000])
+@pytest.mark.parametrize("new", [False, True], ids=["longer rows", "more rows"])
+def test_rows_stop_growing_while_deletions_can_still_be_recorded(new, at_once):
+    async def grow(store, files):
+        with pytest.raises(DiskFullError):
+            for step in range(5000):
+                file = ModelFile(f"new {step}") if new else files[step % len(files)]
+                header, state = (await file.edit(Nowhere(), 0)).head, await store.load(file.index)
+                store.save(file.index, replace(state, doubts=(*state.doubts, header)))
+                await (asyncio.sleep(0) if step % at_once else store.sync())
+        await store.sync()
+
+    async def delete(store, files):
+        for file in files:
+            await file.mark_deleted(store)
+            await store.sync()
+
+    async def scenario(machine):
+        files = list(await crowded(machine, 140))
+        full_bytes = machine.store._parts.packs.size
+        await asyncio.wait_for(machine.run(grow(machine.store, files)), 600)
+        machine.cut_power()
+        await asyncio.wait_for(machine.run(delete(await machine.start(), files)), 600)
+        await asyncio.sleep(30)
+        assert machine.store._parts.packs.size < full_bytes // 10
 
     simulate(scenario)
 

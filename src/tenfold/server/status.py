@@ -117,7 +117,9 @@ class Reporter:
         async for index, summary in table.scan(self._store, seat.group):
             if exists(summary):
                 known = Summary.unpack(summary)
-                newest = max(known.floor, known.sequence) or max(h.sequence for h in self._store.head(index).headers())
+                newest = max(known.floor, known.sequence) or max(
+                    h.sequence for h in (await self._store.peek(index)).headers()
+                )
                 count += newest < seat.since * ERA_SEQUENCES
         return count
 

@@ -5,7 +5,7 @@ Pins, and the copies that they keep, are part of the file's row, so they outlast
 """
 
 from collections import OrderedDict, deque
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 
@@ -13,8 +13,9 @@ from tenfold.format.tree import EMPTY, Node, cover, height
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store import trees
 from tenfold.store.delta import Delta
-from tenfold.store.heads import Heads, Pins, Row, decode_row
+from tenfold.store.heads import PINNED, Heads
 from tenfold.store.packs import OFFSET_BITS
+from tenfold.store.rows import Pins, Row, decode_row
 from tenfold.store.trees import Block, Rooted, Tree
 
 CACHED_BYTES = 4 << 20
@@ -66,7 +67,20 @@ class Version(msgspec.Struct, eq=False, gc=False):
 
 
 class File:
-    __slots__ = "changed_in", "charges", "frame", "index", "known", "needs", "pins", "size", "state", "used", "versions"
+    __slots__ = (
+        "changed_in",
+        "charged",
+        "charges",
+        "frame",
+        "index",
+        "known",
+        "needs",
+        "pins",
+        "size",
+        "state",
+        "used",
+        "versions",
+    )
 
     def __init__(self, index: bytes, raw: bytes) -> None:
         self.index = index
@@ -83,7 +97,7 @@ class File:
         row = decode_row(raw) if raw else None
         self.state = state_of(row)
         self.charges = row.charges if row else {}
-        self.used, self.size = row.used if row else {}, len(raw) + FILE_BYTES
+        self.charged, self.used, self.size = self.charges, row.used if row else {}, len(raw) + FILE_BYTES
         """As of its row."""
         self.pins: Pins = dict(row.pins) if row else {}
         """When each ends. A row with pins is decoded at the start, when the store's clock shows zero."""
@@ -148,8 +162,9 @@ class File:
 
 
 class Files:
-    def __init__(self, heads: Heads) -> None:
+    def __init__(self, heads: Heads, read_row: Callable[[bytes], Awaitable[bytes]]) -> None:
         self._heads = heads
+        self._read_row = read_row
         self._idle: OrderedDict[bytes, File] = OrderedDict()
         self._idle_bytes = 0
         self.busy: dict[bytes, File] = {}
@@ -165,15 +180,22 @@ class Files:
     def cached(self, index: bytes) -> File | None:
         return self.busy.get(index) or self._idle.get(index)
 
-    def get(self, index: bytes) -> File:
-        """Good until the caller next suspends, or gets another."""
-        file = self.busy.get(index)
-        if file:
+    def use(self, index: bytes) -> File | None:
+        """The same, and it then stays for longer."""
+        if file := self.busy.get(index):
             return file
         if file := self._idle.get(index):
             self._idle.move_to_end(index)
+        return file
+
+    async def load(self, index: bytes) -> File:
+        """Good until the caller next suspends, or loads another."""
+        if file := self.use(index):
             return file
-        file = File(index, self._heads.rows.get(index, b""))
+        raw = await self._read_row(index)
+        if file := self.use(index):
+            return file
+        file = File(index, raw)
         if file.pins:  # Only at the start, since it then stays busy.
             self.busy[index], self._pinned[file] = file, None
             self._pin_count += _counted(file.pins)
@@ -181,9 +203,8 @@ class Files:
             self._rest(file)
         return file
 
-    def exhume(self, index: bytes, grave: bytes) -> File:
-        """As `get`, given what the graves have of the file at this instant."""
-        file = self.get(index)
+    def exhume(self, file: File, grave: bytes) -> File:
+        """Given what the graves have of the file at this instant."""
         if grave and not file.known:
             self._hold(file)
             file.take_row(grave)
@@ -208,6 +229,10 @@ class Files:
             file.changed_in = self.next_checkpoint
             self.dirty[file.index] = file
             self._hold(file)
+
+    def touch_all(self) -> None:
+        for file in *self.busy.values(), *self._idle.values():
+            self.touch(file)
 
     def settle(self, file: File) -> None:
         plain = len(file.versions) == len(file.state.copies) and not file.pins
@@ -290,8 +315,7 @@ class Files:
             for key, version in file.versions.items():
                 if key[0] in freed and version.superseded_at is not None:
                     self.superseded.append((version.superseded_at, file, key))
-            row = self._heads.row(file.index)
-            if file.changed_in > self.written or (row and row.pins):
+            if file.changed_in > self.written or self._heads.get(file.index).flags & PINNED:
                 self.touch(file)
                 changed = True
             self.settle(file)

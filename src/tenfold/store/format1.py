@@ -69,7 +69,7 @@ class Folder:
                 if chunks > CONVERTED_CHUNKS:
                     chunks = 0
                     await checkpoint(parts)
-                    logger.info("converted %d files", len(parts.heads.rows))
+                    logger.info("converted %d files", len(parts.heads.table))
         for kind, key, *rest in entries:
             if kind:
                 self._meta[key] = rest[0]
@@ -120,7 +120,7 @@ async def _blob(parts: Parts, place: int) -> bytes | None:
 
 async def _convert_row(parts: Parts, index: bytes, encoded: bytes, roots: list[int]) -> int:
     """Returns how many chunks its copies have."""
-    state, file, pages = FileState.decode(encoded), parts.files.get(index), dict[int, Tree]()
+    state, file, pages = FileState.decode(encoded), await parts.files.load(index), dict[int, Tree]()
     for copy, root in zip(state.copies, roots, strict=True):
         top = await _convert_page(parts, root, tree.height(MAX_CHUNKS), b"", pages) if root > 0 else None
         subtree = trees.descend(top, tree.height(MAX_CHUNKS), tree.height(copy.header.chunks), 0)
@@ -169,7 +169,7 @@ def _blocks(hashes: bytes, places: "array[int]", leaves: int, level: int, first:
 
 async def _replay(parts: Parts, index: bytes, encoded: bytes, fields: list[Any] | None) -> bool:
     """False for a save that built on what only an unfinished checkpoint held. It was never acknowledged."""
-    file, state, delta = parts.files.get(index), FileState.decode(encoded), None
+    file, state, delta = await parts.files.load(index), FileState.decode(encoded), None
     if fields:
         version, share, chunks, base, runs, _, holes = fields[:7]
         delta = Delta(version, share, chunks, base, _apart(runs), (), list(map(tuple, holes)))
@@ -190,7 +190,7 @@ async def _replay(parts: Parts, index: bytes, encoded: bytes, fields: list[Any] 
             delta = msgspec.structs.replace(delta, holes=holes, kept=dict(zip(nodes, hashes, strict=True)))
         except DamagedError:
             delta = None
-    parts.apply(parts.files.get(index), parts.log.change + 1, state, delta, len(encoded))
+    parts.apply(await parts.files.load(index), parts.log.change + 1, state, delta, len(encoded))
     return True
 
 

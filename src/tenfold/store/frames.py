@@ -1,6 +1,6 @@
-"""A frame is what one sync adds to the log or the catalog: an item for each of some files, under a label.
+"""A frame is what one sync adds to the log: an item for each of some files, under a label. Older catalogs had them too.
 
-Both keep two mirrors of every frame, and each mirror has the label twice. So when an item is lost, the label almost
+There are two mirrors of every frame, and each has the label twice. So when an item is lost, the label almost
 surely survives to say whose it was, and the loss costs only that file.
 """
 
@@ -34,18 +34,6 @@ class Label(msgspec.Struct, array_like=True, gc=False):
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Label).decode
-
-
-def encode(number: int, label: Label, items: list[tuple[bytes, bytes]], sector: int) -> bytes:
-    """One mirror for the catalog, which starts at this sector. Enters the items in the label."""
-    label.indexes, label.sizes = [index for index, _ in items], [len(item) for _, item in items]
-    head, mirror = _encode(label), b""
-    for part, text in (_LABEL, head), (_ITEMS, b"".join([item for _, item in items])), (_LABEL, head):
-        start = sector + len(mirror) // cells.CELL_BYTES
-        mirror += cells.encode(
-            number << _PART_BITS | part, text, start, label.spares if part == _ITEMS else label.own_spares
-        )
-    return mirror
 
 
 def encode_for_log(number: int, label: Label, items: bytes) -> bytes:

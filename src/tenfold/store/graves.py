@@ -1,8 +1,8 @@
 """The rows of deleted files, kept on disk alone.
 
-A deleted file's last header must stay for ever, or an old share could bring the file back. In memory those rows would
+A deleted file's last header must stay for ever, or an old share could bring the file back. In memory their heads would
 fill any server in the end. So they are moved into *plots*: files that each hold the graves of one range of storage
-indexes, in order. Only a few numbers for each plot stay in memory. A row in memory overrides a grave.
+indexes, in order. Only a few numbers for each plot stay in memory. A row in the catalog overrides a grave.
 
 A plot never changes. Adding graves writes a new one, and one checkpoint then records that and drops their rows.
 """
@@ -22,15 +22,14 @@ from tenfold.protocol.file.summary import SUMMARY_BYTES
 from tenfold.store import cells
 from tenfold.store.cells import CELL_BYTES, PAYLOAD_BYTES, Text
 from tenfold.store.errors import ForgottenError
-from tenfold.store.heads import summary_in
-from tenfold.store.volume import RETRY_S, Volume, unreadable
+from tenfold.store.rows import change_in
+from tenfold.store.volume import READ_TRIES, RETRY_S, Volume, unreadable
 
 PLOT = b"\0plot/"
 """Starts the meta key of a plot."""
 PLOT_NAME = re.compile(r"graves-([0-9a-f]{9})")
 PLOT_GRAVES = 1024
 SPARES = 8
-READ_TRIES = 60
 _ENTRY = struct.Struct(f"<{HASH_BYTES}s{SUMMARY_BYTES + 1}pII")
 """A storage index, its summary, and where its row starts and stops."""
 _LIST, _ROWS = range(2)
@@ -165,7 +164,7 @@ class Graves:
     async def _write(self, graves: list[tuple[bytes, bytes]]) -> Plot:
         stops = accumulate(len(row) for _, row in graves)
         entries = (
-            _ENTRY.pack(index, summary_in(row), stop - len(row), stop)
+            _ENTRY.pack(index, change_in(row)[1], stop - len(row), stop)
             for (index, row), stop in zip(graves, stops, strict=True)
         )
         texts = b"".join(entries), b"".join([row for _, row in graves])

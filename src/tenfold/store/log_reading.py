@@ -23,9 +23,11 @@ Sector = tuple[int, int]
 class Replayed(NamedTuple):
     label: Label
     items: list[tuple[bytes, bytes | None]]
-    records: bytes
+    records: memoryview
     file: int
     end: int
+    blocks: bytes
+    """All that it lies in."""
 
 
 async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed], bool]:
@@ -33,8 +35,8 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
 
     If so, they are durable on return, and the log goes on after them.
     """
-    contents, failed = await _read_files(volume, log)
-    found, last, last_sectors = _scan(contents, start)
+    failed = set[Sector]()
+    found, last, last_sectors = await _scan(volume, log, start, failed)
     whole, torn = bool(found) and min(log.sizes) >= MIN_LOG_BYTES, bool(found) and not found[last].is_mark
     replayed, following = [], start
     for number in sorted(found):
@@ -46,11 +48,13 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
         end = (end_of if has_format else _format2_end)(label.offset, record_bytes, mirror_bytes)
         whole &= end + BLOCK_BYTES <= log.sizes[file]
         at = label.offset + (mirror_bytes if has_format else 0)
-        records = bytes(contents[file][at : at + record_bytes]).ljust(record_bytes, b"\0")
+        first = label.offset - label.offset % BLOCK_BYTES
+        blocks = await _read(volume, file, first, end - first, failed)
+        records = memoryview(blocks)[at - first : at - first + record_bytes]
         is_unread = bool(_within(failed, file, label.offset, at + record_bytes))
         if number < last or is_unread or (frame.whole and zlib.crc32(records) == checksum):
             whole &= number == following
-            replayed.append(Replayed(label, list(frame.items(label)), records, file, end))
+            replayed.append(Replayed(label, list(frame.items(label)), records, file, end, blocks))
             following, log.checkpoint = number + 1, checkpoint
     whole &= last <= following
     if whole:  # The next frame would begin after the last, or at the start of a file.
@@ -60,7 +64,7 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
     if len(failed) > (1 if whole else 0):
         raise unreadable(*sorted({LOG_NAMES[file] for file, _ in failed}))
     if whole:
-        await _write_again(volume, contents, replayed)
+        await _write_again(volume, replayed)
         if torn and last == following:
             await volume.write(partial(_erase, volume, last_sectors, following))
         files = (replayed[0].file, replayed[-1].file) if replayed else (0, 0)
@@ -86,23 +90,22 @@ def _within(blocks: set[Sector], file: int, start: int, stop: int) -> set[Sector
     return {block for block in blocks if block[0] == file and start - BLOCK_BYTES < block[1] < stop}
 
 
-async def _read_files(volume: Volume, log: Log) -> tuple[list[bytearray], set[Sector]]:
-    """Once, so that all is judged by the same bytes. With the blocks that gave an error."""
-    contents, failed = [bytearray() for _ in LOG_NAMES], set[Sector]()
-    for file, name in enumerate(LOG_NAMES):
-        for offset in range(0, log.sizes[file], READ_BYTES):
-            data, blocks = await volume.try_read(name, offset, min(READ_BYTES, log.sizes[file] - offset))
-            contents[file] += data
-            failed.update((file, block) for block in blocks)
-    return contents, failed
+async def _read(volume: Volume, file: int, offset: int, length: int, failed: set[Sector]) -> bytes:
+    """A block that gives an error, in either of its readings, is added to `failed`."""
+    data, blocks = await volume.try_read(LOG_NAMES[file], offset, length)
+    failed.update((file, block) for block in blocks)
+    return data
 
 
-def _scan(contents: list[bytearray], start: int) -> tuple[dict[int, Frame], int, list[Sector]]:
+async def _scan(
+    volume: Volume, log: Log, start: int, failed: set[Sector]
+) -> tuple[dict[int, Frame], int, list[Sector]]:
     """What there is of each frame from just before `start`; the highest number; and where that one's cells lie."""
     found: dict[int, Frame] = {}
     last, sectors = 0, list[Sector]()
-    for file, content in enumerate(contents):
-        for sector, cell in enumerate(cells.scan(bytes(content))):
+    for file, offset in ((file, at) for file, size in enumerate(log.sizes) for at in range(0, size, READ_BYTES)):
+        data = await _read(volume, file, offset, min(READ_BYTES, log.sizes[file] - offset), failed)
+        for sector, cell in enumerate(cells.scan(data), offset // CELL_BYTES):
             if cell and start - 1 <= (number := frames.number_of(cell)) < start + NUMBERS:
                 (found.get(number) or found.setdefault(number, Frame(number))).add(cell)
                 if number > last:
@@ -112,12 +115,11 @@ def _scan(contents: list[bytearray], start: int) -> tuple[dict[int, Frame], int,
     return found, last, sectors
 
 
-async def _write_again(volume: Volume, contents: list[bytearray], replayed: list[Replayed]) -> None:
+async def _write_again(volume: Volume, replayed: list[Replayed]) -> None:
     """What was read may be in the page cache only, and after a failed sync a second one would not move it."""
     for frame in replayed:
         offset = frame.label.offset - frame.label.offset % BLOCK_BYTES
-        data = bytes(contents[frame.file][offset : frame.end])
-        await volume.write(partial(volume.disk.write, LOG_NAMES[frame.file], offset, data))
+        await volume.write(partial(volume.disk.write, LOG_NAMES[frame.file], offset, frame.blocks))
     for name in LOG_NAMES:
         await volume.write(partial(volume.sync, name))
 

@@ -1,5 +1,6 @@
 """The parts of an open store, and the steps that requests, recovery and background jobs have in common."""
 
+from collections import Counter
 from collections.abc import Callable
 from operator import attrgetter
 
@@ -9,20 +10,24 @@ from msgspec.structs import replace
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.tree import Node, height
 from tenfold.protocol.file.state import FileState
+from tenfold.store import mirrors
 from tenfold.store.archive import Archive
+from tenfold.store.arm import Urgency, urgency
 from tenfold.store.catalog import Catalog
+from tenfold.store.cells import BLOCK_BYTES
 from tenfold.store.delta import Delta, Extent, Run
-from tenfold.store.errors import CrampedError
+from tenfold.store.errors import CrampedError, DiskFullError, ForgottenError
 from tenfold.store.files import FILE_BYTES, MAX_SUPERSEDED, File, Files, Version
 from tenfold.store.graves import Graves
-from tenfold.store.heads import Heads
+from tenfold.store.heads import HEAD_BYTES, Heads, users_among
 from tenfold.store.log import MAX_GROWTH_BYTES, Log, logged_bytes
 from tenfold.store.maps import Maps
+from tenfold.store.packed import END
 from tenfold.store.packs import Packs
 from tenfold.store.reading import Reading
 from tenfold.store.regions import Regions
 from tenfold.store.trees import Block
-from tenfold.store.volume import Volume, ballast_for
+from tenfold.store.volume import JOB_BYTES, Volume, ballast_for
 
 MAX_LOG_BYTES = 64 << 20
 PARTS = 64
@@ -32,9 +37,15 @@ RESERVE_BYTES = 2 << 20
 UNCHECKED_BYTES = 32 << 10
 """How much is accepted before asking the disk again how full it is."""
 SMALL_EDIT_BYTES = 32 << 10
-STEPS_PER_SAVE = 2
+ROOMY_S = 0.1
+"""For changes that bring no records, a disk is taken to have room for this long after it last had."""
+CACHED_S = 600.0
+STEPS_PER_SAVE = 3
 LOST = b"\0lost/"
 """Starts the meta key that marks a file whose last state was destroyed."""
+SUSPECT = b"\0suspect"
+"""The meta key that has the next start read every row."""
+SEARCHED_BYTES = 128 << 10
 
 
 class Saved(msgspec.Struct, array_like=True, gc=False):
@@ -68,17 +79,18 @@ class Parts:
         self.volume = volume
         self.capacity_bytes = capacity_bytes
         self._small_edits_limit_bytes = capacity_bytes
-        self.catalog = Catalog(volume, names)
+        self.heads = Heads()
+        self.catalog = Catalog(volume, self.heads)
         self.packs = Packs(volume, names)
         disk_bytes = self.packs.size + volume.disk.free_bytes()
         part_bytes = max(MIN_PART_BYTES, min(capacity_bytes or disk_bytes, disk_bytes) // PARTS)
         self.packs.least_bytes = min(self.packs.least_bytes, part_bytes)
+        self.catalog.more_growth_bytes = min(self.catalog.more_growth_bytes, part_bytes // 2)
         self.log = Log(volume, min(MAX_LOG_BYTES, part_bytes))
         self.maps = Maps(self.packs)
-        self.heads = Heads()
         self.graves = Graves(volume, names)
         self.archive = Archive(volume, names)
-        self.files = Files(self.heads)
+        self.files = Files(self.heads, self.read_row)
         self.regions = Regions(self.files, self.packs, self.maps)
         self.meta: dict[bytes, bytes] = {}
         self.changed_meta: dict[bytes, bytes | None] = {}
@@ -94,6 +106,11 @@ class Parts:
         self.staged: dict[Extent, None] = {}
         self.dirty_bytes = self.writing_bytes = 0
         """About what changed rows and meta values will add to the catalog."""
+        self.grown_bytes = 0
+        """How much of that makes rows longer. It is counted only while the disk is full."""
+        self._roomy_until = self._cached_until = 0.0
+        self._ballast_used: Counter[bytes] = Counter()
+        """By each file's small edits, since there was last room for data."""
         self.dirty_since: float | None = None
         self.saves = 0
         self.freed_bytes = 0
@@ -101,6 +118,43 @@ class Parts:
         self.accepted_bytes = self._allowance_bytes = 0
         self.wake: Callable[[], None] = lambda: None
         """Tells the background jobs that there is work."""
+        self.on_rot: Callable[[ForgottenError], object] = lambda error: None
+
+    # ---- Rows ----
+
+    async def read_row(self, index: bytes) -> bytes:
+        """One that has rotted stops the store. Only a start can work out what it counted for, and mark it as lost."""
+        raw = await self.catalog.read(index)
+        if raw is None:
+            error = ForgottenError("a file's row has rotted in both mirrors of the catalog")
+            self.on_rot(error)
+            raise error
+        if self.catalog.worn:
+            self.wake()
+        return raw
+
+    def read_ahead(self, most_bytes: int) -> None:
+        """Pull the whole catalog into the page cache, in order. That costs a hard disk a few hundred seeks."""
+        volume, size = self.volume, self.catalog.mirrors.end * BLOCK_BYTES
+
+        async def read() -> None:
+            urgency.set(Urgency.BULK)
+            for offset in range(0, size, JOB_BYTES):
+                await volume.read(mirrors.NAMES[0], offset, JOB_BYTES)
+
+        if volume.now() >= self._cached_until and JOB_BYTES < size <= most_bytes:
+            self._cached_until = volume.now() + CACHED_S
+            volume.spawn(read())
+
+    async def possible_users(self, packs: set[int]) -> list[bytes]:
+        """The files whose rows use these packs, and a few others, in the order in which the rows lie."""
+        spots, start = {}, b""
+        while start != END:
+            records, start = self.heads.table.take(start, SEARCHED_BYTES)
+            for pack in packs:
+                spots.update({head.file: head.spot for head in users_among(records, pack)})
+                await self.volume.breathe()
+        return sorted(spots, key=spots.__getitem__)
 
     # ---- Space ----
 
@@ -118,18 +172,19 @@ class Parts:
     def free_bytes(self) -> int:
         if self.volume.full:
             return 0
-        # The cleaner copies before it frees, and so does a new generation of the catalog.
+        # The cleaner copies before it frees. The catalog holds a part of the reserve itself.
         ballast_bytes = ballast_for(self.packs.size)
-        reserve = RESERVE_BYTES + max(0, 2 * self.packs.full_bytes - ballast_bytes) + 3 * self.heads.row_bytes
+        reserve = RESERVE_BYTES + max(0, 2 * self.packs.full_bytes - ballast_bytes)
+        reserve -= min(2 * self.catalog.growth_bytes(self.heads.stored + self.heads.added), RESERVE_BYTES // 3)
         free = self.volume.disk.free_bytes() - self._promised_bytes - reserve
         if self.capacity_bytes is not None:
             free = min(free, self.capacity_bytes - self.used_bytes)
         return max(0, free - self._due_bytes(ballast_bytes))
 
     def _due_bytes(self, ballast_bytes: int) -> int:
-        """The log and the ballast grow after the data that made them grow has been accepted."""
+        """The log, the catalog and the ballast grow after the data that made them grow has been accepted."""
         log_due = max(0, 2 * self.log.limit_bytes - sum(self.log.sizes))
-        return log_due + max(0, ballast_bytes - self.volume.ballast_bytes)
+        return log_due + self.catalog.due_bytes + max(0, ballast_bytes - self.volume.ballast_bytes)
 
     def require_room(self, size: int) -> None:
         if size > self._allowance_bytes:
@@ -137,12 +192,16 @@ class Parts:
             if size > free:
                 self.volume.check_not_full()
                 raise CrampedError(size)
+            self._ballast_used.clear()
             self._allowance_bytes = min(free, max(size, self.volume.ballast_bytes // 16, UNCHECKED_BYTES))
         self._allowance_bytes -= size
         self.accepted_bytes += size
 
     def _may_use_ballast(self, file: File, delta: Delta, size: int) -> bool:
-        """Removing a name is a small edit in place. Deleting, and cleaning up after that, need most of the ballast."""
+        """Removing a name is a small edit in place. Deleting, and cleaning up after that, need most of the ballast.
+
+        One file gets half of the rest at most, so that a busy one leaves some for its directory.
+        """
         if size <= self._allowance_bytes or size > SMALL_EDIT_BYTES or self.free_bytes >= size or self.volume.full:
             return False
         base = file.state.copy(delta.base or b"", delta.share)
@@ -150,7 +209,24 @@ class Parts:
         room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - self._promised_bytes
         if self._small_edits_limit_bytes is not None:
             room = min(room, self._small_edits_limit_bytes - self.used_bytes)
-        return bool(in_place) and room - size > ballast_for(self.packs.live_bytes) * 5 // 8
+        return (
+            bool(in_place)
+            and room - size - self._ballast_used[file.index] > ballast_for(self.packs.live_bytes) * 5 // 8
+        )
+
+    def _is_crowded(self) -> bool:
+        volume = self.volume
+        if volume.now() >= self._roomy_until and volume.disk.free_bytes() > RESERVE_BYTES // 2 + 2 * self.dirty_bytes:
+            self._roomy_until = volume.now() + ROOMY_S
+        return volume.now() >= self._roomy_until
+
+    def _admit_growth(self, size: int, *, is_new: bool, frees: bool = False) -> None:
+        """On a full disk the catalog fills only as far as it can go on changing, and so record deletions."""
+        room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - self.packs.buffered_bytes
+        spare = max(0, room - ballast_for(self.packs.live_bytes) * 3 // 8) // 3
+        if size > 0 and not frees and self.grown_bytes + size > spare + self.catalog.spare_bytes(for_new_rows=is_new):
+            raise DiskFullError("the server's disk is full")
+        self.grown_bytes += size
 
     def allow_for_a_lowered_limit(self) -> None:
         """At the start. Small edits get the room that they would have if another program had filled the disk."""
@@ -187,6 +263,8 @@ class Parts:
     def put_meta(self, key: bytes, value: bytes | None) -> None:
         size = 2 * logged_bytes(len(key) + len(value or b""), 0)
         logged = self._admit(size)
+        if value and key not in self.meta and self._is_crowded():
+            self._admit_growth(3 * (len(key) + len(value)), is_new=False)
         self.apply_meta(key, value)
         if logged:
             self.log.append_meta(key, value, size)
@@ -214,16 +292,21 @@ class Parts:
                 extents.append(replace(extent, whole=None))
             records = b"".join(map(_records, delta.runs))
             bare = replace(delta, runs=runs, extents=extents if loggable else ())
-        # Recovery reads no grave, so it has the state before this one only if that is in a row.
-        change = state.encode(file.state if file.index in self.heads.rows else None)
+        # Recovery reads no grave, so it has the state before this one only if that is in a row which stays.
+        change = state.encode(file.state if file.index in self.heads and file.index not in self.heads.dead else None)
         item = _encode(Saved(number, file.needs, msgspec.Raw(change), bare, log.record_bytes))
         size = logged_bytes(len(item), len(records))
         if delta and (records or not (delta.extents or file.state.copies)):
             if self._may_use_ballast(file, delta, size):
                 self.accepted_bytes += size
+                self._ballast_used[file.index] += len(records)
             else:
                 self.require_room(size)
         logged = self._admit(size, loggable=loggable)
+        if self._is_crowded():
+            is_new, is_deleted = file.index not in self.heads, any(header.deleted for header in state.headers())
+            growth = len(state.encode()) - len(file.state.encode()) + is_new * 3 * HEAD_BYTES
+            self._admit_growth(growth, is_new=is_new, frees=is_deleted and bool(file.used))
         self.apply(file, number, state, delta, len(item))
         if logged:
             file.frame = log.append(file.index, item, records, size)

@@ -17,46 +17,41 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 from tenfold.protocol.file.state import FileState
-from tenfold.store import format1
-from tenfold.store.catalog import CATALOG_NAME
+from tenfold.store import format1, format4, mirrors, salvage
 from tenfold.store.checkpoint import checkpoint
 from tenfold.store.delta import Delta, Run
+from tenfold.store.errors import ForgottenError
 from tenfold.store.graves import PLOT
-from tenfold.store.heads import decode_row
+from tenfold.store.heads import PINNED
 from tenfold.store.log import LOG_NAMES
 from tenfold.store.log_reading import Replayed, find_start, read_log
 from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
 from tenfold.store.packs import PACK_NAME
-from tenfold.store.parts import LOST, Parts, Saved
+from tenfold.store.parts import LOST, SUSPECT, Parts, Saved
 from tenfold.store.shortfall import note_shortfall
 from tenfold.store.volume import Volume, unreadable
 
 logger = logging.getLogger("tenfold.store")
 
-
-class _Copies(msgspec.Struct, array_like=True):
-    """The start of a state. Decoding all of every state would slow the start down."""
-
-    copies: list[msgspec.Raw]
-
+CHECKED_ROWS = 1024
+"""A start reads every row if there are no more than this, and so knows at once of any that is lost."""
 
 _decode_saved = msgspec.msgpack.Decoder(Saved).decode
-_decode_copies = msgspec.msgpack.Decoder(_Copies).decode
 
 
 async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
     manifests = await read_manifests(volume)
     formats = [version for version, _ in manifests]
-    old_names = [name for name in volume.disk.names() if name in format1.NAMES]
+    old_names = [name for name in volume.disk.names() if name in format1.NAMES or format4.NAME.fullmatch(name)]
     if set(formats) == {1}:
         parts = await _migrate(volume, capacity_bytes, [body for _, body in manifests])
     else:
-        # An older one can be read as it is. Its release must not open it once anything has been added.
-        if any(1 < version < FORMAT for version in formats):
-            await write_manifests(volume)
-        parts = await _open(
-            volume, capacity_bytes, new=not (formats or any(map(PACK_NAME.fullmatch, volume.disk.names())))
-        )
+        new = not (formats or any(map(PACK_NAME.fullmatch, volume.disk.names())))
+        is_older = any(1 < version < FORMAT for version in formats)
+        try:
+            parts = await _open(Parts(volume, capacity_bytes), new=new, is_older=is_older, thorough=False)
+        except ForgottenError:  # A row that it needs has rotted.
+            parts = await _open(Parts(volume, capacity_bytes), new=new, is_older=is_older, thorough=True)
     if formats != [FORMAT] * len(MANIFEST_NAMES) or old_names:
         await write_manifests(volume)
     for name in old_names:
@@ -77,10 +72,9 @@ async def _migrate(volume: Volume, capacity_bytes: int | None, manifests: list[b
     logger.info("converting the data folder to format %d", FORMAT)
     old = format1.Folder(volume, manifests)
     for name in volume.disk.names():
-        if name in LOG_NAMES or CATALOG_NAME.fullmatch(name) or old.is_unused_pack(name):
+        if name in (*LOG_NAMES, *mirrors.NAMES) or old.is_unused_pack(name):
             await volume.write(partial(volume.remove, name))
     parts = Parts(volume, capacity_bytes)
-    parts.heads.arrange()
     await _begin(parts)
     await old.convert(parts)
     if failed := sorted(volume.failed_names - set(MANIFEST_NAMES)):
@@ -89,26 +83,52 @@ async def _migrate(volume: Volume, capacity_bytes: int | None, manifests: list[b
     return parts
 
 
-async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Parts:
-    parts, lost = Parts(volume, capacity_bytes), set[bytes]()
-    await _load_catalog(parts, lost)
-    catalog, log, missing_plots = parts.catalog, parts.log, await parts.graves.open(parts.meta)
-    start = catalog.log_start if catalog.number else await find_start(volume)
+async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> Parts:
+    volume, catalog, log, lost = parts.volume, parts.catalog, parts.log, set[bytes]()
+    is_listed = catalog_whole = await catalog.open()
+    is_converted = not catalog.root.checkpoint and any(map(format4.NAME.fullmatch, volume.disk.names()))
+    if is_converted:
+        logger.info("converting the data folder to format %d", FORMAT)
+        catalog_whole = await salvage.convert_rows(parts, lost)
+    if is_older:  # Until here its release could still open it, as it must if there is no room to convert it.
+        await write_manifests(volume)
+    missing_plots = await parts.graves.open(catalog.meta)
+    if not (is_listed or is_converted):
+        await salvage.find_rows(parts)
+    is_suspect = thorough or SUSPECT in catalog.meta or catalog.has_worn_frames
+    if thorough := is_suspect or not is_listed or len(parts.heads.table) <= CHECKED_ROWS:
+        lost |= await salvage.check_rows(parts)
+    if is_listed:
+        await catalog.vouch()
+    elif catalog_whole:
+        await catalog.commit(catalog.root, {LOST + index: b"1" for index in sorted(lost)}, [], mirrors.Fit.ANYWHERE)
+    await _take_catalog(parts)
+    finished, mend = catalog.root.checkpoint, is_suspect or bool(lost)
+    start = catalog.root.log_start if finished else await find_start(volume)
     frames, log_whole = await read_log(volume, log, start) if start else ([], False)
-    whole, mend = log_whole and catalog.whole and log.checkpoint <= catalog.number and not missing_plots, bool(lost)
-    finished = catalog.number
-    catalog.number = log.checkpoint = max(catalog.number, log.checkpoint)
-    parts.files.written, parts.files.next_checkpoint = catalog.number, catalog.number + 1
-    parts.checkpoints.advance(catalog.number)
-    gapped = set() if finished else {index for frame in frames for index, _ in frame.items}
+    if not thorough and any(SUSPECT in frame.label.meta for frame in frames):
+        raise ForgottenError("a row was found rotten in the last run")
+    whole = log_whole and catalog_whole and log.checkpoint <= finished and not missing_plots
+    last = log.checkpoint = max(finished, log.checkpoint)
+    parts.files.written, parts.files.next_checkpoint = last, last + 1
+    parts.checkpoints.advance(last)
+    logged = {index: parts.heads.get(index).spot for frame in frames for index, _ in frame.items}
+    gapped = set(lost if finished else logged)
+    for index in sorted(logged, key=logged.__getitem__):  # In this order, a hard disk has them in one sweep.
+        await parts.files.load(index)
     cut = _name_packs(parts, frames)
-    for frame in frames:
-        _replay(parts, frame, finished or catalog.number, lost, gapped)
-    parts.heads.arrange()
-    is_short, mend = await note_shortfall(parts, cut), mend or catalog.blocked
+    was_empty = not frames
+    frames.reverse()
+    while frames:  # Each makes room in the memory for what it brings.
+        await _replay(parts, frames.pop(), finished or last, lost, gapped)
+    is_short = await note_shortfall(parts, cut)
+    if SUSPECT in parts.meta:
+        parts.apply_meta(SUSPECT, None)
+    if catalog.has_worn_frames:
+        catalog.renew()
     log.synced_change = log.change
     if not whole:
-        if catalog.number or not new:
+        if last or not new:
             part = "catalog" if log_whole or not finished else "log"
             logger.error("the store's %s is damaged; keeping what is left, and catching up as an empty one would", part)
         for key in [key for key in parts.meta if not key.startswith(PLOT)] + [plot.key for plot in missing_plots]:
@@ -121,46 +141,28 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
             )
         for index in lost:
             parts.apply_meta(LOST + index, b"1")
-        await checkpoint(parts, renew=mend)
-    elif not frames:
-        await log.reach(log.finish_checkpoint(catalog.number))
-    while catalog.copied is not None and (lost or mend or not whole):
         await checkpoint(parts)
+    elif was_empty:
+        await log.reach(log.finish_checkpoint(last))
     return parts
 
 
 async def _begin(parts: Parts) -> None:
     """Start a new log and a new catalog from what is in memory. A crash on the way leaves the damage to be seen."""
     parts.log.restart()
-    await checkpoint(parts, renew=True)
+    parts.catalog.renew()
+    await checkpoint(parts)
     await parts.log.make_files()
 
 
-async def _load_catalog(parts: Parts, lost: set[bytes]) -> None:
-    heads, rows = parts.heads, parts.heads.rows
-    async for label, frame in parts.catalog.recover():
-        parts.log.change = label.change
-        if not label.offset:  # A generation starts with every meta value.
-            parts.meta.clear()
-        for key, value in label.meta.items():
-            parts.meta.pop(key, None) if value is None else parts.meta.update({key: value})
-        for index, raw in frame.items(label):
-            if raw is None:
-                lost.add(index)
-            else:
-                lost.discard(index)
-                rows[index] = raw
-                if not raw:
-                    del rows[index]
-    for index, raw in rows.items():
-        row = decode_row(raw)
-        heads.count(index, 0, raw, row)
-        heads.charge(row.charges, 1)
-        parts.packs.count(row.used, 1)
-        if len(_decode_copies(row.state).copies) > 1:  # Releases up to 0.4.0 charged for those by another rule.
-            parts.files.recharge(parts.files.get(index))
-        elif row.pins:
-            parts.files.get(index)
+async def _take_catalog(parts: Parts) -> None:
+    catalog, heads = parts.catalog, parts.heads
+    parts.meta = dict(catalog.meta)
+    parts.log.change = heads.listed_above = catalog.root.change
+    heads.charge({name: size for name, size in catalog.sums.items() if isinstance(name, bytes)}, 1)
+    parts.packs.count({name: size for name, size in catalog.sums.items() if isinstance(name, int)}, 1)
+    for head in heads.flagged(PINNED):
+        await parts.files.load(head.file)
 
 
 def _name_packs(parts: Parts, frames: list[Replayed]) -> set[int]:
@@ -176,7 +178,7 @@ def _name_packs(parts: Parts, frames: list[Replayed]) -> set[int]:
     return cut
 
 
-def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes], gapped: set[bytes]) -> None:
+async def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes], gapped: set[bytes]) -> None:
     """`gapped` has the files of which some earlier change was lost."""
     for key, value in frame.label.meta.items():
         parts.apply_meta(key, value)
@@ -186,14 +188,14 @@ def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes], gapp
             gapped.add(index)
             continue
         saved = _decode_saved(item)
-        if saved.needs > finished or parts.heads.head(index)[0] >= saved.change:
+        if saved.needs > finished or parts.heads.last_change(index)[0] >= saved.change:
             continue
         delta, runs, at = saved.delta, [], saved.records_at
         for run in delta.runs if delta else ():
-            runs.append(Run(run.first, frame.records[at : at + run.count * RECORD_BYTES], run.leaves))
+            runs.append(Run(run.first, bytes(frame.records[at : at + run.count * RECORD_BYTES]), run.leaves))
             at += run.count * RECORD_BYTES
         delta = delta and replace(delta, runs=runs)
-        file = parts.files.get(index)
+        file = await parts.files.load(index)
         state, is_whole = file.state.changed_to(bytes(saved.state))
         parts.apply(
             file, saved.change, _over_gap(file.state, state, delta) if index in gapped else state, delta, len(item)

@@ -110,7 +110,7 @@ class Regions:
         while True:
             for map_ in maps:
                 loaded[map_.place] = await self._maps.load(map_, to_replace=True)
-            region = Region(self._files.get(index), number)
+            region = Region(await self._files.load(index), number)
             if not (maps := [map_ for map_ in region.unfold(loaded) if wanted(map_)]):
                 return region
 
@@ -129,7 +129,7 @@ class Regions:
 
     async def fold(self, index: bytes, number: int, *, only_if_due: bool) -> int:
         """Returns about how many loose nodes are left. The caller sees to it that the file's row is written."""
-        nodes, maps = Region(self._files.get(index), number).survey()
+        nodes, maps = Region(await self._files.load(index), number).survey()
         is_loose = nodes > ROW_NODES or any(used < map_.chunks for map_, used in maps.items())
         if not (self._is_due(nodes, maps) or (is_loose and not only_if_due)):
             return nodes + 1 if is_loose else 0

@@ -9,7 +9,6 @@ from tenfold.format import tree
 from tenfold.format.tree import Span
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.chunk_set import ChunkSet
-from tenfold.store.heads import decode_row
 from tenfold.store.maps import Loaded, beneath
 from tenfold.store.parts import Parts
 from tenfold.store.trees import Block, Fork, Mapped, Tree
@@ -22,10 +21,10 @@ async def note_shortfall(parts: Parts, cut: set[int]) -> bool:
     short = cut | {pack.number for pack in parts.packs.all.values() if pack.live > pack.size or not pack.size}
     if not short:
         return False
-    indexes = [index for index, raw in parts.heads.rows.items() if raw and not short.isdisjoint(decode_row(raw).used)]
+    indexes = await parts.possible_users(short)
     files = chunks = 0
     for index in dict.fromkeys([*indexes, *parts.files.busy]):
-        file = parts.files.get(index)
+        file = await parts.files.load(index)
         state = file.state
         for copy in state.copies:
             spans = await _lost_under(parts, short, *file.versions[copy.header.id, copy.share].rooted, 0, {})

@@ -16,12 +16,14 @@ from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.placement import Group
 from tenfold.server.membership import Membership
 from tenfold.server.sync import table
-from tenfold.store.store import Store, StoreError
+from tenfold.store.store import PAYER_BYTES, Store, StoreError
 
 
 def _waived(state: FileState, slot: int) -> Counter[bytes]:
+    """By the start of each member's key."""
     own = replace(state, copies=tuple(copy for copy in state.copies if copy.share == slot))
-    return Counter(state.charges()) - Counter(own.charges()) if own.copies != state.copies else Counter()
+    waived = Counter(state.charges()) - Counter(own.charges()) if own.copies != state.copies else {}
+    return Counter({member[:PAYER_BYTES]: size for member, size in waived.items()})
 
 
 @dataclass(slots=True, eq=False)
@@ -47,7 +49,7 @@ class Ledger:
         self._counting: Tasks[_Waiver] = Tasks()
 
     def usage(self, member: bytes) -> int:
-        waived = sum(waiver.charges[member] for waiver in self._waivers.values())
+        waived = sum(waiver.charges[member[:PAYER_BYTES]] for waiver in self._waivers.values())
         return max(0, self._store.usage(member) - waived)
 
     def note(self, index: bytes, old: FileState, new: FileState) -> None:
@@ -82,6 +84,10 @@ class Ledger:
     async def _count(self, group: Group, waiver: _Waiver) -> None:
         with suppress(StoreError):
             async for index, _ in table.scan(self._store, group):
-                waiver.charges.update(_waived(self._store.head(index), waiver.slot))
+                shares = self._store.shares(index)
+                if waiver.slot not in shares and (charge := self._store.charge(index)):
+                    waiver.charges.update(dict([charge]))
+                elif shares - {waiver.slot}:
+                    waiver.charges.update(_waived(await self._store.peek(index), waiver.slot))
                 waiver.counted_up_to = index
             waiver.counted_up_to = None

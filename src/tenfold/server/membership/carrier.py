@@ -125,7 +125,7 @@ class Carrier:
         async def keep(peer: Connection, request: Message) -> Message:
             reply = await handler(peer, request)
             index = index_in(getattr(request, signed))
-            if self._running and self._guard.logs(index, self._store.head(index)):
+            if self._running and self._guard.logs(index, await self._store.peek(index)):
                 await self._carry(index)
                 await self._guard.flush()
                 if isinstance(reply, Stored) and reply.acknowledged:
@@ -210,7 +210,7 @@ class Carrier:
 
     async def _try_to_carry(self, index: bytes) -> bool:
         """False if a copy was replaced or found rotten meanwhile."""
-        state, least = self._store.head(index), self._guard.logged_from(index)
+        state, least = await self._store.peek(index), self._guard.logged_from(index)
         # A mere claim gets an old file logged. Its old versions were never admitted, or acknowledged here.
         new = [copy for copy in state.copies if copy.header.sequence >= least]
         if not (new and self._guard.logs(index, state)) or state.final_deletion():
@@ -219,7 +219,7 @@ class Carrier:
             try:
                 await self._add_all(index, copies)
             except Refusal as refusal:
-                if self._store.head(index).copies == state.copies:
+                if (await self._store.peek(index)).copies == state.copies:
                     raise OSError(refusal.detail) from refusal
                 return False
         return True

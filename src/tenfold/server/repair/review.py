@@ -11,7 +11,7 @@ from tenfold.base.tasks import Tasks
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file import danger
-from tenfold.protocol.file.summary import Summary, is_ahead, is_news, is_wanting
+from tenfold.protocol.file.summary import Summary, is_ahead, is_wanting
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.sync_messages import MAX_CHANGED, Changed, Noted
@@ -113,8 +113,8 @@ class Reviews:
             raise Refusal(Reason.NOT_HELD, "no holder listed its files")
         # Summaries do not tell share numbers apart.
         async for index, _ in table.scan(self._store, group):
-            state = self._store.head(index)
-            if state.head and state.held(share) != state.head:
+            state = await self._store.peek(index) if self._store.shares(index) - {share} else None
+            if state and state.head and state.held(share) != state.head:
                 await self._finish([self._jobs.want(index, share, danger.ROUTINE)])
         await self._store.sync()
 
@@ -148,7 +148,7 @@ class Reviews:
         seat = self._membership.seat(index)
         if seat.share is None:
             return
-        if summary and not is_news(Summary.unpack(summary), self._store.head(index), seat.share):
+        if summary and not table.may_be_news(self._store, index, summary, seat.share):
             return
         if not summary and (
             (index, seat.share) in self._jobs.jobs or not is_wanting(table.summary_of(self._store, index))
@@ -210,8 +210,7 @@ class Reviews:
         ranked = []
         for index, own, theirs in differences:
             unpacked = {packed: Summary.unpack(packed) for packed in theirs.values() if packed != own}
-            state = self._store.head(index)
-            if any(is_news(summary, state, share) for summary in unpacked.values()):
+            if any(table.may_be_news(self._store, index, packed, share) for packed in unpacked):
                 unpacked[own] = Summary.unpack(own)
                 by_slot = {slot: unpacked[theirs[key]] for slot, key in present.items() if key in theirs}
                 ranked.append((danger.rank_among(index, share, by_slot, present), index))

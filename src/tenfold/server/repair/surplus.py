@@ -92,7 +92,7 @@ class Surplus:
             return
         bits, found = self._membership.roster.placement.bits, set[Mark]()
         async for index, _ in table.scan(self._store, Group(0, 0)):
-            found.update((Group.of(index, bits), copy.share) for copy in self._store.head(index).copies)
+            found.update((Group.of(index, bits), share) for share in self._store.shares(index))
         with suppress(DiskFullError):  # It is better to start, and serve what it has.
             for group, share in sorted(found):
                 self.mark(group, share)
@@ -185,12 +185,9 @@ class Surplus:
             await self._free_all(mark, seat.view, needless)
         left = []
         async for index, _ in table.scan(self._store, group):
-            state = self._store.head(index)
-            if header := state.held(share):
+            if share in self._store.shares(index):
                 left.append(index)
-                # Summaries do not tell share numbers apart, so they cannot show that this server lacks its own.
-                own = state.held(seat.slot)
-                if seat.slot != NO_SLOT and (not own or own.version < header.version):
+                if seat.slot != NO_SLOT and await self._is_behind(index, seat.slot, share):
                     self._jobs.want(index, seat.slot, LAST_SHARE)
         jobs = self._jobs.jobs.values()
         arriving = any(job.share == share and job.running and group.holds(job.index) for job in jobs)
@@ -199,6 +196,14 @@ class Surplus:
         if left and seat.slot == NO_SLOT:
             await seat.offer_shares()
         return bool(left) or arriving
+
+    async def _is_behind(self, index: bytes, slot: int, share: int) -> bool:
+        """Summaries do not tell share numbers apart, so they cannot show that this server lacks its own."""
+        if slot not in self._store.shares(index):
+            return True
+        state = await self._store.peek(index)
+        own, other = state.held(slot), state.held(share)
+        return bool(other and (not own or own.version < other.version))
 
     async def _free_all(self, mark: Mark, view: View, needless: set[bytes]) -> None:
         """Adds to `needless` the files whose copies stay here, although the grid can do without them."""
@@ -221,7 +226,9 @@ class Surplus:
     async def _free(self, mark: Mark, view: View, index: bytes, summary: bytes) -> list[Copy]:
         """Returns the copies that are covered."""
         share, sequence = mark[1], Summary.unpack(summary).sequence
-        own = [copy for copy in self._store.head(index).copies if copy.share == share]
+        if not summary or share not in self._store.shares(index):
+            return []
+        own = [copy for copy in (await self._store.peek(index)).copies if copy.share == share]
         if not any(copy.header.sequence <= sequence or (summary and copy.missing) for copy in own):
             return []
         inquiry, covered = Inquiry(self._peers, index), []
@@ -235,7 +242,7 @@ class Surplus:
 
     async def _hand_over(self, mark: Mark, view: View, index: bytes, covered: list[Copy]) -> bool:
         """Whether nobody can need a file's copies here. Seven witnesses deny a version that was never saved."""
-        share, state, inquiry = mark[1], self._store.head(index), Inquiry(self._peers, index)
+        share, state, inquiry = mark[1], await self._store.peek(index), Inquiry(self._peers, index)
         for copy in () if state.final_deletion() else state.copies:
             if copy.share != share or copy in covered:
                 continue

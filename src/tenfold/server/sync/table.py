@@ -4,22 +4,30 @@ import asyncio
 import hashlib
 from bisect import bisect_left
 from collections.abc import AsyncIterator, Iterable, Iterator
+from functools import cache
 from itertools import chain, pairwise
 
 from tenfold.format.chunks import HASH_BYTES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.file.summary import LOST
+from tenfold.protocol.file.summary import LOST, Summary, has_votes, is_ahead, is_news
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import sync_messages as wire
 from tenfold.protocol.wire.message import Message
 from tenfold.protocol.wire.sync_messages import CELL_BITS, DIGEST_BYTES, HEAD_BYTES, MAX_RANGE_FILES, Range
+from tenfold.server.limits.memory import memory_bytes
 from tenfold.store.store import Store
 
 Head = tuple[bytes, bytes]
 """A storage index and its packed summary."""
 
 _MAX_STATES_BYTES = 1 << 17
+_STATES_S = 0.5
 _SCAN_FILES = 256
+
+
+@cache
+def _page_cache_bytes() -> int:
+    return memory_bytes() // 2
 
 
 def digest(data: bytes) -> bytes:
@@ -43,6 +51,16 @@ def summary_of(store: Store, index: bytes) -> bytes:
     return store.last_change(index)[1]
 
 
+def may_be_news(store: Store, index: bytes, theirs: bytes, share: int) -> bool:
+    """As `is_news`, without the disk. For a file that is not in use it goes by summaries, and errs towards yes."""
+    if state := store.at_hand(index):
+        return is_news(Summary.unpack(theirs), state, share)
+    own = summary_of(store, index)
+    if is_ahead(theirs, own) or has_votes(theirs):
+        return True
+    return store.shares(index) != {share} and Summary.unpack(theirs).sequence >= max(Summary.unpack(own).floor, 1)
+
+
 async def cells_of(store: Store, where: Range) -> tuple[int, list[bytes]]:
     """How many files a range has, and the packed heads of each of its cells unless there are too many."""
     edges = where.edges(CELL_BITS)
@@ -60,9 +78,12 @@ async def scan(store: Store, group: Group, after: bytes = b"") -> AsyncIterator[
     lo, hi = Range(group.bits, group.prefix).edges()
     lo = max(lo, after + b"\0")
     while page := store.heads(lo, hi, _SCAN_FILES):
+        change = store.change_number
         for head in page:
             yield head
-        lo = page[-1][0] + b"\0"
+            lo = head[0] + b"\0"
+            if store.change_number != change:
+                break
         await asyncio.sleep(0)
 
 
@@ -70,9 +91,9 @@ async def answer(store: Store, boot: int, question: wire.Question) -> Message:
     if isinstance(question, wire.GetStates):
         states: list[bytes] = []
         size = 0
-        for index in question.indexes:
+        for state in await store.peek_many(question.indexes, _STATES_S, _page_cache_bytes()):
             if size < _MAX_STATES_BYTES:
-                states.append(wire.pack_state(await store.load(index)))
+                states.append(wire.pack_state(state))
                 size += len(states[-1])
         return wire.States(boot, states)
     files, cells = await cells_of(store, question.range)

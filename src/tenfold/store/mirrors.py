@@ -1,0 +1,357 @@
+"""The catalog's two files, as blocks that are used again and again. So a full disk does not stop it from changing.
+
+*Items* of any length are laid end to end in runs of free blocks, the same in both files. A block is written once and
+whole, and is free again when the last item in it has been released. An item that fits in no run is cut into *pieces*,
+each of which names the next.
+
+Each block is a text of its own, whose unused cells are spares. Its tag has the *serial* of the commit that wrote it, so
+what a block held earlier is never taken for what it holds now. Block 0 has the *root*, which is overwritten.
+"""
+
+import enum
+import struct
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from tenfold.store import cells
+from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, PAYLOAD_BYTES, Cell, Text
+from tenfold.store.errors import DiskFullError, UnreadableError
+from tenfold.store.volume import JOB_BYTES, SMALL_STEP, Volume, noise, unreadable
+
+NAMES = ("catalog-rows-a", "catalog-rows-b")
+BLOCK_CELLS = BLOCK_BYTES // CELL_BYTES
+ROW_WIDTH = 7 * PAYLOAD_BYTES
+"""What a block holds of rows. With its one spare, no one cell can lose a row, even in both mirrors."""
+FRAME_WIDTH = 5 * PAYLOAD_BYTES
+"""The loss of a frame costs far more, so their blocks have three."""
+PIECE_BLOCKS = JOB_BYTES // BLOCK_BYTES
+RUN_BLOCKS = 64
+"""While the files may grow, a long batch is not scattered over shorter runs than this."""
+_TIGHT_BLOCKS = 16
+_SEEK_BYTES = JOB_BYTES // 16
+
+_PIECE = struct.Struct("<BIQII")
+"""Starts a piece: whether it is its item's first or a later one, its length, and the spot of the next."""
+_FIRST, _LATER = 1, 2
+PIECE_BYTES = _PIECE.size
+_START_BITS = 16
+"""The low bits of a block's tag say where in it the first piece of a row starts, so that a scan can find rows."""
+_NO_START = (1 << _START_BITS) - 1
+
+
+class Spot(NamedTuple):
+    """Where a piece lies."""
+
+    offset: int
+    """Its first block's, plus how far into that block's text it starts."""
+    length: int
+    serial: int
+
+    def blocks(self, width: int) -> range:
+        first, skipped = divmod(self.offset, BLOCK_BYTES)
+        return range(first, first + blocks_for(skipped + self.length, width))
+
+
+NOWHERE = Spot(0, 0, 0)
+
+
+def blocks_for(size: int, width: int) -> int:
+    return -(-size // width)
+
+
+class Fit(enum.Enum):
+    """Where items go."""
+
+    ANYWHERE = enum.auto()
+    """In long runs, even if the files grow for it."""
+    INSIDE = enum.auto()
+    """The files grow only if no block is free."""
+    FRONT = enum.auto()
+    """The same, in the very lowest blocks."""
+    END = enum.auto()
+    """After all that is in use."""
+
+
+class _Needs(NamedTuple):
+    width: int
+    run_blocks: int
+    """A new run should be this long."""
+    fit: Fit
+    is_tight: bool
+    """So few blocks are free that items are cut to fill each run to its end."""
+
+
+class _Run:
+    """Consecutive blocks that are being filled."""
+
+    def __init__(self, first: int, width: int, serial: int) -> None:
+        self.first, self._width, self._serial = first, width, serial
+        self.data = bytearray()
+        self._starts: dict[int, int] = {}
+
+    @property
+    def stop(self) -> int:
+        return self.first + blocks_for(len(self.data), self._width)
+
+    def add(self, piece: bytes, is_first: bool, following: Spot) -> Spot:
+        block, skipped = divmod(len(self.data), self._width)
+        if self._width == ROW_WIDTH:
+            self._starts.setdefault(block, skipped)
+        self.data += _PIECE.pack(_FIRST if is_first else _LATER, PIECE_BYTES + len(piece), *following) + piece
+        return Spot((self.first + block) * BLOCK_BYTES + skipped, PIECE_BYTES + len(piece), self._serial)
+
+    def encode(self, block: int) -> bytes:
+        at, width = block - self.first, self._width
+        tag = self._serial << _START_BITS | self._starts.get(at, _NO_START)
+        text = bytes(self.data[at * width : (at + 1) * width])
+        return cells.encode(tag, text, block * BLOCK_CELLS, BLOCK_CELLS - blocks_for(len(text), PAYLOAD_BYTES))
+
+
+def _text_of(found: Iterable[Cell | None], serial: int, width: int) -> bytes | None:
+    own = [cell for cell in found if cell and cell[0] >> _START_BITS == serial]
+    text = Text(own[0][2] if own else 0)
+    text.cells = {cell[1]: cell[3] for cell in own}
+    return text.data().ljust(width, b"\0") if text.mend() else None
+
+
+class Mirrors:
+    def __init__(self, volume: Volume) -> None:
+        self._volume = volume
+        self._is_listed = False
+        """Whether the folder has been synced since both files were made."""
+        self._users = bytearray(b"\1").ljust(max(map(volume.size, NAMES)) // BLOCK_BYTES, b"\0")
+        """How many pieces lie in each block."""
+        self._following: dict[Spot, Spot] = {}
+        self.serial = 1
+        """Of the commit that is being written."""
+
+    # ---- Room, in blocks ----
+
+    def __len__(self) -> int:
+        return len(self._users)
+
+    @property
+    def free(self) -> int:
+        return self._users.count(0)
+
+    @property
+    def end(self) -> int:
+        """All blocks from here on are free."""
+        return len(self._users.rstrip(b"\0"))
+
+    def is_split(self, spot: Spot) -> bool:
+        return spot in self._following
+
+    def hold(self, spans: Iterable[tuple[int, int]], width: int) -> None:
+        """Count pieces as in use, given their offsets and lengths. A start does this for every row."""
+        users = self._users
+        for offset, length in spans:
+            block = offset // BLOCK_BYTES
+            last = block + (offset % BLOCK_BYTES + length - 1) // width
+            if last >= len(users):
+                users += bytes(last + 1 - len(users))
+            while block <= last:
+                users[block] += 1
+                block += 1
+
+    def pieces(self, spot: Spot) -> list[Spot]:
+        """Of an item that has been written or read since the start."""
+        found = [spot]
+        while found[-1] in self._following:
+            found.append(self._following[found[-1]])
+        return found
+
+    def release(self, spot: Spot, width: int) -> None:
+        """Only once no root leads to the item."""
+        for piece in self.pieces(spot):
+            self._following.pop(piece, None)
+            for block in piece.blocks(width):
+                self._users[block] -= 1
+
+    async def grow(self, count: int) -> None:
+        """Take more blocks from the disk, as far as it has them."""
+
+        def extend(name: str, first: int, stop: int) -> None:
+            self._volume.disk.write(name, first * BLOCK_BYTES, noise(first, (stop - first) * BLOCK_BYTES))
+            self._volume.write_back(name)
+
+        with suppress(DiskFullError):
+            for first in range(len(self), wanted := len(self) + count, PIECE_BLOCKS):
+                stop = min(wanted, first + PIECE_BLOCKS)
+                for name in NAMES:
+                    await self._volume.try_write(partial(extend, name, first, stop))
+                self._users += bytes(stop - first)
+
+    async def shrink(self, count: int) -> None:
+        """Give back the free blocks at the end, down to that many."""
+        if (count := max(count, self.end)) < len(self):
+            del self._users[count:]
+            for name in NAMES:
+                if self._volume.size(name) > count * BLOCK_BYTES:
+                    await self._volume.write(partial(self._volume.disk.truncate, name, count * BLOCK_BYTES))
+
+    async def mend(self) -> bool:
+        """Fill up a file that was removed or cut from the other. False if both lack blocks that are in use."""
+        volume = self._volume
+        (least, short), (most, long) = sorted((volume.size(name) // BLOCK_BYTES, name) for name in NAMES)
+        if least >= len(self):
+            return True
+        await self.shrink(least)
+        is_only_open = not most and any(await volume.read(long, 0, BLOCK_BYTES))  # A removed file can still be read.
+        if not least:
+            await volume.write(partial(volume.remove, short))  # And it would take the writes, too.
+        for first in range(least, stop := len(self) if is_only_open else min(most, len(self)), PIECE_BLOCKS):
+            data = await volume.read(long, first * BLOCK_BYTES, min(PIECE_BLOCKS, stop - first) * BLOCK_BYTES)
+            await volume.put(short, first * BLOCK_BYTES, data)
+        self._is_listed = False
+        return await self.mend() if is_only_open else most >= len(self)
+
+    # ---- Writing ----
+
+    async def write(self, items: list[bytes], width: int, fit: Fit) -> list[Spot]:
+        """They are durable after the next `commit`."""
+        runs, spots, left = list[_Run](), [], sum(map(len, items))
+        is_tight = self.free < 2 * blocks_for(left, width) + _TIGHT_BLOCKS if fit is Fit.INSIDE else fit is Fit.FRONT
+        for item in items:
+            wanted = min(blocks_for(left, width), len(self) // 16, RUN_BLOCKS) if fit is Fit.ANYWHERE else 0
+            left -= len(item)
+            spots.append(self._lay_out(runs, item, _Needs(width, wanted, fit, is_tight)))
+            await self._volume.breathe(SMALL_STEP)
+        job, cost = list[tuple[int, list[bytes]]](), 0
+        for run in sorted(runs, key=lambda run: run.first):
+            for block in range(run.first, run.stop):
+                if block == run.first or not job:
+                    job.append((block, []))
+                    cost += _SEEK_BYTES
+                job[-1][1].append(run.encode(block))
+                if (cost := cost + BLOCK_BYTES) >= JOB_BYTES:
+                    await self._write_job(job)
+                    job, cost = [], 0
+                await self._volume.breathe(SMALL_STEP)
+        await self._write_job(job)
+        return spots
+
+    def _lay_out(self, runs: list[_Run], item: bytes, needs: _Needs) -> Spot:
+        """Its last piece goes first, so that each can name the next."""
+        spot, stop, width = NOWHERE, len(item), needs.width
+        while stop:
+            length = min(PIECE_BYTES + stop, PIECE_BLOCKS * width)
+            room = self._room(runs[-1], length, needs) if runs else 0
+            if room < (min(length, PAYLOAD_BYTES // 2) if needs.is_tight else length):
+                runs.append(_Run(self._find(blocks_for(length, width), needs), width, self.serial))
+            length = self._room(runs[-1], length, needs)
+            start, following = stop + PIECE_BYTES - length, spot
+            spot, stop = runs[-1].add(item[start:stop], not start, following), start
+            self.hold([spot[:2]], width)
+            if following.length:
+                self._following[spot] = following
+        return spot
+
+    def _room(self, run: _Run, length: int, needs: _Needs) -> int:
+        """How many of that many bytes can be added to a run."""
+        ahead = self._users[run.stop : run.first + blocks_for(len(run.data) + length, needs.width)]
+        stop = run.stop + len(ahead) - len(ahead.lstrip(b"\0"))
+        if stop == len(self) and (needs.fit in (Fit.ANYWHERE, Fit.END) or self._users.find(0, 0, run.first) < 0):
+            return length
+        return min(length, (stop - run.first) * needs.width - len(run.data))
+
+    def _find(self, count: int, needs: _Needs) -> int:
+        """The lowest run that is long enough, or else the end or any free block."""
+        if needs.fit is Fit.END:
+            return self.end
+        if needs.fit is not Fit.FRONT and (first := self._users.find(bytes(max(count, needs.run_blocks)))) >= 0:
+            return first
+        return self.end if needs.fit is Fit.ANYWHERE or 0 not in self._users else self._users.find(0)
+
+    async def _write_job(self, job: list[tuple[int, list[bytes]]]) -> None:
+        def work(name: str) -> None:
+            for first, blocks in job:
+                self._volume.disk.write(name, first * BLOCK_BYTES, b"".join(blocks))
+            self._volume.write_back(name)
+
+        for name in NAMES if job else ():
+            await self._volume.write(partial(work, name))
+
+    async def commit(self, root: bytes) -> None:
+        """Make all that was written durable, and then a root. One mirror has a sound root at every moment."""
+        volume = self._volume
+        for name in NAMES:
+            await volume.write(partial(volume.sync, name))
+        if not self._is_listed:
+            await volume.write(partial(volume.sync, None))
+        block = b"".join([cells.encode(self.serial, root, sector) for sector in range(BLOCK_CELLS)])
+        for name in NAMES:
+            await volume.put(name, 0, block)
+        self.serial, self._is_listed = self.serial + 1, True
+
+    # ---- Reading ----
+
+    async def _cells(self, name: str, blocks: range) -> tuple[list[Cell | None], bool]:
+        """With whether a read failed."""
+        volume, where = self._volume, (name, blocks.start * BLOCK_BYTES, len(blocks) * BLOCK_BYTES)
+        cached = None if volume.blocking else volume.disk.read_cached(*where)
+        data, failed = (cached, []) if cached else await volume.try_read(*where)
+        return list(cells.scan(data, blocks.start * BLOCK_CELLS)), bool(failed)
+
+    async def read_root(self) -> bytes | None:
+        reads = [await self._cells(name, range(1)) for name in NAMES]
+        if sound := [cell for found, _ in reads for cell in found if cell]:
+            serial, _, length, payload = max(sound)
+            self.serial = serial + 1
+            return payload[:length]
+        if any(failed for _, failed in reads):
+            raise unreadable(*NAMES)
+        return None
+
+    async def read(self, spot: Spot, width: int, *, both: bool = False) -> tuple[bytes | None, bool]:
+        """An item unless it is lost, and whether damage was met. Raises UnreadableError if an error may hide it."""
+        pieces, is_worn = [], False
+        while spot.length:
+            piece, was_mended = await self._read_piece(spot, width, both)
+            if piece is None:
+                return None, True
+            following = Spot(*_PIECE.unpack_from(piece)[2:])
+            if following.length and self._volume.blocking:  # Otherwise it is known, and may have been released since.
+                self._following[spot] = following
+            pieces.append(piece[PIECE_BYTES:])
+            spot, is_worn = following, is_worn or was_mended
+        return b"".join(pieces), is_worn
+
+    async def _read_piece(self, spot: Spot, width: int, both: bool) -> tuple[bytes | None, bool]:
+        blocks, skipped = spot.blocks(width), spot.offset % BLOCK_BYTES
+        first, failed = await self._cells(NAMES[0], blocks)
+        sound = [cell for cell in first if cell and cell[0] >> _START_BITS == spot.serial]
+        is_sound = len(sound) == len(first)
+        second, also_failed = (first, False) if is_sound and not both else await self._cells(NAMES[1], blocks)
+        if is_sound:
+            texts = [cell[3] for cell in sound if cell[1] * PAYLOAD_BYTES < cell[2]]
+        else:
+            edges = (slice(at, at + BLOCK_CELLS) for at in range(0, len(first), BLOCK_CELLS))
+            texts = [_text_of(first[inside] + second[inside], spot.serial, width) or b"" for inside in edges]
+        if all(texts):
+            return b"".join(texts)[skipped : skipped + spot.length], not is_sound or first != second
+        if failed or also_failed:
+            raise UnreadableError
+        return None, True
+
+    async def scan(self, blocks: range) -> list[tuple[Spot, bytes]]:
+        """The rows that start in these blocks, whether in use or not, each with as much of it as is at hand."""
+        reach = range(blocks.start, blocks.stop + 1)
+        (first, _), (second, _) = [await self._cells(name, reach) for name in NAMES]
+        texts, rows = [], []
+        for at in range(0, len(first), BLOCK_CELLS):
+            found = first[at : at + BLOCK_CELLS] + second[at : at + BLOCK_CELLS]
+            serial, start = divmod(max((cell[0] for cell in found if cell), default=0), 1 << _START_BITS)
+            texts.append((serial, start, _text_of(found, serial, ROW_WIDTH) or b""))
+            await self._volume.breathe(SMALL_STEP)
+        for block, (serial, start, text), (next_serial, _, more) in zip(blocks, texts, texts[1:], strict=False):
+            joined = text + more if next_serial == serial else text
+            while start < len(text) and text[start] and start + PIECE_BYTES <= len(joined):
+                kind, length, *_ = _PIECE.unpack_from(joined, start)
+                if kind == _FIRST:
+                    spot = Spot(block * BLOCK_BYTES + start, length, serial)
+                    rows.append((spot, joined[start + PIECE_BYTES : start + length]))
+                start += length
+        return rows
