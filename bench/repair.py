@@ -69,6 +69,20 @@ async def restart(grid: LocalGrid, client: tenfold.Grid, files: int, *, wipe: bo
     return time.monotonic() - started, traffic.sent_and_received()[1][server["pid"]]
 
 
+async def fill(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> list[tenfold.File]:
+    """Servers are throttled only afterwards, since their limit holds for uploads too."""
+    files = await together((client.create(Noise(options.size)) for _ in range(options.files)), 32)
+    for file in files:
+        while await shares_of(client, file) < 10:
+            await asyncio.sleep(1)
+    if options.bandwidth:
+        await asyncio.to_thread(grid.command, "down")
+        for settings in grid.folder.glob("servers/*/server.conf"):
+            settings.write_text(f"{settings.read_text()}\nbandwidth = {options.bandwidth}\n")
+        await asyncio.to_thread(grid.command, "up", "--servers", len(grid.servers))
+    return files
+
+
 async def stop(grid: LocalGrid) -> None:
     await asyncio.sleep(8)
     grid.signal([0], signal.SIGKILL)
@@ -85,7 +99,7 @@ async def save_until(file: tenfold.File, done: asyncio.Future[object], rate: flo
 
 
 async def catch_up(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
-    files = await together((client.create(Noise(options.size)) for _ in range(options.files)), 32)
+    files = await fill(grid, client, options)
     busy = await client.create(os.urandom(1 << 20)) if options.saves else None
     await stop(grid)
     figures: dict[str, object] = {"start_bytes": (await restart(grid, client, 0))[1]}
@@ -116,9 +130,7 @@ async def shares_of(client: tenfold.Grid, file: tenfold.File) -> int:
 
 
 async def stand_in(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
-    file = await client.create(Noise(options.size))
-    while await shares_of(client, file) < 10:
-        await asyncio.sleep(1)
+    file, *_ = await fill(grid, client, options)
     lost = [key.hex() for key in client.peers.groups.holders(file.cap.index).servers[:4]]
     grid.signal([server["index"] for server in grid.servers if server["id"] in lost], signal.SIGKILL)
     started, saved_s = time.monotonic(), None
@@ -141,7 +153,7 @@ async def keep_saving(file: tenfold.File, rate: float) -> None:
 
 
 async def storm(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
-    files = await together((client.create(Noise(options.size)) for _ in range(options.files)), 32)
+    files = await fill(grid, client, options)
     edited = await together((client.create(os.urandom(4096)) for _ in range(64 * bool(options.saves))), 32)
     await asyncio.sleep(10)
     members = [asyncio.ensure_future(keep_saving(file, options.saves / len(edited))) for file in edited]
@@ -177,11 +189,6 @@ def main() -> None:
     options = parser.parse_args()
     enter_own_network()
     with fresh_grid(options.servers if options.scenario in ("stand-in", "storm") else 10, options.scratch) as grid:
-        if options.bandwidth:
-            grid.command("down")
-            for settings in grid.folder.glob("servers/*/server.conf"):
-                settings.write_text(f"{settings.read_text()}\nbandwidth = {options.bandwidth}\n")
-            grid.command("up", "--servers", len(grid.servers))
         figures = asyncio.run(measure(grid, options))
     print(json.dumps({name: value for name, value in vars(options).items() if name != "scratch"} | figures))
 
