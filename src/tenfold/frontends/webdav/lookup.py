@@ -11,6 +11,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.path import GridPath, Info
+from tenfold.client.read.reader import SMALL_FILE_BYTES
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap
 
@@ -36,6 +37,11 @@ class Lookup:
         if len(trail) > len(names) and trail[-1].cap:
             self.remember(names, trail[-1].cap)
         return trail
+
+    async def trail_to_edit(self, names: Names) -> list[Entry]:
+        """The file is claimed meanwhile."""
+        await GridPath(self._grid, self._root, names).expect_edit(0, SMALL_FILE_BYTES)
+        return await self.trail(names)
 
     async def described_trail(self, names: Names) -> tuple[list[Entry], Info | None]:
         """With the last entry's size and version, if its cap was guessed right."""
