@@ -75,4 +75,7 @@ Fetching the chunks that differ and sealing them afresh takes 60 ms after a smal
 The machine's noise is far above 5%, so these runs do not show whether the p99 stays within that. Each run also ended before its own file was settled.
 Settling took 0.27 ms of a holder's processor for each scattered chunk (one simulated server, 200 edits of 40 MiB). That is paid once for each chunk in each hour, and three quarters of it is reading hashes.
 
-Not measured: hard disks. Putting a chunk away reads it, so a scattered edit costs each holder a seek or two in the background, which it did not before.
+In the simulator's day (`bench.rounds --seconds 180`, one seed, processors taking no time), history moved the saves' median from 192 to 193 ms and their p99 from 469 to 479.
+For saves at a known place the p99 went from 389 to 446, and for changes to directories from 495 to 364, so one seed settles little.
+
+Not measured: real hard disks. Putting a chunk away reads it, so a scattered edit costs each holder a seek or two in the background, which it did not before.
