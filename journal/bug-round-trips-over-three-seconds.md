@@ -1,19 +1,28 @@
-# Open: a device whose round trips take over 3 s cannot read or edit
+# The lag of a line: round trips of over 3 s, and thin downlinks
 
-**Found by** a lead from a tester, that `create` failed at 3.4 s, and shown in the simulator.
+**How it showed.** At 3.4 s and at 5 s, reads and edits ended as "unavailable". So did several large reads at once on a downlink of 1 Mbit/s or less. No answer was wrong.
+A read or a claim gave its holders `LATE_S` and then asked anew, which dropped the earlier answers and added to the queue.
 
-**How it shows.** At 2.8 s, reads and edits work while ten of ten servers are up. At 3.4 s and at 5 s, reads and edits end as "unavailable". `create` passed there, in 13 to 28 s. No answer is wrong.
-Release 0.4.0 fails in the same way. With servers down it begins sooner: at 2.8 s, appends failed with one of 13 down, and a read of 600 kB with six of ten down.
+**Two earlier attempts failed.** Waiting 1.5 times the seventh holder's least round trip passed small reads only. Raising `LATE_S` to 7.5 s read nothing with six down.
+Polls, dials, probes, streams and patience all had timers of their own.
 
-**Cause.** A read or a claim gives its holders `LATE_S`, and then asks anew. Answers to the earlier round are dropped.
+**Fix.** The line's delay is measured once (`net/lag.py`), and every wait adds it. In the simulator, reads, appends and large saves then pass at 2, 2.8, 3.4 and 5 s, with none, one or three holders down, and reads with six.
 
-**Two attempts,** both in the simulator over packets, and neither kept.
+Thin lines took three more changes. These are single runs of `python -m bench.field lines thin --easy --servers 10` on a busy machine, with the bytes that came down over the files' bytes.
 
-1. Reads, claims and uploads waited 1.5 times the seventh quickest holder's least round trip, if that was over 3 s. Small reads and appends then passed at 3.4 s, and at 5 s with all ten up.
-   A read of 600 kB still failed at 3.4 s with one of 13 or six of ten down, and at 5 s always. At 2.8 s with one of 13 down it failed, where it had passed before.
-   A first version hung, because a server that was never reached has no least round trip.
-2. `LATE_S` was raised to 7.5 s and a poll's timeout to 10 s, to see whether waiting longer is enough. It is not: with six down nothing was read at 3.4 s, and at 5 s the larger read and some appends failed.
+| Mbit/s, files | With a window for each stream | And with the lag of a choked line, and no spare |
+|---|---|---|
+| 5, 100 of 60 kB | 20.6 s, 1.88 | 17.0 s, 1.60 |
+| 1, 10 of 200 kB | 31.4 s, 1.79; and 44.8 s, 2.73 | 26.4 s, 1.46 |
+| 0.25, 10 of 60 kB | Failed twice | 44.3 s, 1.89 |
+| 0.25, 4 of 300 kB | Failed twice | 118 s, 3.03 |
 
-So other timers have a part in it too. Changing them all would touch every read and save, for a very rare line.
+- A stream's pieces and window followed the sender's line. Behind a thin far end or a capped relay, one piece took over 2 s, and the stream was replaced as dead. A save of 4 MB through relays of 400 kbit/s failed, and now takes 65 to 92 s in the simulator.
+- Replies that lost their room in the window were never judged, so it stayed at 130 kB on a line of 31 kB/s, and 277 were evicted in one copy. With the lag, 34 were.
+- At 5 Mbit/s four reads in five still asked for a spare share, because the window looks clear just when a read gets its turn. That was 380 replies with data for 100 files, and is now 309.
+- A copy also asked each file's holders twice, at 8 kB a time. It now reads a small file at the version that it found first.
 
-**Test.** `tests/simulation/test_open_limits.py`: `test_a_device_whose_round_trips_take_over_three_seconds_reads`, an expected failure.
+**Left.** If a running device's round trips jump to 4 s during a save, that save ends as unknown, and the next works. It takes the silence for a stuck router, and changes its port.
+Keeping sessions for longer did not help. At 0.25 Mbit/s large files still come down about three times.
+
+**Tests.** `tests/simulation/test_distant_lines.py`, `test_thin_downlinks.py`.

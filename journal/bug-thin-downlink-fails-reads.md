@@ -13,7 +13,7 @@ that were ahead of it have come. Any packet shows that a stream lives. At 2 Mbit
 1.29 times the files' bytes. Excusing a reply whenever any other was arriving did not help.
 
 **Left.** At 1 Mbit/s one of the four still failed in both real runs. TCP stalls there for over 2 s, so streams are
-replaced and their replies sent again. A test at 0.5 Mbit/s is marked as expected to fail.
+replaced and their replies sent again. That was [mended later](bug-round-trips-over-three-seconds.md).
 
 **Tried in vain.** Real processes behind a `tbf` queue, four reads of 1 MB, one run each. As it is, all four pass at 1 Mbit/s, and at 0.5 with a
 queue of 0.5 s. All four fail at 0.5 with a queue of 3 s, and at 0.25. What fails is the question to the holders, which starves behind the other reads' data.

@@ -25,6 +25,8 @@ def run(options):
         network.far_links(),
         ThreadPoolExecutor(1) as thread,
     ):
+        if options.closed:
+            grid.close(range(options.closed))
         recording.prepare(folder, grid.unused_home)
         faults = thread.submit(_inject, grid, folder, options)
         recording.record(folder, grid.unused_home, options.devices, options.seed, faults.done)
@@ -108,6 +110,7 @@ def main():
         if function is run:
             command.add_argument("--servers", type=int, default=10)
             command.add_argument("--faults", choices=PLANS, default="any", help="faults.py describes them")
+            command.add_argument("--closed", type=int, default=0, help="servers that nobody can call")
             command.add_argument("--scratch")
             command.add_argument("--keep", action="store_true", help="keep the record and the logs")
         else:

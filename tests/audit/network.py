@@ -13,6 +13,8 @@ from pathlib import Path
 
 DEVICES = "devices"
 FAR_GROUP = 49_999
+VOLUNTEER_GROUP = 49_998
+"""It stands for a command on a server's own machine."""
 MAX_SERVERS = 200
 WAYS = ("both", "packets", "calls")
 """Lose everything; only what the senders send; or only the flows that they begin, as behind a bad router."""
@@ -49,7 +51,7 @@ def enter():
             "unshare", ["unshare", "--net", "--mount", *sys.orig_argv], {**os.environ, _INSIDE: str(os.getpid())}
         )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    groups = [FAR_GROUP, *map(group_of, [DEVICES, *range(MAX_SERVERS)])]
+    groups = [FAR_GROUP, VOLUNTEER_GROUP, *map(group_of, [DEVICES, *range(MAX_SERVERS)])]
     _nft(f"{_RULES}add element ip audit marks {{ {', '.join(f'{group} : {group}' for group in groups)} }}")
     for name in ("udp_timeout", "udp_timeout_stream"):  # Or a paused server's late reply would seem to begin a flow.
         Path(f"/proc/sys/net/netfilter/nf_conntrack_{name}").write_text("600")
@@ -98,6 +100,16 @@ def cut(ports, senders, receivers, how):
     for name, calls in (("asks", asks), ("answers", answers)):
         if elements := [f"{group} . {ports[called]}" for caller, called in calls for group in _groups_of(caller)]:
             _nft(f"add element ip audit {name} {{ {', '.join(elements)} }}")
+
+
+def close(ports, indexes):
+    """For good, as behind routers. Every other one lets no punch through either, so all its calls take the detour."""
+    servers = ", ".join(map(str, ports.values()))
+    for number, index in enumerate(indexes):
+        new, own = "add rule ip audit in ct state new ct protocol { tcp, udp }", f"{group_of(index)}, {VOLUNTEER_GROUP}"
+        _nft(f"{new} ct original proto-dst {ports[index]} ct mark != {{ {own} }} drop")
+        if number % 2:
+            _nft(f"{new} ct original proto-src {ports[index]} ct original proto-dst != {{ {servers} }} drop")
 
 
 def heal():

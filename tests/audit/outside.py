@@ -142,7 +142,8 @@ class Grid:
         return found["shares"] == count == len(shares)
 
     def are_ready(self, indexes):
-        servers = json.loads(tenfold("grid", "status", "--dir", self.path, "--json").stdout)["servers"]
+        group = network.VOLUNTEER_GROUP if self.cuts else None
+        servers = json.loads(tenfold("grid", "status", "--dir", self.path, "--json", group=group).stdout)["servers"]
         return all(servers[index]["state"] == "ready" for index in indexes)
 
     def wait_until_ready(self):
@@ -196,6 +197,16 @@ class Grid:
     @property
     def ports(self):
         return {server["index"]: int(server["address"].rpartition(":")[2]) for server in self.servers}
+
+    def close(self, indexes):
+        """Returns once they are reached through introducers."""
+
+        def are_introduced():
+            lines = json.loads(self.run("status", "--json").stdout)["servers"]
+            return all(lines[index]["introducers"] and lines[index]["state"] == "up" for index in indexes)
+
+        network.close(self.ports, indexes)
+        wait_until(are_introduced, "closed servers found introducers")
 
     def cut(self, senders, receivers, how="both"):
         network.cut(self.ports, senders, receivers, how)

@@ -1,16 +1,17 @@
 """A server's status in Prometheus's format. Imported only when the settings ask for it."""
 
 import asyncio
+import threading
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client import CollectorRegistry, MetricsHandler, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from tenfold.admin.groups import LOST_DISKS_ADVICE, Losses
-from tenfold.net.names import split_address
+from tenfold.admin.web import WebServer
 from tenfold.protocol.wire.status_messages import Status
 
 SCRAPE_TIMEOUT_S = 5.0
@@ -67,8 +68,8 @@ def serve_metrics(address: str, status: GetStatus) -> Iterator[None]:
     registry = CollectorRegistry()
     registry.register(_StatusCollector(status))
     ProcessCollector(registry=registry)
-    host, port = split_address(address)
-    http, _ = start_http_server(port, host, registry)
+    http = WebServer(address, MetricsHandler.factory(registry))
+    threading.Thread(target=http.serve_forever, daemon=True).start()
     try:
         yield
     finally:

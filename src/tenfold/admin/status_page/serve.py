@@ -2,18 +2,17 @@
 
 import asyncio
 import re
-import socket
 import threading
 from collections.abc import Awaitable, Callable
 from datetime import datetime
 from http import HTTPStatus
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler
 
 from tenfold.admin.overview import Overview
 from tenfold.admin.status_page.render import REFRESH_S, render
+from tenfold.admin.web import WebServer
 from tenfold.config.text import cannot_listen, is_loopback
 from tenfold.errors import TenfoldError
-from tenfold.net.names import split_address
 
 HEADERS = {
     "Content-Type": "text/html; charset=utf-8",
@@ -23,12 +22,11 @@ HEADERS = {
 }
 
 
-class PageServer(ThreadingHTTPServer):
+class PageServer(WebServer):
     def __init__(self, address: str) -> None:
         self.page = b""
-        self.address_family = socket.AF_INET6 if address.startswith("[") else socket.AF_INET
         try:
-            super().__init__(split_address(address), _Handler)
+            super().__init__(address, _Handler)
         except OSError as error:
             raise TenfoldError(cannot_listen(address, error)) from None
 
