@@ -95,4 +95,6 @@ class Flows:
     async def _call_back(self, endpoint: Endpoint, token: bytes) -> None:
         tcp.shorten_segments()  # Only the caller would notice a stall, and it has no say in this leg.
         with contextlib.suppress(OSError):
-            self._listener.adopt(await tcp.dial(endpoint)).send(bytes([CALLED_BACK]) + token)
+            stream = self._listener.adopt(await tcp.dial(endpoint))
+            stream.is_relayed = True
+            stream.send(bytes([CALLED_BACK]) + token)

@@ -51,6 +51,7 @@ class Stream(asyncio.Protocol):
         self.on_begun: Callable[[int], None] = ignore
         """Hears how many bytes are held of a packet that is still arriving."""
         self.max_bytes = MAX_PACKET_BYTES
+        self.is_relayed = False
         self._transport: asyncio.Transport | None = None
         self._begun = bytearray()
         self._corked: list[bytes] = []

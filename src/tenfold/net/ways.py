@@ -83,6 +83,7 @@ async def prove(dial: tcp.Dial, key: bytes, identity: Identity, onward: bytes = 
             welcome = await _exchange(stream, keys, opening, WELCOME)
             if onward:
                 await _exchange(stream, keys, keys.seal(ONWARD, welcome.epoch, 0, body=onward), ONWARD)
+                stream.is_relayed = True
     except BaseException:
         stream.close()
         raise
