@@ -55,7 +55,8 @@ Fetching the chunks that differ and sealing them afresh takes 60 ms after a smal
   Now a version that fewer than seven list is not adopted once its days are up by the signed times. The cost: if its writer's clock was a month slow too, it is not repaired.
 - Holders that drop what seven others lack would have emptied the old holders of a group that had just moved. That rule is gone; expiry does its work.
 - History gave way to each part of an upload, but not to its commit, which checks the reserve again. A filling disk refused new files with most of its space in history.
-- On a large grid each holder cut its part of a member's history once, by the fraction that it saw. Those that asked later saw less, and a third too much stayed. A holder that has cut now asks again.
+- On a large grid each holder cut its part of a member's history once, by the fraction that it saw. A third too much stayed. The first guess was that those which asked later saw less, but asking again left a quarter.
+  Repair was bringing back what each had cut, since others still listed it. It now keeps to the same part.
 - The longer header made one small change through the mount move 137 kB, since each of seven looks brought ten copies of it. A look now names the header that its device has, and reports leave that out.
 - A directory first kept only the versions that changed a name. A restore would then have undone a `chmod` from before its time.
 
