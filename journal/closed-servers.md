@@ -46,6 +46,22 @@ A holder that four to six fellows could not call changed hands without end. Serv
 The price is that councils are not limited, so a poll may need closed councillors. Beyond 30% of the disks, closed ones stay emptier.
 The keeper's commands now ask the servers first. A benchmark ran one outside its namespaces, so they leave private addresses alone unless the machine is in a private network.
 
+## In the field
+
+`python -m bench.field peak --servers 20 --households 10 --rate 30 --seconds 45 --closed 0.3`, on a shared machine, one seed. No save failed. A run with over 1% of late packets has measured the machine too.
+
+| Closed | Late packets, at worst | A small save's median and p99, ms |
+|---|---|---|
+| None | 2% | 238, 494 |
+| 6 of 20 | 19% | 5,111, 27,935 |
+| 6 of 20 | 10% | 967, 19,199 |
+| The same, with relays' echoes kept from steering the rate | 11% | 715, 20,584 |
+| Likewise | 0.5% | 273, 675 |
+
+The one quiet run gives 1.37 times the p99, where the target is 1.25. The collapse was first blamed on those echoes, but that change showed no gain by itself. Whether an open grid collapses alike on a starved machine was not tried.
+
+The audit held all its rules with four of 14 servers closed (`python -m tests.audit run --servers 14 --closed 4`).
+
 ## Addresses
 
 - Seven of ten renumbered at once never healed, since four peers had to agree. A server that hears three fellows or fewer now believes most of them. A first try, which believed five like answers in a row, let three liars move a healthy server.
