@@ -42,6 +42,6 @@ With two sets, a lost fill only leaves more missing. A lost note of rot is found
 No save failed. The slowest took 6 to 9 s, during the restarts. A stand-in used about 150 MiB. In the second run the stand-ins were complete 230 s after getting their lines back,
 and the file read back right from them alone. The first run's last read was unavailable, since my script had left only six of 14 servers up.
 
-**Not cured: maps are decoded again and again.** In random order every server slows down, and ordinary holders most. Two thirds of a profile were in `Maps.load`, under the fetch that precedes each edit.
+**Not cured by this: maps were decoded again and again.** In random order every server slows down, and ordinary holders most. Two thirds of a profile were in `Maps.load`, under the fetch that precedes each edit.
 Scattered edits make a file's 64 maps outgrow the cache of 200,000 nodes, and each fetch then decodes a whole map for one path. That code is as in 0.5.0.
-Looking a path up in the encoded map, or smaller maps for scattered regions, should mend it. Neither was tried.
+[Pages](paged-maps.md) have since mended it.

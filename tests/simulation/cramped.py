@@ -24,7 +24,13 @@ LIMITS = (
     {"store.files.GRACE_S": 0.01},
     {"store.packs.MIN_PACK_BYTES": 16 << 10, "store.cleaner.MIN_DEAD_BYTES": 1024},
     {"store.upkeep.CHECKPOINT_S": 0.05, "store.upkeep.TICK_S": 0.05, "store.upkeep.IDLE_S": 0.1},
-    {"store.regions.REGION_LEVEL": 5, "store.regions.ROW_NODES": 2, "store.catalog.MIN_SLICE_BYTES": 1},
+    {
+        "store.regions.REGION_LEVEL": 5,
+        "store.regions.ROW_NODES": 2,
+        "store.maps.PAGED_NODES": 6,
+        "store.maps.PAGE_NODES": 2,
+        "store.catalog.MIN_SLICE_BYTES": 1,
+    },
 )
 
 

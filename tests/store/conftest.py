@@ -27,6 +27,8 @@ def small_limits(monkeypatch):
         "regions.WORTH_A_READ_NODES": 30,
         "regions.WASTED_CHUNKS": 4,
         "files.CACHED_BYTES": 4 << 10,
+        "maps.PAGED_NODES": 12,
+        "maps.PAGE_NODES": 4,
         "maps.CACHED_NODES": 40,
         "parts.MAX_LOG_BYTES": 256 << 10,
         "upkeep.MAX_DIRTY_FILES": 4,

@@ -182,7 +182,7 @@ async def check_live_bytes(store):
         for tip, _, _ in list(trees.tips(rooted)):
             if isinstance(tip, trees.Mapped):
                 found.add((tip.map.place, tip.map.length))
-                rooted += await parts.maps.load(tip.map)
+                rooted += await parts.maps.load_whole(tip.map)
         for tip, level, _ in trees.tips(rooted):
             found.update(tip.ranges(level) if isinstance(tip, trees.Block) else ())
     assert counted == {pack.number: pack.live for pack in parts.packs.all.values() if pack.live}

@@ -1,4 +1,7 @@
-"""Records and hashes out of one tree. A cold chunk and its proof take two reads at most: a map, and a block."""
+"""Records and hashes out of one tree. A cold chunk and its proof take two reads at most: a map, and a block.
+
+After many scattered edits it is three, for a page of the map.
+"""
 
 import itertools
 
@@ -140,7 +143,8 @@ class Reading:
             self.loaded[place] = cached
         if not self.loaded[place]:
             raise DamagedError("a map has rotted", span_of((level, index)))
-        return beneath(tip, level, index, self.loaded)
+        found = beneath(tip, level, index, self.loaded)
+        return self._beneath(found, level, index) if isinstance(found, Mapped) else found
 
     async def _mended(self, block: Block, first: int, count: int) -> bytes:
         """A block's leaves, for when those that are stored do not lead to its hash."""

@@ -11,7 +11,7 @@ from tenfold.store import trees
 from tenfold.store.errors import UnreadableError
 from tenfold.store.files import File, Files, Version
 from tenfold.store.maps import Loaded, Maps, beneath
-from tenfold.store.packs import OFFSET_BITS, Packs, joined
+from tenfold.store.packs import OFFSET_BITS, Packs, Stream, joined
 from tenfold.store.trees import Block, Fork, Map, Mapped, Rooted, Tip, Tree
 from tenfold.store.volume import JOB_BYTES
 
@@ -109,7 +109,7 @@ class Regions:
         loaded: Loaded = {}
         while True:
             for map_ in maps:
-                loaded[map_.place] = await self._maps.load(map_, to_replace=True)
+                loaded[map_.place] = await self._maps.load_whole(map_, to_replace=True)
             region = Region(await self._files.load(index), number)
             if not (maps := [map_ for map_ in region.unfold(loaded) if wanted(map_)]):
                 return region
@@ -165,7 +165,7 @@ class Regions:
         for place, length in spans:
             data = await packs.read_to_move(place, length)
             starts.append(place)
-            moved.append(packs.append(packs.current(moved=True), data))
+            moved.append(packs.append(packs.current(Stream.MOVED), data))
             self.filled.add(moved[-1] >> OFFSET_BITS)
             await packs.pace()
 

@@ -42,7 +42,7 @@ async def _lost_under(parts: Parts, short: set[int], node: Tree, level: int, ind
     whole = [tree.span_of((level, index))]
     if isinstance(node, Mapped) and not short.isdisjoint(node.map.used):
         if node.map.place not in loaded:
-            loaded[node.map.place] = await parts.maps.load(node.map)
+            loaded[node.map.place] = await parts.maps.load_whole(node.map)
         if not loaded[node.map.place]:
             return whole
         node = beneath(node, level, index, loaded)

@@ -49,7 +49,7 @@ class Block(msgspec.Struct, frozen=True, eq=False, gc=False):
 
 
 class Map(msgspec.Struct, frozen=True, eq=False, array_like=True, gc=False):
-    """Some trees without `Mapped` tips, written to a pack."""
+    """Some trees, written to a pack. Their only `Mapped` tips lead to its own pages (`maps.py`)."""
 
     place: int
     length: int
@@ -167,6 +167,11 @@ def survey(trees: list[Rooted], chunks: int) -> tuple[int, dict[Map, int]]:
     for tree, top in trees:
         count += _trees.survey(Fork, Mapped, seen, maps, chunks, tree, top)
     return count, maps
+
+
+def count(trees: list[Rooted]) -> int:
+    """About how many nodes they have between them."""
+    return 2 * survey(trees, 0)[0]
 
 
 def encode(trees: list[Rooted]) -> tuple[bytes, int, dict[int, int]]:
