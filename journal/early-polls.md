@@ -41,6 +41,16 @@ If they are late, it asks the rest. Any news of a view leaves the matter to the 
 | A new device's saves, before; now | 687; 367 | 481; 307 | 490; 297 | |
 | Reads before; now | 251 / 252; 113 / 195 | 110 / 111; the same | 91 / 96; the same | |
 
+On real processes, `bench.field.pool --servers 30`, with this change alone and the two commits in turn, seeds 41 to 43 pooled. No operation failed.
+
+| Mix | Floor | Saves before | After | Reads' p99 in floors, before; after | Starved runs, before; after |
+|---|---|---|---|---|---|
+| New files | 77 / 127 | 282 / 688 | 209 / 650 | 2.0; 2.1 | 2; 1 |
+| Aged files | 87 / 130 | 303 / 966 | 228 / 820 | 2.5; 3.0 | 2; 1 |
+| New files, seed 41 alone | 75 / 120 | 270 / 660, starved | 189 / 358 | 2.2; 1.3 | 1; 0 |
+
+Two such fields side by side were too much for 32 cores, so the pooled p99s show the starved runs more than the change. Only the medians' gain of a quarter is firm.
+
 The cost is in reads: where the eighth holder is far, one now sends up to six more small packets.
 
 ## What went wrong first
