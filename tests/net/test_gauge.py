@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.net.gauge import Gauge
-from tenfold.net.pace import FIRST_BYTES_S
+from tenfold.net.pace import FIRST_BYTES_S, LEAST_BYTES_S
 from tests.net.parts import QUEUE_S
 from tests.net.test_uplink import save
 from tests.net.wire import request, wired
@@ -80,3 +80,25 @@ def test_three_liars_can_neither_slow_a_device_nor_speed_it_up(lie_s, bytes_s):
         gauge.stamped(peer, 1, 0.0)
         found = gauge.stamped(peer, 2, gap_s) or found
     assert found == bytes_s
+
+
+@wired(servers=10)
+async def test_a_rate_that_has_given_way_is_back_after_a_rest(wire):
+    usual_s = await save(wire, links := await rested_links(wire), 20_000)
+    await asyncio.sleep(1)
+    links[0]._host.uplink.pace.bytes_s = LEAST_BYTES_S
+    assert await save(wire, links, 20_000) < 1.5 * usual_s
+
+
+@wired(servers=10)
+async def test_the_queue_moves_on_when_the_line_is_free_at_the_very_edge_of_a_burst(wire):
+    """Rounding once made it neither wait nor send, for as long as the clock stood still."""
+    uplink = (links := await rested_links(wire))[0]._host.uplink
+    while (wire.now() + 0.02) - wire.now() > 0.02:
+        await asyncio.sleep(wire.now() / 2)
+        await save(wire, links, 100)
+    uplink._free_at, turns, choose = wire.now() + 0.02, iter(range(1000)), uplink._next
+    uplink._next = lambda: (next(turns), choose())[1]
+    sent = links[0].send(request(wire.random, 3000), lambda reply: None)
+    uplink._pump()
+    assert sent.unsent != sent.whole

@@ -30,6 +30,8 @@ _TRIES = 4
 _PAUSE_S = 0.008
 _PATIENCE_S = 0.5
 _NOISE_S = 0.003
+_DEEPEST_CUT = 8
+"""A hiccup of the home's router widens every gap. The next burst can cut again."""
 _THINNER = 0.9
 """A smaller difference is left to the steering."""
 
@@ -46,6 +48,8 @@ class Gauge:
         self.burst_bytes = _FIRST_BURST_BYTES
         """A longer message is taken for the first of a burst."""
         self.began_at = self._burst_at = -math.inf
+        self.carried_bytes_s = 0.0
+        """The most that the line has been seen to carry, since it was last found thinner."""
         self.sent_bytes = 0.0
         """Since it began."""
         self._tries = self._number = 0
@@ -85,10 +89,12 @@ class Gauge:
         self._best_bytes_s = max(self._best_bytes_s, (stop - start) / gap_s)
         self._was_full |= _THINNER * (gap_s - _NOISE_S) > max(ended_at - began_at, (stop - start) / self._guess_bytes_s)
         self.burst_bytes = SLIGHT_BYTES
+        self.carried_bytes_s = max(self._best_bytes_s, 0.0 if self._was_full else self.carried_bytes_s)
         return None if (after := self._bytes_s()) == before else after
 
     def _bytes_s(self) -> float:
-        return min(self._best_bytes_s, self._guess_bytes_s) if self._was_full else self._guess_bytes_s
+        guess = self._guess_bytes_s
+        return min(max(self._best_bytes_s, guess / _DEEPEST_CUT), guess) if self._was_full else guess
 
     def _begin(self, now: float, guess_bytes_s: float) -> None:
         self._tries -= 1

@@ -13,7 +13,8 @@ import functools
 import struct
 import zlib
 from collections.abc import Callable
-from typing import NamedTuple
+
+from msgspec import Struct
 
 SINCE_PROTOCOL = 5
 MARKER = FORGOTTEN = b"\xc1"
@@ -27,10 +28,10 @@ _KEPT_S = 20.0
 _HEAD = struct.Struct(">cIHH")
 """The marker, the number of the earlier request or 0, where the records belong in the text, and its deflated length."""
 _WINDOW_BITS = -14
-_MEMORY_LEVEL = 5
+_MEMORY_LEVEL = 4
 
 
-class _Sent(NamedTuple):
+class _Sent(Struct, gc=False):
     number: int
     text: bytes
     at: float
@@ -44,7 +45,7 @@ _NOTHING = _Sent(0, b"", 0.0, 0)
 @functools.lru_cache(4)
 def _deflated(text: bytes, earlier: bytes) -> tuple[bytes, bytes]:
     """Once for all ten holders. They also share the copy of the text that comes with it."""
-    deflater = zlib.compressobj(wbits=_WINDOW_BITS, memLevel=_MEMORY_LEVEL, strategy=zlib.Z_FIXED, zdict=earlier)
+    deflater = zlib.compressobj(1, wbits=_WINDOW_BITS, memLevel=_MEMORY_LEVEL, strategy=zlib.Z_FIXED, zdict=earlier)
     return deflater.compress(text) + deflater.flush(), text
 
 
