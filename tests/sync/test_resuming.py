@@ -80,10 +80,13 @@ async def test_what_nobody_announced_is_not_lost(grid, a, root, read, on_grid, c
     assert {*on_grid().values()} >= mine - {TREE["p/x/1"]} | {b"edited", b"added"}
 
 
-async def test_and_the_sweep_finds_it(grid, a, root, read, monkeypatch):
+@pytest.mark.parametrize("by", ["its laps", "catching up"])
+async def test_and_the_sweep_finds_it(grid, a, root, read, monkeypatch, by):
     grid.open((root / "p/x/1").entry().cap).replace(b"edited")
     (grid.path((root / "q/y").entry().cap) / "new").create(b"added")
-    monkeypatch.setattr(sweep, "GAP_S", 0.05), monkeypatch.setattr(sweep, "LEAST_LAP_S", 0)
+    catching_up = {"LEAST_LAP_S": 3600, "CAUGHT_UP_S": 0, "CATCH_UP_AFTER_S": 0, "CATCH_UP_GAP_S": 0.05}
+    for name, value in ({"GAP_S": 0.05, "LEAST_LAP_S": 0} if by == "its laps" else catching_up).items():
+        monkeypatch.setattr(sweep, name, value)
     monkeypatch.setattr(engine, "TIDY_S", 3600)
     async with tenfold.connect(a.home) as grid:
         running = asyncio.create_task(sync(grid, grid.path(a.cap), a.top, lambda: None))

@@ -2,10 +2,14 @@
 
 A proper read asks ten servers. The sweep asks one holder of one file at a time, chosen by chance, and has the file read
 properly only if that holder shows a version that is new. A holder that lies or lags only delays a change by a lap.
+
+At that pace a large tree takes days. So a start that went by its bookmark *catches up* meanwhile: it reads every
+file properly, a few each second. That costs 10 kB a file, so it is left out if it was done within half a day.
 """
 
 import asyncio
-from collections.abc import Callable
+import time
+from collections.abc import Awaitable, Callable
 
 from tenfold.base.tasks import until_one_ends
 from tenfold.errors import DeletedError, TenfoldError
@@ -31,6 +35,8 @@ MOST_POINTERS = 8
 KEPT_CONNECTIONS = 7
 """Besides those to the change log's holders, and those that the sweep has just used."""
 RETRY_S = 1.0, 20.0
+CAUGHT_UP_S, CATCH_UP_AFTER_S = 12 * 3600, 30.0
+CATCH_UP_FILES, CATCH_UP_GAP_S = 50, 1.0
 
 
 class Sweep:
@@ -41,11 +47,32 @@ class Sweep:
         self._peers = remote.grid.peers
         self._random = self._peers.host.random
         self._salt = self._random.getrandbits(256)
+        self.uncaught = 0
+        """How many files `catch_up` has left."""
         self._rest: list[str] = []
         self._recent: dict[str, int] = {}
 
     async def run(self) -> None:
         await until_one_ends(self._go_round(), self._retry(), self._keep_few_connections())
+
+    async def catch_up(self, admit: Callable[[], Awaitable[None]]) -> None:
+        """`admit` waits until the member's limit allows another read."""
+        if abs(time.time() - self._pulse.health.swept_s) < CAUGHT_UP_S:
+            return
+        await asyncio.sleep(CATCH_UP_AFTER_S)
+        remote, began_s, left = self._remote, time.time(), self._by_directory(self._directories())
+        while left or not remote.is_current:
+            if remote.is_current and not self._pulse.error:
+                batch, left = left[:CATCH_UP_FILES], left[CATCH_UP_FILES:]
+                for _ in batch:
+                    await admit()
+                for identity in batch:
+                    remote.suspect(identity, unannounced=True)
+                self._wake()
+            self.uncaught = len(left)
+            await asyncio.sleep(CATCH_UP_GAP_S)
+        if not remote.failures:
+            self._pulse.swept_s = max(self._pulse.swept_s, began_s)
 
     async def _go_round(self) -> None:
         while True:
@@ -65,11 +92,14 @@ class Sweep:
         if len(directories) <= LAP:
             self._rest = []
             return sorted(directories, key=self._place)
-        self._rest = self._rest or sorted(directories, key=lambda one: hash((self._salt, directories[one])))
+        self._rest = self._rest or self._by_directory(directories)
         lap, self._rest = self._rest[: LAP - RECENT], self._rest[LAP - RECENT :]
         self._recent |= {identity: stat.modified_ns for identity, stat in stats.items() if stat.modified_ns}
         self._recent = dict(sorted(self._recent.items(), key=lambda pair: -pair[1])[:RECENT])
         return sorted({*lap, *self._recent}, key=self._place)
+
+    def _by_directory(self, directories: dict[str, int]) -> list[str]:
+        return sorted(directories, key=lambda one: hash((self._salt, directories[one])))
 
     def _directories(self) -> dict[str, int]:
         """A number for the directory of each thing to visit. A large tree is swept by directory, to open each once."""

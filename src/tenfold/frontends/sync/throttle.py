@@ -30,10 +30,13 @@ class Throttle:
 
     async def admit(self, step: Step) -> None:
         if step.do is Do.FETCH:
-            await self._take(self._inward, READ_BYTES)
+            await self.admit_read()
         elif step.do in TO_GRID:
             size = step.local.size if step.local and step.local.size <= _SMALL_BYTES else 0
             await self._take(self._outward, SAVE_BYTES + size * 10 // 3)
+
+    async def admit_read(self) -> None:
+        await self._take(self._inward, READ_BYTES)
 
     def note_fetched(self, size: int) -> None:
         self._inward.charge(size if size <= _SMALL_BYTES else 0, self._host.now())
