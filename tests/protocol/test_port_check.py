@@ -41,7 +41,20 @@ async def test_it_takes_more_than_three_peers_failing_three_times_running(rounds
     for number, (peers.says, verdict) in enumerate(zip(rounds, verdicts, strict=True), 1):
         await peers.port.check()
         assert (peers.port.failures >= FAILURES) == verdict
-        assert peers.port.is_closed == (verdict or (peers.says is THREE_LIARS and number >= FAILURES))
+        if len(set(peers.says.values())) <= 1:  # The next test has peers that disagree.
+            assert peers.port.is_closed == (verdict or (peers.says is THREE_LIARS and number >= FAILURES))
+
+
+@pytest.mark.parametrize("through", [1, 2, 3, 4])
+async def test_three_peers_that_say_they_get_through_cannot_keep_it_from_its_introducers(through):
+    """They may be liars, or live in its house."""
+    peers, verdicts = Peers(), []
+    peers.says = CLOSED | dict.fromkeys(KEYS[-through:], True)
+    for _ in range(200):
+        await peers.port.check()
+        verdicts.append(peers.port.is_closed)
+        assert not peers.port.failures
+    assert set(verdicts[20:]) == {through <= 3}
 
 
 @wired()

@@ -2,6 +2,7 @@
 
 A router that has lost its port forward still lets the server call out, and may keep old connections going. So only a
 new connection shows it. The server has one peer try that each minute, and asks several if that one fails.
+A peer that gets through may be lying, or live in the same house. So up to three do not outweigh four that fail.
 
 It goes by TCP. With that alone everything works, and a router may let datagrams in merely because some have left.
 """
@@ -45,11 +46,11 @@ class PortCheck:
         self, local: Local, address: Callable[[], str], was_closed: bool, on_verdict: Callable[[], None]
     ) -> None:
         self.is_closed = was_closed
-        """Nobody who answers gets through. That is enough to take introducers, which harms no open server."""
+        """Too few get through. That is enough to take introducers, which harms no open server."""
         self.failures = 0
-        """Of tries in a row, counting only those by more peers than could be lying."""
+        """Of tries in a row in which more peers failed than could be lying, and none got through."""
         self.doubts = 0
-        """The same, by any peers."""
+        """Of tries in a row in which too few got through."""
         self._local, self._address, self._on_verdict = local, address, on_verdict
         self._wake = asyncio.Event()
 
@@ -77,12 +78,14 @@ class PortCheck:
         peers, was_closed = some_peers(self._local), self.is_closed
         is_in_doubt = self.doubts > 1 and self.failures < FAILURES
         tries = {} if is_in_doubt else await self._try(peers[:1])
-        if not (any(tries.values()) or (tries and self.failures >= FAILURES)):
+        is_as_expected = not was_closed if any(tries.values()) else self.failures >= FAILURES
+        if not (tries and is_as_expected):
             tries = await self._try(peers)
-        if any(tries.values()):
+        failed = len(tries) - (through := sum(tries.values()))
+        if through > LIARS or (through and failed <= LIARS):
             self.doubts, self.failures, self.is_closed = 0, 0, False
         elif tries:
-            self.doubts, self.failures = self.doubts + 1, self.failures + (len(tries) > LIARS)
+            self.doubts, self.failures = self.doubts + 1, 0 if through else self.failures + (failed > LIARS)
             self.is_closed |= self.doubts >= FAILURES
         if self.is_closed and not was_closed:
             log.warning("other servers cannot connect to this one, so it looks for introducers; is its port forwarded?")
