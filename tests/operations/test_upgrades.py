@@ -11,6 +11,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 import tenfold as api
 from tenfold.admin.overview import Overview
@@ -106,6 +107,16 @@ def test_a_grid_under_load_is_upgraded_one_server_at_a_time_with_no_failed_save(
         finally:
             stop.set()
         assert min(load.result()) > 1
+
+
+def test_history_stays_off_while_older_devices_are_let_in(tmp_path):
+    roster = Cooperative.found(tmp_path / "coop", [Offer(f"s{n}", f"s{n}:1", 10**12, "") for n in range(10)]).roster
+    overview = Overview.of(roster.serial, [(server, None) for server in roster.servers])
+    for line in overview.servers:
+        line.features = roster.features
+    check_enough_have("history", roster, overview)
+    with pytest.raises(api.RefusedError, match="coop enable protocol-5"):
+        check_enough_have("history", replace(roster, features=()), overview)
 
 
 def test_a_feature_stays_off_while_one_group_could_not_save_with_it(tmp_path):
