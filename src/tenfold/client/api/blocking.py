@@ -123,7 +123,7 @@ class Revision(_Twin[revision.Revision]):
     def __init__(self, thread: LoopThread, twin: revision.Revision) -> None:
         super().__init__(thread, twin)
         self.version, self.time, self.size = twin.version, twin.time, twin.size
-        self.author, self.authors = twin.author, twin.authors
+        self.author, self.authors, self.doubt = twin.author, twin.authors, twin.doubt
 
 
 def _history(self: _Twin[H]) -> list[Revision]:
