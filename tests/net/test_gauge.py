@@ -102,3 +102,12 @@ async def test_the_queue_moves_on_when_the_line_is_free_at_the_very_edge_of_a_bu
     sent = links[0].send(request(wire.random, 3000), lambda reply: None)
     uplink._pump()
     assert sent.unsent != sent.whole
+
+
+@wired(servers=10, trips_s=(0.02, 0.02), seeds=range(3))
+async def test_documents_do_not_stall_after_the_device_has_moved_to_a_longer_route(wire):
+    links = await rested_links(wire)
+    for server, grown_ms in zip(wire.servers, (28, 30, 40, 50, 50, 60, 60, 100, 120, 250), strict=True):
+        server.trip_s += grown_ms / 1000
+    for length in 20_000, *wire.random.choices((2500, 20_000, 60_000), k=15):
+        assert await save(wire, links, length) < 1

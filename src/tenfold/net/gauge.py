@@ -19,6 +19,8 @@ from tenfold.net.pieces import SLIGHT_BYTES
 PEERS = 5
 _LEAST_PEERS = 4
 """More than can lie about one file."""
+LEAST_GROWTH_S = 0.025
+"""Less may be a small save of another device on the line, and starves no upload."""
 _STAMPS = 3
 _SPAN_BYTES = 14 << 10
 """TCP lets this much out at once."""
@@ -37,6 +39,8 @@ _THINNER = 0.9
 
 
 class Peer(Protocol):
+    least_s: float
+
     def stamp(self, number: int) -> None: ...
 
 
@@ -56,6 +60,7 @@ class Gauge:
         self._sent: dict[int, tuple[float, float]] = {}
         """When each stamp left, and after how many bytes."""
         self._arrivals: dict[tuple[Peer, int], float] = {}
+        self._late: dict[Peer, bool] = {}
         self._guess_bytes_s = self._best_bytes_s = 0.0
         self._was_full = False
         """Some span took the line longer than it took the sender."""
@@ -92,6 +97,13 @@ class Gauge:
         self.carried_bytes_s = max(self._best_bytes_s, 0.0 if self._was_full else self.carried_bytes_s)
         return None if (after := self._bytes_s()) == before else after
 
+    def shows_new_route(self, peer: Peer, number: int, now: float) -> bool:
+        """Whether this makes four that have returned the first stamp late, which waited behind none of the burst."""
+        if peer in self._late or number != next(iter(self._sent), None):
+            return False
+        self._late[peer] = now - self.began_at > peer.least_s + LEAST_GROWTH_S
+        return self._late[peer] and sum(self._late.values()) == _LEAST_PEERS
+
     def _bytes_s(self) -> float:
         guess = self._guess_bytes_s
         return min(max(self._best_bytes_s, guess / _DEEPEST_CUT), guess) if self._was_full else guess
@@ -100,7 +112,7 @@ class Gauge:
         self._tries -= 1
         if len(peers := self.nearest()) >= _LEAST_PEERS:
             self.peers, self.began_at, self.sent_bytes, self._sent, self._arrivals = peers, now, 0.0, {}, {}
-            self._guess_bytes_s, self._best_bytes_s, self._was_full = guess_bytes_s, 0.0, False
+            self._guess_bytes_s, self._best_bytes_s, self._was_full, self._late = guess_bytes_s, 0.0, False, {}
             self._stamp(now)
 
     def _stamp(self, now: float) -> None:
