@@ -99,6 +99,27 @@ async def test_a_holder_that_was_away_gets_the_versions_that_it_missed(world, gr
     assert await shelved(away, file) == 5
 
 
+@on_device()
+async def test_versions_that_are_still_held_do_not_keep_a_returning_holder_from_catching_up(world, grid):
+    async def is_caught_up():
+        states = [await away.server.store.load(file.cap.index) for file in files]
+        found = [[(copy.header.id, bool(copy.missing)) for copy in state.copies] for state in states]
+        return found == [[(file.latest.header.id, False)] for file in files]
+
+    (away := world.servers[0]).kill()
+    away.drive.capacity_bytes = 12 << 20
+    away.start()
+    await asyncio.sleep(20)
+    files = [await grid.create(world.random.randbytes(2 << 20)) for _ in range(9)]
+    await asyncio.sleep(20)
+    away.kill()
+    for file in files:
+        await file.write(0, world.random.randbytes(2 << 20))
+    away.start()
+    await asyncio.sleep(3 * SETTLE_S)  # There is room for one file at a time, and each leaves a held copy.
+    assert await away.run(is_caught_up())
+
+
 @pytest.mark.parametrize("prefix", ["kept-0", "kept-table"])
 @on_device()
 async def test_rot_is_found_and_mended(world, grid, prefix):

@@ -133,11 +133,12 @@ class Keeper:
 
     def ask_for_room(self, size: int, for_repair: bool) -> asyncio.Event | None:
         """Has history give way until the store has so much free. The event is set when it has done what it can."""
-        if not self._space.want(size, for_repair=for_repair) and (for_repair or not self._waiting):
+        if not ((is_enough := self._space.want(size, for_repair=for_repair)) or self._waiting):
             return None
         self._hurried |= dict.fromkeys(islice(self._waiting, _BATCH_FILES))
         self._wake.set()
-        return self._pass_ended
+        # Held copies may free much or nothing. A busy server always has some, so repair does not wait for them.
+        return self._pass_ended if is_enough or not for_repair else None
 
     async def run(self) -> None:
         with suppress(StoreError), self._store.working_for(Urgency.CLEANING):
