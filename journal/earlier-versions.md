@@ -59,6 +59,19 @@ Fetching the chunks that differ and sealing them afresh takes 60 ms after a smal
   Repair was bringing back what each had cut, since others still listed it. It now keeps to the same part.
 - The longer header made one small change through the mount move 137 kB, since each of seven looks brought ten copies of it. A look now names the header that its device has, and reports leave that out.
 - A directory first kept only the versions that changed a name. A restore would then have undone a `chmod` from before its time.
+- Asking for a time gave the last kept version without a word, even if a later one had been thinned away. A kept header names its parent, so a gap shows, and the holders' ages say when it began. That is now reported.
+  Refusing was the other option, but a file that is edited in place has a gap in each hour, so no busy tree could have been restored. For directories the parent raised false alarms, from saves that change no name; the name of the kept ancestor counts there.
+- A returning server with room for one share at a time repaired one file a minute, since each left a held copy that only the timer put away. Repair now hurries those: nine files took 48 s in the simulator, where three had taken 114.
+- `coop enable history` was accepted while devices of 0.5.0 were still let in, which then could read no new file. It now needs `protocol-5`.
+
+## Open
+
+**Trash that gives way takes its history with it.** Ransomware that writes `a.locked` and removes `a` therefore destroys files once both no longer fit the quota. Such a deletion could keep its history, as one after a save by renaming does.
+But that version would be guarded for a day, with no name by which to forget it. A member who swapped half a quota of old videos for new ones would then have ordinary rewrites refused.
+
+**What the shorter hashes give up** is that one version id has one content, against the file's own writer. Two codewords can agree in pieces 8 and 9, so one collision at the node over the other eight is enough: 2⁷² tries for one chunk.
+Six of the latch's bytes are a constant. With six bytes of the sealed chunk's hash there, covered by the leaf and checked when the chunk is coded again, it would be 2⁹⁶ at the same size.
+The kind of a record would then have to come from its header. That is not built.
 
 ## Costs
 
