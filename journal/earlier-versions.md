@@ -62,6 +62,7 @@ Fetching the chunks that differ and sealing them afresh takes 60 ms after a smal
 - Asking for a time gave the last kept version without a word, even if a later one had been thinned away. A kept header names its parent, so a gap shows, and the holders' ages say when it began. That is now reported.
   Refusing was the other option, but a file that is edited in place has a gap in each hour, so no busy tree could have been restored. For directories the parent raised false alarms, from saves that change no name; the name of the kept ancestor counts there.
 - A returning server with room for one share at a time repaired one file a minute, since each left a held copy that only the timer put away. Repair now hurries those: nine files took 48 s in the simulator, where three had taken 114.
+- A former holder kept the versions of a file that had been renamed over, because it still knew of that deletion, and took that for holding the file. No later erasure reached it. It now goes by whether it has the slot.
 - `coop enable history` was accepted while devices of 0.5.0 were still let in, which then could read no new file. It now needs `protocol-5`.
 
 ## Open

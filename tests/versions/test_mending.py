@@ -13,7 +13,7 @@ from tenfold.server.history.keeper import SETTLE_S
 from tests.simulation.by_hand import Hand
 from tests.simulation.disk import SimDisk
 from tests.simulation.test_meddling_servers import always
-from tests.versions.helpers import contents, later, on_device, settled, shelved
+from tests.versions.helpers import contents, kept_bytes, later, on_device, settled, shelved
 
 
 async def edited(world, grid):
@@ -145,6 +145,23 @@ async def test_versions_move_with_their_slots_when_every_server_is_replaced(worl
         server.bury()
     assert [await shelved(server, file) for server in new] == [3] * 10
     assert await (device := world.device()).run(contents(device.grid.file(file.cap))) == texts
+
+
+@on_device()
+async def test_former_holders_keep_no_versions_of_a_file_that_was_renamed_over(world, grid):
+    """They would never hear that those are to be erased."""
+    root = grid.path((await grid.create(directory=True)).cap)
+    await (root / "f").create(b"0")
+    for text in b"1", b"2":
+        await (root / "tmp").create(text)
+        await (root / "tmp").rename(root / "f")
+    await settled()
+    world.retire(*(old := world.servers.copy()))
+    await world.add_servers(10, wait=False)
+    await world.until(lambda: not any(map(kept_bytes, old)), 600)
+    for server in old:
+        server.bury()
+    assert await (device := world.device()).run(contents(device.grid.path(root.root) / "f")) == [b"0", b"1", b"2"]
 
 
 @on_device()

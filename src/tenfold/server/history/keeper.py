@@ -26,6 +26,7 @@ from tenfold.protocol.file.state import Copy, FileState
 from tenfold.server.history.lists import KeptList, source_of
 from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.history.undo import difference
+from tenfold.server.membership import Membership
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DiskFullError, StoreError, Urgency
 
@@ -52,8 +53,9 @@ class Held(NamedTuple):
 class Keeper:
     """`on_gap` hears of a file that may have earlier versions which this server never held."""
 
-    def __init__(self, shares: Shares, space: Space, on_gap: Callable[[bytes], None]) -> None:
+    def __init__(self, shares: Shares, membership: Membership, space: Space, on_gap: Callable[[bytes], None]) -> None:
         self._shares, self._space, self._on_gap = shares, space, on_gap
+        self._membership = membership
         self._store, self._archive, self._host = shares.store, shares.store.archive, shares.peers.host
         self._waiting: dict[bytes, float] = {}
         """The files that are to be settled, each with when."""
@@ -212,7 +214,7 @@ class Keeper:
         with self.holding(current):
             await self._store.durable(index)
             await kept.tidy(erased_below)
-            if current or state.final_deletion():
+            if current or (state.final_deletion() and self._membership.seat(index).share == stored.share):
                 await self._put_away(kept, held, current)
             else:  # The share has been handed over.
                 kept.entries.clear()

@@ -20,7 +20,7 @@ from tenfold.store.store import DiskFullError
 class History:
     def __init__(self, shares: Shares, membership: Membership, connections: Connections) -> None:
         space = Space(shares, lambda: membership.roster)
-        self.keeper = Keeper(shares, space, lambda index: self.mender.want(index))
+        self.keeper = Keeper(shares, membership, space, lambda index: self.mender.want(index))
         self.mender: Mender = Mender(shares, membership, self.keeper, space)
         self.reads = KeptReads(shares, self.keeper)
         self._archive = shares.store.archive
