@@ -10,18 +10,19 @@ and the nearest five of eleven are nearly always nearer than the seventh of ten.
 
 `model/early_polls.py` lists the orders in which a call begins, its request arrives, a joiner takes over and the call returns.
 
-| The poll leaves | Orders that 0.5.0 forbids | In the simulator |
+| The poll leaves | Orders that a poll after the notice forbids | In the simulator |
 |---|---|---|
 | Before the call, as a lease would | A joiner takes over, and a later save is confirmed and lost | Not built |
 | With the write | The call begins, a joiner takes over, and only then the write arrives | A device that sleeps with its write unsent is told that a lost edit is saved |
 | With the write, and answers expire after 2 s | The same, if the clock hides the pause | A resumed virtual machine is told so. `patches/poll-with-the-write.patch` |
 | **With the notice** | None | "Outcome unknown", as in 0.5.0 |
+| With the notice, and the answers to the write are added to it | As with the write | A confirmed save is lost: see below |
 | With the notice, and two answers to spare | Two | Not built |
 
-We expected the notice's poll to cost time, since it has one round to finish in and not two. It hardly does. The far holders have had the write's round to answer, so a poll lacks only five or six.
+We expected the notice's poll to cost time, since it has one round to finish in and not two. It hardly does. Often all ten have answered the write by then, and no poll is needed.
 
 A claim has no second round, so its poll leaves with it. Members can observe no new order there, but the window in which a joiner with a lying source misses the claim would last as long as a sleep.
-So answers expire after 2 s by the time of day. If a machine's clock hides its pause, it can still send a write under such a claim. That write is not confirmed, and is what a standing claim can send too.
+So a round that has taken over 2 s, by the time of day, needs the ordinary poll. If a machine's clock hides its pause, it can still send a write under such a claim. That write is not confirmed, and is what a standing claim can send too.
 A read needs no clock: any answer from after the call's start will do.
 
 ## Whom it asks
@@ -55,5 +56,8 @@ The cost is in reads: where the eighth holder is far, one now sends up to six mo
 
 ## What went wrong first
 
+- **The first version could lose a confirmed save,** and the figures above are from it. It added the write's acknowledgements to the poll. We believed that 0.5.0 did so too, and built that belief into the model's baseline, so the model saw nothing new.
+  An independent trial found it. A write reaches one honest holder, and its device sleeps. Four holders and five councillors are cut off, stand-ins join through three liars, and another device saves. The sleeper wakes, and the old acknowledgement makes the thirteenth answer of 20.
+  Acknowledgements now count only toward all ten, which takes up to three more councillors. The corrected model showed the same order in 0.5.0 itself, on 11 or 12 servers with three liars, and this closes that too.
 - Holders that had never answered counted as near, so a new device's notice asked nobody and then waited. That cost 60 to 80 ms, which we first blamed on polling with the notice.
 - A councillor sent a new device its whole view, 2.5 kB, which is more than it may send an unproved address. A first request now asks only for the view's mark.

@@ -19,6 +19,7 @@ HOLDERS, QUORUM, SOURCES, LIARS = 10, 7, 4, 3
 
 AFTER = "after the notice"
 WITH_NOTICE = "with the notice"
+COUNTING_WRITES = "with the notice, and the answers to the write are added to it"
 WITH_REQUEST = "with the request"
 BEFORE_CALL = "before the call"
 
@@ -59,10 +60,11 @@ def histories(timing, council, lying_holders, lying_others, spare=LIARS):
             yield changed(state, may_take=-1, took=1, may_notice=1)
         if has_arrived and state.may_notice:
             yield changed(state, may_notice=-1, noticed=1)
-        may_poll = {AFTER: is_noticed, WITH_NOTICE: has_arrived, WITH_REQUEST: began, BEFORE_CALL: True}[timing]
+        may_poll = {AFTER: is_noticed, WITH_REQUEST: began, BEFORE_CALL: True}.get(timing, has_arrived)
         if may_poll and state.may_answer:
             yield changed(state, may_answer=-1, polled=1)
-        is_current = state.took == HOLDERS or state.took + state.polled > council - majority + spare
+        answers = state.polled + (state.took if timing == COUNTING_WRITES else state.noticed)
+        is_current = state.took == HOLDERS or answers > council - majority + spare
         if is_noticed and is_current and "returns" not in state.history:
             yield noted(state, "returns")
         if not any("joins" in event for event in state.history):

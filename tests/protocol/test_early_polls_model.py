@@ -2,7 +2,7 @@
 
 import pytest
 
-from model.early_polls import BEFORE_CALL, WITH_NOTICE, WITH_REQUEST, added
+from model.early_polls import BEFORE_CALL, COUNTING_WRITES, WITH_NOTICE, WITH_REQUEST, added
 
 UNKNOWING = "joins from 4 without it"
 
@@ -18,6 +18,10 @@ def test_it_needs_three_answers_to_spare():
 
 def test_one_with_the_write_confirms_a_save_that_slept_through_a_replacement():
     assert ("begins", UNKNOWING, "arrives", "returns") in added(WITH_REQUEST, 15)
+
+
+def test_the_answers_to_the_write_must_not_be_added_to_it():
+    assert ("begins", UNKNOWING, "arrives", "returns") in added(COUNTING_WRITES)
 
 
 def test_members_could_tell_only_one_that_left_before_the_call():

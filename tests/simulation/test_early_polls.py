@@ -5,8 +5,10 @@ import asyncio
 import pytest
 
 from tenfold.errors import OutcomeUnknownError, UnavailableError
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Look, Propose, Write
+from tenfold.protocol.wire.sync_messages import GetDigests
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.test_two_grids import Frozen
@@ -99,6 +101,35 @@ async def test_a_sleeper_writes_nothing_under_such_a_claim(world):
     world.hold(Write, sources=[branch.device], where=sent.append)
     branch.device.resume()
     assert isinstance(await saving, UnavailableError) and not sent
+    world.calm()
+    await asyncio.sleep(300)
+    assert await office.read() == b"_O"
+
+
+@simulated(servers=20, group_bits=0)
+async def test_an_acknowledgement_from_before_a_sleep_is_no_answer_to_the_poll(world):
+    """Nine that are cut off and three liars are one short. The joiners have not heard the holder that has the write."""
+    branch = await known_file(world)
+    hand, office = Hand(world, branch, branch.device), await world.device().open(branch.cap)
+    four, liars, early, missed = hand.holders[:4], hand.holders[4:7], hand.holders[7], hand.holders[8:]
+    nine = [*four, *[one for one in world.servers if one not in hand.holders][:5]]
+    rest = [one for one in world.servers if one not in nine]
+    for liar in liars:
+        report, seen = await hand.ask(liar, Look(0, branch.cap.index)), await hand.ask(liar, Poll(Group(0, 0), 1, 0))
+        Frozen(world, liar, branch.device, report, seen)
+    unsent = world.hold(Write, sources=[branch.device], targets=four)
+    world.hold(Write, sources=[branch.device], targets=missed)
+    saving = asyncio.ensure_future(outcome(branch.append(b"B")))
+    await asyncio.sleep(3 * TRIP_S)
+    branch.device.pause(suspend=True)
+    world.hold(GetDigests, targets=[early])
+    world.network.partition(nine, [*rest, office.device])
+    await asyncio.sleep(90)
+    await office.append(b"O")
+    world.network.partition([branch.device], [one for one in rest if one not in liars])
+    unsent.release()
+    branch.device.resume()
+    assert isinstance(await saving, OutcomeUnknownError)
     world.calm()
     await asyncio.sleep(300)
     assert await office.read() == b"_O"

@@ -22,8 +22,6 @@ from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import Seen
 from tenfold.protocol.wire.message import Message
 
-_FRESH_US = 2_000_000
-"""By the time of day, which counts sleep. A claim that left much later than its poll may have missed a joiner."""
 _ABOUT_AS_SOON = 1.15
 
 
@@ -32,13 +30,8 @@ class EarlyPoll:
         self.pending = 0
         self._peers, self._index, self._on_answer = peers, index, on_answer
         self._known = peers.groups.known(index)
-        self._began_us = peers.host.wall_us()
         self._asked: set[bytes] = set()
         self._told: dict[bytes, Seen] = {}
-
-    @property
-    def is_fresh(self) -> bool:
-        return abs(self._peers.host.wall_us() - self._began_us) < _FRESH_US
 
     def ask_nearest(self, holders_s: Sequence[float], needed: int, spare: int) -> None:
         """`holders_s` says when the holders should answer, in order. One more is asked, in case a packet is lost."""
@@ -58,7 +51,7 @@ class EarlyPoll:
     def confirms(self, witnesses: Iterable[bytes], stamps: Collection[int], spare: int) -> bool:
         """Whether its answers and these witnesses, who answered with these stamps, are a poll together."""
         groups, view = self._peers.groups, self._known.view
-        if stamps != {view.stamp} or groups.known(self._index) is not self._known or not self.is_fresh:
+        if stamps != {view.stamp} or groups.known(self._index) is not self._known:
             return False
         told = self._told.items()
         agreeing = [key for key, seen in told if (view.includes(seen.view) if seen.view else seen.mark == view.mark)]
