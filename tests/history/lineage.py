@@ -70,8 +70,9 @@ class Leeway(NamedTuple):
 
 
 def extensions(content, waiting, usable, leeway, certain=(), author=None):
-    """Every (content, edits still waiting) that usable edits lead to. The `certain` ones are no guesses.
+    """Every (content, edits still waiting) that usable edits lead to.
 
+    The `certain` ones are no guesses, and nor is an append at the offset that it gave.
     Given the session that signed `content`, an edit straight after its own session's may miss others' confirmed ones.
     """
     states = [(content, waiting, leeway.guesses, author, frozenset(), None)]
@@ -80,7 +81,8 @@ def extensions(content, waiting, usable, leeway, certain=(), author=None):
         if not unfinished:
             yield content, waiting
         for edit in waiting:
-            if not (usable(edit) and (guesses or edit in certain) and unfinished in (None, edit.session)):
+            is_sure = edit in certain or edit.landed == len(content or b"")
+            if not (usable(edit) and (guesses or is_sure) and unfinished in (None, edit.session)):
                 continue
             if not author and edit.version and edit.landed not in (None, len(content or b"")):
                 continue
@@ -93,7 +95,7 @@ def extensions(content, waiting, usable, leeway, certain=(), author=None):
             state = (
                 after,
                 waiting.difference(passed, [edit]),
-                guesses - (edit not in certain),
+                guesses - (not is_sure),
                 author and edit.session,
                 missed.union(confirmed),
                 edit.session if leeway.sizes and len(after or b"") not in leeway.sizes else None,
