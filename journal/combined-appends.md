@@ -1,0 +1,72 @@
+# Combining the appends of many devices
+
+## The problem
+
+Holders give rival claims turns, and a turn takes a round trip. With servers 40 ms away, a ledger took 17 appends a second however many devices wanted it, and the last
+of a hundred waited 5.8 s. A save of one round would have made that 5.1 s. A trial with one holder's mailbox, and no sealing or faults, took 0.4 s and sustained 257 a second. It left open how a
+device learns the outcome when its combiner dies, and thought that the header's 256 tags were too few.
+
+The limit for a combiner with a standing claim is four round trips, or 160 ms: collect, write, notice, and then the receipt's way back with the next offer's way out.
+
+## What makes an offer apply once
+
+| Option | Why, or why not |
+|---|---|
+| An offer is good until a header lists it | A liar could keep the offer of a killed device, and have it applied next week. That breaks "the next save settles it" |
+| It is good below the number of its device's waiting claim | My first design. But that claim was never granted, so a later save can have a lower number, and the offer outlives that too |
+| The combiner asks each device before it writes | Safe, but two more round trips, and one dead device stalls the rest |
+| **It is sealed for one base** | Chosen. A base has at most one child in the file's line, so the offer is an ordinary attempt, and `Attempts` needed no change |
+
+That choice paid twice. The device knows the very header that it appends to, so it runs its whole edit there first. Pointers, fences, `once`, the mount's checks and the order of calls need no
+rules of their own: if the trial raises anything, the device takes its own turn. The price is that any other save voids all offers, which then cost a round trip to renew.
+
+**The record.** A section would hold about 100 entries at most, and less beside `once`. The editors have 256 places, which release 0.5.0 already carries along and ages. An entry has no room for an offset, so
+that is XORed into the tag's last two bytes. The other 48 bits and the exact mark identify it. 256 are enough because each offer names its device's old tags, also when it does not fit the version.
+
+**The receipt.** The trial passed on the header and the notice. But a notice is signed before any holder has stored it, so one liar could have confirmed an append a round early. The receipt is made afterwards.
+
+**The result.** A `Stat` must hold no later edit, or the next `if_version` overwrites one unseen. So the offers go first, the combiner gets the true version, and the others one that matches nothing.
+A hash would have done for that, but programs sort by number and version. So it begins with zeros and the offset.
+
+**Authors.** A credit has 176 bytes, and sections 2,048 in all. The combiner checks each credit, and lists the names under its own signature. History shows them as "via" it.
+
+**Not all its own.** A young file that only one device has saved skips the trash. A combined version therefore does not count as its combiner's.
+
+`model/combining.py` searches one append against a mailbox that replays everything, with four further versions. Each of seven rules is needed. It takes the save itself from the other models, and leaves `once` and replaced tags to the simulator.
+
+## What it gains
+
+In the simulator, with 100 bytes, 40 ms and 20 Mbit/s, one seed each:
+
+| Load | Turns | Combined |
+|---|---|---|
+| 100 at once: the last ends after | 5.8 s | 0.56 s |
+| 100 without pause: a second; p99 | 18; 10.8 s | 388; 0.55 s |
+| The same with uneven lines and 0.5% loss | 14; 11.6 s | 320; 0.85 s |
+| 10 without pause | 20; 0.50 s | 56; 0.44 s |
+| 5 without pause | 20; 0.32 s | 27; 0.36 s |
+| 4 without pause | 20; 0.27 s | The same: nothing is posted |
+| 100 that pause, 100 a second in all: median; p99 | Beyond its capacity | 0.49; 1.1 s |
+
+On real processes with even lines, once and on a loaded machine, the last of a hundred ended after 0.82 s. Without pause they made 285 a second, at a p99 of 0.87 s.
+
+On the field's uneven lines and hard disks, on a loaded machine, three seeds gave 1.14, 1.15 and 1.33 s, and 192, 166 and 146 a second at a p99 of 1.0, 1.4 and 2.1 s.
+
+## What it costs
+
+- A lone append makes about 15 more calls of Python, of 1,040. A claim has one more byte. Nothing else on the wire changes until three claims wait.
+- The mailbox sends each device the whole header: 300 kB a version for a hundred, which is 120 ms at 20 Mbit/s. That is the likeliest next gain, by several mailboxes for one combiner. It is untried.
+- A waiting device now has an open attempt. So an outage leaves its outcome unknown, where it was "unavailable".
+- An append through the cap of a replaced file still claims the pointer first, by turns.
+
+## What went wrong
+
+- With 300 busy devices, the first 192 kept their places, and the others queued for turns with their offers open. Five outcomes in 1,489 were unknown with no fault, at 87 a second. Two changes together gave none, and 268 a second:
+  offers that do not fit free their tags all the same, and a queued claim's answers close old offers.
+- One device that saved between the combiner's versions never found itself in anyone's way, so it never joined, and made the combiner claim each time. A device now counts who has saved between its own appends.
+- Still open: a clock that is over two minutes ahead makes one version forget all but twelve tags. An append whose receipt is lost just then ends as unknown.
+
+## New names in a directory
+
+The mechanism does not carry as it is. Appends to one base commute, and two new names rewrite the same page. An offer would have to list the rows that it read and wrote, and its device fetch pages of each new base first.
+Worse, renames and fences rely on any two saves of a directory conflicting, whatever rows they touch. That needs a model of its own. Meanwhile 20 devices that each make a file take 2.9 s (`python -m bench.field ledger names --easy --devices 20`, once).
