@@ -1,6 +1,7 @@
 """A trash that may be on missing disks is not taken for one that was never made."""
 
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 
@@ -48,8 +49,10 @@ class Tree:
             server.kill()
         disks = {server: server.snapshot() for server in self.away}
         await empty(self.world, disks)
-        for _ in range(12):
+        made, trash = 0, SimpleNamespace(cap=trash_cap(self.top.cap))
+        while made < 12 or not any(view.era for view in self.world.views(trash)):  # One in four is in its group.
             await self.use(lambda path: (path / f"begins an era {self.world.random.random()}").create(b""))
+            made += 1
         return disks
 
 
