@@ -58,6 +58,6 @@ The cost is in reads: where the eighth holder is far, one now sends up to six mo
 
 - **The first version could lose a confirmed save,** and the figures above are from it. It added the write's acknowledgements to the poll. We believed that 0.5.0 did so too, and built that belief into the model's baseline, so the model saw nothing new.
   An independent trial found it. A write reaches one honest holder, and its device sleeps. Four holders and five councillors are cut off, stand-ins join through three liars, and another device saves. The sleeper wakes, and the old acknowledgement makes the thirteenth answer of 20.
-  Acknowledgements now count only toward all ten, which takes up to three more councillors. The corrected model showed the same order in 0.5.0 itself, on 11 or 12 servers with three liars, and this closes that too.
+  Acknowledgements now count only toward all ten, which takes up to three more councillors. The simulated saves then took 239 / 377, 199 / 321 and 192 / 338 ms, on a later commit. The corrected model showed the same order in 0.5.0 itself, on 11 or 12 servers with three liars, and this closes that too.
 - Holders that had never answered counted as near, so a new device's notice asked nobody and then waited. That cost 60 to 80 ms, which we first blamed on polling with the notice.
 - A councillor sent a new device its whole view, 2.5 kB, which is more than it may send an unproved address. A first request now asks only for the view's mark.
