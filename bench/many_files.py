@@ -2,7 +2,8 @@
 """A store with very many small files, whose rows each have a header, a claim and a notice. Prints a line of JSON.
 
 `make` fills a folder. `open` measures a start and then some work, in a process of its own so that its memory shows.
-With `--kill` it ends without a checkpoint, and the next start has a log to replay.
+With `--kill` it then saves as much as in a minute at the peak, and ends so that the next start must replay that.
+`make --bare` gives the files only a header, so that millions fit on a small disk.
 """
 
 import argparse
@@ -29,6 +30,7 @@ from tenfold.store.disk import FolderDisk
 from tenfold.store.store import Delta, Store
 
 SAVES = 20_000
+PEAK_MINUTE_SAVES = 2000
 
 
 def memory_mib(kind: str) -> int:
@@ -41,6 +43,10 @@ def new_file(number: int) -> tuple[bytes, FileState, Delta]:
     version = state.copies[0].header.version
     notice, claim = Notice.sign(file.signer, version), Claim.sign(file.signer, 1, bytes(8))
     return index, replace(state, notice=notice, claim=claim, high=version), delta
+
+
+def bare_file(number: int) -> tuple[bytes, FileState, Delta]:
+    return File(number, 0).next_version([])
 
 
 async def edit(store: Store, numbers: list[int]) -> None:
@@ -68,9 +74,9 @@ async def cpu_s(work: Awaitable[None]) -> float:
     return time.process_time() - began
 
 
-async def make(folder: Path, files: int) -> None:
+async def make(folder: Path, files: int, bare: bool) -> None:
     store = Store.open(FolderDisk(folder))
-    await closed_loop(store, map(new_file, range(files)), 256)
+    await closed_loop(store, map(bare_file if bare else new_file, range(files)), 256)
     await store.close()
 
 
@@ -93,6 +99,8 @@ async def measure(folder: Path, files: int, kill: bool) -> None:
     catalog_bytes = sum(path.stat().st_size for path in folder.glob("catalog-*"))
     print(json.dumps(figures | {"most_mib": memory_mib("VmHWM"), "catalog_mb": catalog_bytes // 10**6}), flush=True)
     if kill:
+        await asyncio.sleep(10)
+        await edit(store, random.sample(range(files), PEAK_MINUTE_SAVES))
         os._exit(0)
     await store.close()
 
@@ -103,6 +111,7 @@ if __name__ == "__main__":
     parser.add_argument("folder", type=Path)
     parser.add_argument("--files", type=int, default=222_000)
     parser.add_argument("--kill", action="store_true")
+    parser.add_argument("--bare", action="store_true")
     given = parser.parse_args()
-    is_new = given.step == "make"
-    uvloop.run(make(given.folder, given.files) if is_new else measure(given.folder, given.files, given.kill))
+    step, flag = (make, given.bare) if given.step == "make" else (measure, given.kill)
+    uvloop.run(step(given.folder, given.files, flag))

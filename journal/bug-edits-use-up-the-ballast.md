@@ -18,6 +18,7 @@ Two parts of it stay. A write that fails for lack of room lets go of its file, s
 **Fix.** The catalog [uses its own blocks again](rows-on-disk.md), holds room ready for rows to grow, and splits a checkpoint into commits that each fit. When that room is nearly gone it refuses
 changes that lengthen rows, new files first, but never a deletion that frees records. Unlike the first attempt, this begins only after about two missed edits for every file on the server.
 One file's edits also get at most half of the ballast's share for edits, so that a busy file leaves room for removing its name.
+A disk that filled in the middle of edits still stopped the store, because a minute's records had yet to reach a pack. The ballast now grows ahead of those while the store is busy.
 
 **Cost.** About 5 kB of disk for each file is taken beforehand. Before, 3 kB was only counted as reserved, and another program could take it.
 

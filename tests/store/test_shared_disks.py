@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.protocol.file.state import Fence
+from tenfold.store.cleaner import MIN_DEAD_BYTES
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import DiskFullError, StoreError
 from tenfold.store.store import Store
@@ -145,6 +146,37 @@ def test_rows_stop_growing_while_deletions_can_still_be_recorded(new, at_once):
         await asyncio.wait_for(machine.run(delete(await machine.start(), files)), 600)
         await asyncio.sleep(30)
         assert machine.store._parts.packs.size < full_bytes // 10
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("killed", [False, True])
+@pytest.mark.parametrize("edits", [150, 800])
+def test_edits_that_are_only_in_the_log_when_the_disk_fills_still_reach_a_pack(edits, killed):
+    async def edit(store, files):
+        for step in range(edits):
+            await files[step % len(files)].edit(store, 100, runs=[(0, 1)])
+            await store.sync()
+            await asyncio.sleep(0.05)
+
+    async def delete(store, files):
+        for file in files:
+            await file.check(store, file.head.header.id)
+            await file.mark_deleted(store)
+            await store.sync()
+
+    async def scenario(machine):
+        files = await saved_files(machine, 20, edits=1)
+        await asyncio.sleep(30)
+        await machine.run(edit(machine.store, files))
+        machine.drive.fill()
+        if killed:
+            machine.kill()
+            await machine.start()
+        await asyncio.sleep(90)
+        await asyncio.wait_for(machine.run(delete(machine.store, files)), 60)
+        await asyncio.sleep(30)
+        assert machine.store._parts.packs.size <= MIN_DEAD_BYTES and not machine.store._volume.full
 
     simulate(scenario)
 

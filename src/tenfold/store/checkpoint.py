@@ -35,6 +35,7 @@ async def checkpoint(parts: Parts) -> None:
     dirty, files.dirty = files.dirty, {}
     meta, parts.changed_meta = parts.changed_meta, {}
     parts.writing_bytes, parts.dirty_bytes, parts.dirty_since = parts.dirty_bytes, 0, None
+    parts.logged_bytes = 0
     sizes, grown_bytes = packs.sizes_to_count(), parts.grown_bytes
     for index, file in dirty.items():
         loose_nodes = 0

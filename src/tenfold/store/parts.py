@@ -106,6 +106,8 @@ class Parts:
         self.staged: dict[Extent, None] = {}
         self.dirty_bytes = self.writing_bytes = 0
         """About what changed rows and meta values will add to the catalog."""
+        self.logged_bytes = 0
+        """Of the records that saves have brought in the log since the last checkpoint began."""
         self.grown_bytes = 0
         """How much of that makes rows longer. It is counted only while the disk is full."""
         self._roomy_until = self._cached_until = 0.0
@@ -341,6 +343,7 @@ class Parts:
             self.packs.named(extent.pack).logged_for = self.files.next_checkpoint
         for run in delta.runs:
             blocks |= run.lay_out(self.packs, self.packs.current())
+            self.logged_bytes += len(run.records)
         made = file.derive(copy or file.versions[key].copy, delta, blocks)
         if not self.volume.blocking:
             made.check_root()
