@@ -42,7 +42,9 @@ async def test_a_share_that_a_returning_server_has_no_room_for_does_not_keep_the
 
 
 def test_repairs_begin_only_as_far_as_they_can_all_end():
-    room = Room(SimpleNamespace(free_bytes=2500 * RECORD_BYTES, used_bytes=7500 * RECORD_BYTES))
+    room = Room(
+        SimpleNamespace(free_bytes=2500 * RECORD_BYTES, used_bytes=7500 * RECORD_BYTES, ask_for_room=lambda *_: None)
+    )
     first, second, third = (Job(bytes([number]), 0, running=True) for number in range(3))
     room.take(first, 500, 1000)
     room.take(second, 500, 1000)

@@ -188,6 +188,16 @@ async def test_mirrors_that_are_removed_from_a_real_folder_are_made_again_with_t
     await store.close()
 
 
+def test_a_stray_cell_of_the_log_is_never_taken_for_the_root():
+    async def scenario(machine):
+        await closed_store(machine, 1)
+        files = machine.drive.files
+        files[mirrors.NAMES[0]].data[:BLOCK_BYTES] = files["log-a"].data[:512] * 8
+        assert not (await machine.start()).fresh
+
+    simulate(scenario)
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_power_cuts_in_checkpoints_of_many_commits_lose_nothing(seed, monkeypatch):
     monkeypatch.setattr("tenfold.store.catalog.ROW_GROWTH_BYTES", 64)

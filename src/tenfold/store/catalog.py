@@ -40,8 +40,9 @@ ROW_GROWTH_BYTES = 2048
 """Is held ready for each file that has records. An edit that a full server misses adds about half as much."""
 MORE_GROWTH_BYTES = 768 << 10
 """In a small store every file may be edited many times, so each gets three times as much again, up to this."""
-BALLAST_FILES = 8
-"""For this many, the ballast is enough."""
+FEW_FILES = 8
+FEW_FILES_BYTES = 4 * ROW_WIDTH
+"""Is enough for that many, with the ballast."""
 STEP_BLOCKS = 1024
 """The most that is swept for one commit."""
 MOVED_BLOCKS = 8
@@ -318,8 +319,8 @@ class Catalog:
         return self._frame_blocks + max(moved, self._heads.longest_bytes // ROW_WIDTH - MOVED_BLOCKS // 2)
 
     def growth_bytes(self, files: int) -> int:
-        size = max(0, files - BALLAST_FILES) * ROW_GROWTH_BYTES
-        return size + min(3 * size, self.more_growth_bytes)
+        size = max(0, files - FEW_FILES) * ROW_GROWTH_BYTES
+        return size + min(3 * size, self.more_growth_bytes) + FEW_FILES_BYTES * bool(files)
 
     @property
     def _growth_blocks(self) -> int:
@@ -347,7 +348,7 @@ class Catalog:
     def _is_too_long(self, thrifty: bool) -> bool:
         """On a full disk it keeps all that it has."""
         live = self._live_blocks
-        slack = live // 16 + 4 * bool(self._heads.stored) if thrifty else live // 2 + SLACK_BYTES // BLOCK_BYTES
+        slack = live // 16 if thrifty else live // 2 + SLACK_BYTES // BLOCK_BYTES
         return len(self.mirrors) > self._wanted_blocks + slack and self._has_room_for(0)
 
     def wants_sweep(self, thrifty: bool) -> bool:

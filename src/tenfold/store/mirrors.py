@@ -297,7 +297,8 @@ class Mirrors:
 
     async def read_root(self) -> bytes | None:
         reads = [await self._cells(name, range(1)) for name in NAMES]
-        if sound := [cell for found, _ in reads for cell in found if cell]:
+        # In sector 0, a stray cell of the log or of a map would pass the checksum.
+        if sound := [cell for found, _ in reads for cell in found[1:] if cell]:
             serial, _, length, payload = max(sound)
             self.serial = serial + 1
             return payload[:length]
