@@ -1,0 +1,52 @@
+# Voting before adopting the group
+
+## The problem
+
+With four holders away, nothing can be saved until a stand-in votes, and a stand-in first adopted every file of the group.
+On 15 servers in the field the first save took 16.5 s with 19,500 files in the group. With 195,000 it took 79 s, and 53
+of 130 saves failed. Noticing the loss takes 5 to 7 s, and a join about eight round trips, so the limit is about 8 s.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Adopt only summaries first | 69 bytes a file is still 13 MB for each stand-in, 5 s of a source's uplink |
+| Acknowledge as a bidder, and hold the slot only at the end | The four replaced holders would still be a read quorum, and could return and catch up from each other, without the new saves |
+| Hold at once, and count as an emptied disk until done | Safe, but six absences and one lost disk would then lose the group: the six no longer hold slots, and their stand-ins are no sources |
+| Hold at once, and count as one source together with the holder before | Chosen |
+
+## The rules, and what the model shows without each
+
+`model/protocol.py` has them. It searched 458,448, 191,573 and 205,506 states of three small groups, and 1,000 schedules of 21 servers.
+
+| Without | Result |
+|---|---|
+| Adopting a file before answering for it | A stale read in 8 steps |
+| Needing the predecessor as well as the stand-in | A stale read in 12 steps |
+| Needing the stand-in as well as the predecessor | A stale read, in a scripted schedule |
+| Counting the two together | The group never recovers from one lost disk |
+| Waiting to see one's successor caught up before going into debt oneself | The same, when a link flaps and the two point at each other |
+| Treating a debt as a restart | A stale read: a former holder answers a joiner, takes its slot back early, and is then adopted from |
+
+The last was harmless before, since whoever held a slot had caught up. The source enforces it, by flipping a bit of its
+`boot`, so joiners of 0.5.0 are safe too. But those would take a debt for a lost disk, and could begin an era for
+nothing. So stand-ins vote early only under `protocol-5`. Later eras are left out, since their rules would have to be modelled for pairs too.
+
+Liars are argued, not modelled: a pair adds what it knows, and never counts among the seven denials that drop a version.
+
+## Where the rest of the time went
+
+`python -m bench.field four-holders --servers 15 --mib 32`, with 19,500 files, on a crowded machine. The moment of the
+loss against the heartbeats moves any run by up to 2 s, so the traces say more than these figures do.
+
+| Step | First save, s | What the trace showed |
+|---|---|---|
+| Early votes | 12.8, 13.2, 12.5 | Stand-ins voted after 8.7 s |
+| No review of the group during the join; an endorser stops probing once its heartbeat has waited 2 s | 12.6 | No measurable gain, though dozens of needless jobs no longer ran beside the awaited one |
+| A version stops waiting once its follower is saved | 8.8, 9.7 | Stand-ins caught up on the newest of four versions in flight, and the device waited 3 s for the oldest |
+| The same, but with a retry (195,000 files) | 11.1, 11.1, 12.2 | See below |
+| No try at the whole group when saves are blocked; the awaited file is adopted while the tenure is published; no second wait for silent holders | 9.4, 11.6, 9.3, 10.5 | Stand-ins voted after 6.1 s, while the device slept |
+
+Reporting the oldest version as saved, because its descendant was, seemed right and was a round quicker. The history
+checker refused it: the call returned a version that only three servers had ever held. So the device takes its usual retry.
+
