@@ -34,6 +34,11 @@ nothing. So stand-ins vote early only under `protocol-5`. Later eras are left ou
 
 Liars are argued, not modelled: a pair adds what it knows, and never counts among the seven denials that drop a version.
 
+That argument first had a hole. To save traffic, joiners asked stand-ins in debt only if they could not do without them, and
+those sent no feed. A tester then had a save confirmed by five such stand-ins and two liars, while three honest holders missed it.
+The three never heard of it, two later joiners adopted from them and the liars, and a read with seven witnesses gave the version
+before. Now every stand-in in debt is asked, and tells of the files that it votes on.
+
 ## Where the rest of the time went
 
 `python -m bench.field four-holders --servers 15 --mib 32`, with 19,500 files, on a crowded machine. The moment of the

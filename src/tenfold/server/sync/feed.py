@@ -31,7 +31,16 @@ def tally_of(store: Store, group: Group) -> Tally:
 class Feed:
     """The place that each holder has reached is kept only in memory. A server that starts compares everything."""
 
-    def __init__(self, peers: Peers, store: Store, budget: Budget, is_absent: Callable[[bytes], bool]) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        store: Store,
+        budget: Budget,
+        is_absent: Callable[[bytes], bool],
+        is_told: Callable[[bytes], bool],
+    ) -> None:
+        """`is_told` says whether changes to a file may be news to others."""
+        self._is_told = is_told
         self._peers = peers
         self._store = store
         self._budget = budget
@@ -92,7 +101,8 @@ class Feed:
         shift, prefixes = BUCKET_BITS - groups[0].bits, {group.prefix for group in groups}
         newest = reached = store.change_number
         changed = store.changed_since(self._told_up_to[key], _SCANNED)
-        shared = [index for index in changed if (index[0] << 8 | index[1]) >> shift in prefixes][:MAX_CHANGED]
+        shared = [index for index in changed if (index[0] << 8 | index[1]) >> shift in prefixes]
+        shared = list(filter(self._is_told, shared))[:MAX_CHANGED]
         if len(shared) == MAX_CHANGED or len(changed) == _SCANNED:
             reached, _ = store.last_change((shared if len(shared) == MAX_CHANGED else changed)[-1])
         heads = [(index, summary) for index in shared if (summary := store.last_change(index)[1])]

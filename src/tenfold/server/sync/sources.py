@@ -59,7 +59,8 @@ class Sources:
         finally:
             self._waiting[key] -= 1
         reply = future.result() if future.done() else None
-        if not isinstance(reply, kind) or self.remaining.get(key) not in (None, reply.boot):
+        # The lowest bit says that it is in debt. One that has since caught up has only learnt more.
+        if not isinstance(reply, kind) or self.remaining.get(key) not in (None, reply.boot, reply.boot | 1):
             self.drop(key)
             return None
         self._heard_at[key] = now()
