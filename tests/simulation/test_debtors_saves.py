@@ -9,7 +9,6 @@ from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.test_early_votes import large_group, replaced_early
 from tests.simulation.test_membership_schedules import read_from
-from tests.simulation.test_server_limits import known
 from tests.simulation.test_two_grids import Frozen
 from tests.simulation.world import simulated
 
@@ -27,7 +26,6 @@ async def saved_on_five_debtors(world):
     return file, cold, debtors, await file.replace(b"v2")
 
 
-@known("a stand-in tells its fellows of no change while it is in debt")
 @simulated(servers=21, group_bits=0, converges=False)
 async def test_holders_that_missed_it_soon_get_it(world):
     file, _, _, saved = await saved_on_five_debtors(world)
@@ -36,7 +34,6 @@ async def test_holders_that_missed_it_soon_get_it(world):
         assert (await holder.state(file.cap.index)).floor().sequence == saved.sequence
 
 
-@known("a joiner does not ask stand-ins that are in debt")
 @simulated(servers=21, group_bits=0, converges=False)
 async def test_the_successors_of_two_of_them_do_not_deny_it(world):
     file, cold, debtors, _ = await saved_on_five_debtors(world)
