@@ -83,3 +83,25 @@ falls from 309 to 300 or 295 ms, and every save costs 1 or 1.6 more polls. That 
 ### Directories, and saves that fetch first
 
 Neither needed a cure. A change to a directory takes the same rounds as any save. A fetch goes to the nearest three, and such saves have a median of 206 ms and a p99 of 320 in row G.
+
+## In the field
+
+    python -m bench.field.pool --servers 15 --away 1 2 --seconds 21 --install ...
+
+Release 0.5.0 and `4811f60a` ran in turn on 32 cores, seeds 41 to 43, four fields side by side. The newer has the early poll, the work on the wire and
+earlier versions too, so this is not the gain of anything above. No operation failed. Over 1% of packets were late in 3 of the older's 12 runs, and 4 of the newer's; they are included.
+
+| Hung, mix | Floor | 0.5.0 | Now | In floors | Its p99 with one, two and three seeds | A new device's p99, in floors |
+|---|---|---|---|---|---|---|
+| One, new | 101 / 136 | 374 / 752 | 224 / 400 | 2.21 / 2.94 | 377, 392, 400 | 5.68 to 3.47 |
+| One, aged | 95 / 130 | 353 / 730 | 221 / 467 | 2.32 / 3.60 | 536, 460, 467 | 5.57 to 3.38 |
+| Two, new | 109 / 261 | 358 / 767 | 218 / 505 | 2.00 / 1.93 | 504, 489, 505 | 3.21 to 1.86 |
+| Two, aged | 97 / 261 | 377 / 915 | 225 / 622 | 2.32 / 2.38 | 634, 598, 622 | 4.18 to 1.79 |
+
+With one hung, the target of 2.5 is missed. A new device's p99 is the worst of 42 saves: three rounds and 15 ms of starting.
+
+The simulator's tail is not the field's. In the field, 44 to 47% of the slowest 1% took no extra round, only slow ones. Rivals had 15 to 26%, edits that queued 12 to 21%, and claims 14 to 17%.
+The slow rounds were slower in the aged mix, and why is not known. One suspect is putting earlier versions away, which begins 45 to 60 s after a save, so that the aged fill's
+edits fall due inside the timed part. In the simulator, whose disks never stall, keeping versions moves the p99 only from 369 to 373 ms (two seeds of 75 s).
+
+That delay also means that **a run of 30 s or less never pays for keeping its own saves' versions.** The steady state needs `--seconds 90`, and was not timed for this entry.

@@ -4,6 +4,7 @@ python -m bench.field.pool [--servers 15 30] [--away 0 1 2] [--mix new aged] [--
 
 The load grows with the servers. Runs go side by side where the cores allow: 8 for 15 servers, and 16 for 30.
 Each takes two to three minutes. Cells are median/p99, in ms or in floors.
+Servers put earlier versions away a minute after a save, so only `--seconds 90` or more includes that work.
 """
 
 import argparse
