@@ -4,11 +4,9 @@ import asyncio
 
 from tenfold.errors import TenfoldError
 from tests.simulation.machines import outcome
-from tests.simulation.test_server_limits import known
 from tests.simulation.world import simulated
 
 
-@known("while holders say that they are overloaded, the window does not widen for what those inside it wait for")
 @simulated(converges=False)
 async def test_renames_over_files_succeed_while_holders_that_are_overloaded_refuse_nothing(world):
     async def work(grid):
