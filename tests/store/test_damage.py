@@ -301,6 +301,19 @@ def test_a_rotten_record_in_the_log_costs_that_chunk(edit):
     simulate(scenario)
 
 
+def test_the_last_save_is_not_taken_for_a_torn_one_when_its_record_and_four_marks_have_rotted():
+    async def scenario(machine):
+        (file,) = await saved_files(machine)
+        machine.kill()
+        [(name, _)] = places = find_all(machine, "log", file.head.chunks[64][0])
+        found = list(cells.scan(bytes(machine.drive.files[name].data)))
+        last = max(cell for cell in found if cell)
+        flip(machine, places + [(name, at * SECTOR_BYTES) for at, cell in enumerate(found) if cell == last][:4])
+        assert (await machine.start()).head(file.index).head == file.head.header
+
+    simulate(scenario)
+
+
 @pytest.mark.parametrize("where", ["log", "catalog"])
 def test_a_state_that_has_rotted_in_both_mirrors_is_known_to_be_lost(where):
     async def scenario(machine):
