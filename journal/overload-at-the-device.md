@@ -24,7 +24,7 @@ Each is one seed. The last step is for `cp -r` and the like, which keep a fixed 
 **Wrong guess.** A disk's refusal of a read first shrank the window too. Its two places then slept while other files could have been served, and an existing test fell below 80%. Such a refusal now says that it is the disk's.
 
 **A deadlock,** found by an independent trial: two operations that each waited for a third filled the window, so eight `mv -f` at once all failed although no server refused anything.
-The window now widens while nothing inside has asked a server or been refused. The simulation then gave 1.04 and 0.77.
+The window now widens while nothing inside has asked a server or been refused. The simulation then gave 1.04 and 0.77. One test took 10.7 s to drain, so the wait is now 2.5 s, not 4.
 
 **Not reached.** With 400 devices that each do little, three times the capacity serves 0.50, from 0.28, and drains in 19 s. Each must be refused once by all ten before it knows.
 At ten times, about one error in a thousand is an unknown outcome. A server does not yet drop a request whose caller has given up, beyond refusing what has waited.
