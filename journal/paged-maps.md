@@ -23,3 +23,12 @@ A cold chunk of a heavily edited region takes a third read. Folding or cleaning 
 ## Measured
 
 `bench/random_edits.py`, on the store alone. It is processor time, on a machine with a load of 30 to 40 on 32 cores.
+
+| µs for an edit with its fetch, in the 20,000 up to | 20,000 | 40,000 | 60,000 | 100,000 | 180,000 |
+|---|---|---|---|---|---|
+| 0.5.0, two runs | 320, 297 | 1,789, 1,848 | 5,528, 5,875 | stopped | |
+| Pages alone, two runs | 373, 341 | 555, 532 | 632, 612 | 1,475, 1,853 | 2,052 |
+| With their own pack, three runs | 360, 404, 335 | 583, 590, 474 | 706, 676, 634 | 739 | 986 |
+
+The fetch levels off near 300 µs, which is one page's decoding. The rest is folding, which grows with the maps until every chunk has been edited.
+The limit is about the first column. The whole grid's figure (`bench/scattered.py`) was not measured again.

@@ -42,3 +42,23 @@ With those, quotas, the sweep for surplus shares, reviews and the cleaner read r
 - A row that has rotted in both mirrors is found when it is used or scrubbed, and no longer at the start. The server then reopens its store and reads every row. A store of up to 1,024 files does that at each start.
 - If both mirrors are removed under a running server that has neither open, only the rows in use survive.
 - A checkpoint has two more syncs, for the roots.
+- The store spends more processor time on each save: see below. A whole server spends about 2,000 µs.
+- The conversion is slow, once: 44 s of processor time and 204 MiB for 302,000 files, while the server does not answer.
+
+## Measured
+
+`bench/many_files.py`, on the store alone, in alternating runs on a machine with a load of 30 to 40 on 32 cores. The store had 222,000 files, and each run added 20,000. Memory is the whole process's, of which Python and the modules take 38 MiB.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| MiB after the start | 305, 351, 373 | 85, 89, 94 |
+| The most while starting | 496, 539, 562 | 85, 89, 94 |
+| The start, seconds of processor time | 3.8, 5.0, 6.6 | 1.7, 1.5, 0.9 |
+| After a kill with 2,000 files in the log: seconds; the most MiB | 8.7; 471 | 1.5; 101 |
+| Digests of all files, seconds | 0.39, 0.61, 0.61 | 0.10, 0.13, 0.09 |
+| A new file, µs | 176, 212, 208 | 258, 265, 252 |
+| An edit of a file in use | 119, 118, 103 | 153, 153, 146 |
+| An edit of a cold file | 209, 212, 206 | 530, 462, 431 |
+| The most MiB, at thousands of saves a second | 496, 539, 562 | 195, 259, 224 |
+
+In the last row, files wait in memory for a checkpoint that cannot keep up. That is about a hundred times a server's peak. No hard disk was measured.
