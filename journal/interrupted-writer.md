@@ -20,6 +20,9 @@ That gave 0.71 and 1.26 s there, and no gain in the simulator (0.61, 0.59, 0.67,
 
 **The cost.** New devices wait about 30 ms longer at the median, in the simulator. A file with waiting edits takes up to 3 MiB more memory.
 
+At first a writer 400 ms from its holders held its turn too. A near device's single write then took a median 1.09 and 0.94 s, at two paces, where 0.5.0 took 0.13. Now only one within 150 ms holds it, which gave 0.37 and 0.14 s.
+The busier far writer's last edits then took 1.4 s in place of 0.9 (simulator, one seed).
+
 **What gained nothing.** A fifth version that stopped at the first edit still fetching. Turns of at least 0.4 s.
 
 **What is left.** The pacer starts at 2.5 MB/s, half of what this load needs, and takes about a second to rise. Three or four new devices often come together, and each takes a turn. The writer's claim is often refused once, because a new device's number leads by 100 ms.

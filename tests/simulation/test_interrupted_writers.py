@@ -79,3 +79,18 @@ async def test_a_backlog_fetches_its_chunks_once_although_a_rival_saves_meanwhil
     slow.release()
     await asyncio.gather(*saves)
     assert (await rival.read()).count(b"edit") == 179 and len(fetches) < 20
+
+
+@simulated(converges=False)
+async def test_a_far_device_does_not_hold_its_turn_for_them(world):
+    file, [rival] = await writer_and_rivals(world, 1)
+    far = await opened(world, file.cap)
+    far.device.latency_s = 0.2
+    await far.write(0, b"takes a claim")
+    slow, writes = world.hold(Write, sources=[far.device]), []
+    saves = await stream(far, 8, 0.2)
+    await rival.write(100, b"rival")
+    slow.release()
+    world.hold(Write, sources=[far.device], where=writes.append)
+    await asyncio.gather(*saves)
+    assert not writes[0].more

@@ -12,7 +12,7 @@ _ROUNDS = 3
 """A first save takes that long, and so many round trips, where nothing queues."""
 
 
-def _distance_s(finder: Finder) -> float:
+def distance_s(finder: Finder) -> float:
     return sorted(link.least_s for link in finder.links())[WRITE_QUORUM - 1]
 
 
@@ -32,5 +32,5 @@ class Nearby:
         self._around = range(max(0, first - _NEAR_CHUNKS), first + count + _NEAR_CHUNKS)
         if self._jumps > _MOST_JUMPS or finder.cache.sessions.expects_rival(finder.index, now := self.now()):
             return
-        if now - began_at < _PROMPT_S or now - began_at < _PROMPT_S + _ROUNDS * _distance_s(finder):
+        if now - began_at < _PROMPT_S or now - began_at < _PROMPT_S + _ROUNDS * distance_s(finder):
             finder.latest.fetch_ahead(self._around.start, len(self._around))
