@@ -1,0 +1,55 @@
+# A synced folder with 50,000 files
+
+**The problem.** With 50,000 files, 0.5.0 took six minutes to start, 5.5 s of processor time for one edit, and up to 500 MB. Every pass went through all three trees, several times, and a start asked ten servers about every file.
+The least that a start needs is one `lstat` for each file (about 1 s) and one read of the change log. An edit needs one save, one fetch, and the reads that check its path.
+
+## Passes
+
+The planner already looked only at paths where the trees differ, but found them by comparing everything. Now each tree notes what changes in it, and the planner is handed those paths. It stays pure, and no rule changed.
+
+## Starts and memory
+
+| Option | Verdict |
+|---|---|
+| List every directory, and skip only the files | Ten headers and the pages of each of 2,000 directories: tens of MB, by estimate |
+| Keep the listings on disk, encrypted | The folder would hold caps, and parsing 50,000 entries and deriving their keys costs seconds |
+| Let the record stand in for the grid, and open a directory only when there is something to do in it (**chosen**) | An edit in a closed directory first reads the way to it |
+
+The hard part was saying when the record *is* the grid. "Only when all is quiet" never holds for a folder with one lasting failure. And the record is also changed to make things be fetched again, so a kill after an emptying
+would have hidden those files. Hence the table of unsettled paths, which is written in the same commit as the record.
+
+The first version left saves without a hint, by a bare cap or an older release, to the sweep: two days for 100,000 files, where any start used to find them. So a start now reads every file in the background, at 50 a second, unless that was
+done within 12 hours. That costs about 10 kB a file, which the figures below do not include.
+
+`python -m bench.folders`, on loopback, on 32 cores with a load of 20 to 200 from other work. With 5,000 files, before and after this change alone, in turns:
+
+| | Before | After |
+|---|---|---|
+| Nine edits arrive after a start | 24.5, 25.6, 29.0 s | 1.8, 2.6, 2.9 s |
+| Bytes on the wire for that | 60 MB each time | 1.2, 2.1, 1.8 MB |
+| Processor time of both devices for one edit | 1.16, 1.01, 1.04 s | 0.18, 0.17, 0.17 s |
+| Memory | 142, 143, 142 MB | 78, 81, 81 MB |
+
+[The design page](../docs/folder-design.md#figures) has 50,000 files beside Syncthing. 100,000 were measured only without a grid.
+
+**What is left.** An edit takes 0.3 s against a target of 0.1. The benchmark edits a random file about eight levels down, so by count it is some 50 reads: opening the way on both devices, and each step's checks of every name on it. That was not profiled.
+Memory is 200 MB against 150: 47 for the program, 64 for the record, 38 for the scan and 13 for the grid's tree. A first fetch opens every directory, and takes up to 470 MB. A smaller cache of the lists' verdicts saved 7 MB, but cost 0.5 s a scan, and was dropped.
+
+## Batches
+
+A small file sends about 25 kB for itself, and a save of its directory about as much. The folder made three saves for each file, in order of size, so hardly any were shared. A trial of uploads alone had shown the limit: 67 files a second
+at 20 Mbit/s with batches, and 130 only if small files are kept inside their directory. That is not built yet.
+
+- New files go directory by directory, through the copier that `cp` uses too.
+- More workers for moves and removals gained little at first: 200 removals still took 13 s. Their edits did share saves, but each waited inside the save for a read of its own, a fingerprint or a verdict. With those read ahead or remembered, it was 4 s.
+- A folder that reads two directories during a stream of moves saw some files in neither or in both, and fetched a fifth of them again. It now reads both until neither changes.
+
+`python -m bench.field synced many --easy --servers 10`, before and after batching, in turns, until the other household has the result. The machine's load was 60 to 200, so trust the bytes. One run before passed its limit of 300 s.
+
+| | Before | After |
+|---|---|---|
+| 2,000 new files | 195, 150 s; 198, 195 MB sent | 214, 159, 68 s; 91, 87, 86 MB sent |
+| 200 moves | 45, 38 s; 31, 31 MB | 41, 14, 6.0 s; 8.5, 6.6, 6.0 MB |
+| 200 deletions | 16, 17 s; 6.3, 6.7 MB | 8.2, 8.7, 4.0 s; 3.4, 3.2, 3.0 MB |
+
+**Tests:** `tests/sync/test_resuming.py`, `test_histories.py` as for a large folder, and `tests/members/test_copier.py`.
