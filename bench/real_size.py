@@ -3,8 +3,8 @@
 
 Placement, the choice of stand-ins, the time that absent holders are given and the order of repair are the product's
 own code. The rest is a model. Each group's files are stood for by a few samples of the mean size, and links have
-fixed rates. Members are always active. That shows in two rates, which `python -m bench.field refill` measures on real
-servers: how fast one fetches beside them, and how much of its uplink a source has for records.
+fixed rates. Members are always active. That shows in how fast a server fetches beside them, which
+`python -m bench.field refill` measures, and in how much of an uplink is left for records, which is assumed.
 """
 
 import argparse

@@ -33,6 +33,19 @@ the old code's repair and the new code's calm. In all runs 15 to 48% of packets 
 So it takes half to three fifths of the downlink. With one server emptied a save can leave that one out, so these p99s
 show only that the sources are not slowed.
 
+With three emptied (`--emptied 3`), a save has no holder to spare. These are single runs on a machine whose load average was
+65 to 145, so they only point a way. "Before" has the old window and passes nothing on.
+
+| Lines, Mbit/s | | Each fetched, MB/s | Calm p50 / p99, ms | Beside repair |
+|---|---|---|---|---|
+| 100/20 | Before | 0.33 | 264 / 601 | 190 / 2,808 |
+| | After | 1.03; 1.84 | 151 / 210; 222 / 503 | 247 / 740; 187 / 679 |
+| 25/5 | Before | 0.38 | 164 / 294 | 166 / 356 |
+| | After | 0.21; 0.65 | 203 / 537; 154 / 327 | 328 / 4,266; 206 / 576 |
+
+On thin uplinks saves do seem to pay, by about 50 ms at the median. The best of four sources hides the queues on the sources'
+own lines. Counting the second best is the next thing to try.
+
 ## The disk
 
 A repair read that had waited half a second went ahead of everything. With one portion in flight that was one read. With a

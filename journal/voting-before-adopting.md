@@ -51,7 +51,10 @@ loss against the heartbeats moves any run by up to 2 s, so the traces say more t
 | A version stops waiting once its follower is saved | 8.8, 9.7 | Stand-ins caught up on the newest of four versions in flight, and the device waited 3 s for the oldest |
 | The same, but with a retry (195,000 files) | 11.1, 11.1, 12.2 | See below |
 | No try at the whole group when saves are blocked; the awaited file is adopted while the tenure is published; no second wait for silent holders | 9.4, 11.6, 9.3, 10.5 | Stand-ins voted after 6.1 s, while the device slept |
+| A save that has just heard of stand-ins does not sleep. By now rows were on disk too | 11.2, 10.1, 9.3 | Not traced |
+| The same with 195,000 files, at load averages of up to 270 | 12.5, 16.4, 11.4 | Not traced |
+
+No save failed in any run. The target of 10 s is met in only some, and never with 195,000 files.
 
 Reporting the oldest version as saved, because its descendant was, seemed right and was a round quicker. The history
 checker refused it: the call returned a version that only three servers had ever held. So the device takes its usual retry.
-
