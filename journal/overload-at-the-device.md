@@ -26,5 +26,9 @@ Each is one seed. The last step is for `cp -r` and the like, which keep a fixed 
 **A deadlock,** found by an independent trial: two operations that each waited for a third filled the window, so eight `mv -f` at once all failed although no server refused anything.
 The window now widens while nothing inside has asked a server or been refused. The simulation then gave 1.04 and 0.77. One test took 10.7 s to drain, so the wait is now 2.5 s, not 4.
 
+Callers that fan out, as `unshare` does, also looked like a growing queue. So the device now refuses only if a server has lately done so.
+
+**Cost.** While holders say that they are overloaded, such callers are 5 to 20 times slower: 40 simulated `mv -f` at once took 73 s, and 4.5 with 0.5.0.
+
 **Not reached.** With 400 devices that each do little, three times the capacity serves 0.50, from 0.28, and drains in 19 s. Each must be refused once by all ten before it knows.
 At ten times, about one error in a thousand is an unknown outcome. A server does not yet drop a request whose caller has given up, beyond refusing what has waited.
