@@ -1,9 +1,14 @@
 """The simulator and the checker can fail: each planted bug is caught, and by the check that should catch it."""
 
+import asyncio
+
 import pytest
 
+from tenfold.protocol.wire.messages import Write
+from tests.simulation.machines import outcome
 from tests.simulation.planted import BUGS
 from tests.simulation.schedule import run_schedule
+from tests.simulation.world import World
 
 MAX_SEEDS = 150
 
@@ -53,4 +58,25 @@ def test_the_bug_is_caught(bug):
 
 
 def test_pauses_alone_catch_an_acknowledgement_of_an_overtaken_write():
-    assert_caught("acknowledge-when-overtaken", "edit not applied exactly once", "pause")
+    """Both devices pause between claim and write. Only one random schedule of pauses in 500 loses an edit so."""
+
+    async def script(world):
+        await world.add_servers(10)
+        cap, paused = (await world.device().create(b"_")).cap, []
+        for data in b"A", b"B":
+            file = await world.device().open(cap)
+            unsent = world.hold(Write, sources=[file.device])
+            paused.append((file.device, unsent, asyncio.ensure_future(outcome(file.append(data)))))
+            await world.until(lambda unsent=unsent: unsent.caught)
+            file.device.pause()
+        for _, unsent, _ in paused:
+            unsent.release()
+            await asyncio.sleep(0.05)
+        for device, _, saving in paused:
+            device.resume()
+            await saving
+        await (await world.device().open(cap)).read()
+
+    with BUGS["acknowledge-when-overtaken"]():
+        assert "edit not applied exactly once" in {found.check for found in World(0).run(script)}
+    assert World(0).run(script) == []
