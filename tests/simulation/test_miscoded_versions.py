@@ -7,7 +7,7 @@ import pytest
 from tenfold.errors import TenfoldError
 from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, SALT_BYTES
-from tenfold.peers.fetch import INLINE_CHUNKS, MiscodedError, _rejoined
+from tenfold.peers.fetch import INLINE_CHUNKS, MiscodedError, rejoined
 from tenfold.protocol.wire.messages import Write
 from tests.format import reference
 from tests.simulation.by_hand import Hand
@@ -46,4 +46,4 @@ async def test_a_version_that_differs_by_server_is_not_read(world, count):
 def test_nor_is_one_that_has_to_be_pieced_together_from_damaged_shares():
     _, records = two_faced(bytes(32), 0)
     with pytest.raises(MiscodedError):
-        _rejoined([[(share, records[share]) for share in shares] for shares in ((0, 1, 2), (5, 6, 7))])
+        rejoined([[(share, records[share]) for share in shares] for shares in ((0, 1, 2), (5, 6, 7))])
