@@ -52,4 +52,6 @@ at 20 Mbit/s with batches, and 130 only if small files are kept inside their dir
 | 200 moves | 45, 38 s; 31, 31 MB | 41, 14, 6.0 s; 8.5, 6.6, 6.0 MB |
 | 200 deletions | 16, 17 s; 6.3, 6.7 MB | 8.2, 8.7, 4.0 s; 3.4, 3.2, 3.0 MB |
 
+One later run on uneven lines and hard disks (`--servers 15`, without `--easy`), at a load of about 45, took 56, 9.5 and 7.1 s.
+
 **Tests:** `tests/sync/test_resuming.py`, `test_histories.py` as for a large folder, and `tests/members/test_copier.py`.
