@@ -21,6 +21,9 @@ Nearly every error said that holders were away.
 
 Each is one seed. The last step is for `cp -r` and the like, which keep a fixed number of operations under way. They slow down by themselves, and would have failed for nothing.
 
+On real processes, once each on a loaded machine, the queues then drained in 6.7 and 5.2 s, and every error said "overloaded". Just before these changes they took 40 and 145 s.
+That machine's measure of capacity varied from 86 to 155 a second, so its shares of capacity mean little: it served 138 and 212 a second, where it had served 132 and 49, and 0.5.0 146 and 110.
+
 **Wrong guess.** A disk's refusal of a read first shrank the window too. Its two places then slept while other files could have been served, and an existing test fell below 80%. Such a refusal now says that it is the disk's.
 
 **A deadlock,** found by an independent trial: two operations that each waited for a third filled the window, so eight `mv -f` at once all failed although no server refused anything.
