@@ -2,7 +2,11 @@
 
 import asyncio
 
+import pytest
+
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Kind, State
 from tenfold.protocol.wire.messages import Fetch, Look, Propose
 from tests.simulation.world import simulated
 
@@ -77,3 +81,29 @@ async def test_a_read_renews_the_claim_that_was_left_yesterday(world, tmp_path):
     await device.run(file.read())
     await device.run(file.append(b"A"))
     assert not claims
+
+
+@pytest.mark.parametrize(("kind", "path"), [(Kind.DIRECTORY, "new/note"), (Kind.FILE, "new")])
+@simulated()
+async def test_what_is_asked_ahead_and_only_made_by_the_lookup_is_not_missing(world, kind, path):
+    world.history.complete = False
+    device = start_in(world, None)
+    top = Directory(device.grid, (await device.run(device.grid.create(directory=True))).cap)
+    unmade = top.new_entry("new", kind).but(state=State.NEW)
+    await device.run(top.table.edit(lambda rows: rows.set("new", unmade)))
+    await device.run(device.grid.path(f"{top.cap}/{path}").put(b"text"))
+    assert await read(world, f"{top.cap}/{path}") == b"text"
+
+
+@simulated()
+async def test_saves_side_by_side_may_each_make_their_directories(world):
+    async def save(number):
+        await asyncio.sleep(number * 0.004)
+        await inner.mkdir(parents=True, exist_ok=True)
+        await (inner / str(number)).put(b"text")
+
+    world.history.complete = False
+    device = start_in(world, None)
+    inner = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "a/b"
+    await asyncio.gather(*(device.run(save(number)) for number in range(20)))
+    assert len(await device.run(inner.entries())) == 20
