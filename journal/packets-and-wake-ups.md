@@ -35,6 +35,15 @@ to whichever function comes first. The device's side was not tried. Its transpor
 
 **The aim is missed.** One run of `compare.py` at a load of 50 gave 6.0 and 5.4 times bare for a save on server and device, and 7.7 and 4.2 for a read. What is left untried is a whole small write in C, rules and store included.
 
+## The busy server
+
+`python -m bench.field busy --easy --servers 10 --server-cores 10 --files 150 --largest 3000000 --seconds 24`, in turn on a machine that ran nothing else. Those files are smaller than the default ones.
+Small saves' median / p99 in ms, against an aim of 200. None failed. The difference is that of all changes since 0.5.0.
+
+| 0.5.0 | `81a0cad3` |
+|---|---|
+| 100 / 308; 99 / 229; 98 / 273 | 100 / 169; 103 / 179; 103 / 270 |
+
 ## Sending twice
 
 The simulated day of [thin-lines.md](thin-lines.md) at 20 Mbit/s, on ten servers that lose 0.4% of packets. Small saves' median / p90 / p99 in ms.
