@@ -19,6 +19,8 @@ class EndingError(Exception):
 
 
 def stamp(stat):
+    """An append that another device has saved has no version of its own."""
+    stat = getattr(stat, "saved_in", None) or stat  # Devices of the previous release run this too.
     return {"sequence": stat.sequence, "version": stat.version}
 
 
