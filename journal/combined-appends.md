@@ -48,7 +48,16 @@ In the simulator, with 100 bytes, 40 ms and 20 Mbit/s, one seed each:
 | 4 without pause | 20; 0.27 s | The same: nothing is posted |
 | 100 that pause, 100 a second in all: median; p99 | Beyond its capacity | 0.49; 1.1 s |
 
-On real processes with even lines, once and on a loaded machine, the last of a hundred ended after 0.82 s. Without pause they made 285 a second, at a p99 of 0.87 s.
+On real processes, three runs alternately with 0.5.0, on a machine with a load of 43 to 56 on 32 cores (`python -m bench.field ledger --easy --households 4 --seconds 8`).
+The field delivered under 0.3%, up to 8% and up to 6% of packets late in the new runs, so only the first measured the product alone.
+
+| 100 devices | 0.5.0 | Now | Target |
+|---|---|---|---|
+| At once: the last ends after, s | 6.8, 5.8, 6.6 | 0.69, 1.36, 0.83 | 1 |
+| Without pause: a second | 17, 14, 15 | 318, 159, 255 | 200 |
+| Their p99, s | 12.4, 12.4, 12.1 | 0.67, 1.62, 1.07 | 1 |
+
+Through twenty mounts, on uneven lines, one run made 65 appends a second where the API made 68.
 
 On the field's uneven lines and hard disks, on a loaded machine, three seeds gave 1.14, 1.15 and 1.33 s, and 192, 166 and 146 a second at a p99 of 1.0, 1.4 and 2.1 s.
 

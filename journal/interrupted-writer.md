@@ -18,10 +18,19 @@ In the simulator at 40 ms, the p99 of four seeds, in seconds. Each row adds to t
 hid up to all the rest, since a chunk is found only by its path from the new root. So each turn began with hundreds of fetches, and outlasted itself. A busy writer's cache now holds four times as much, and one request for the leaves finds the chunks again.
 That gave 0.71 and 1.26 s there, and no gain in the simulator (0.61, 0.59, 0.67, 0.52).
 
+Against 0.5.0, alternately, on a machine with a load of 43 to 56 on 32 cores (`python -m bench.field ledger scattered --easy --households 2 --devices 2 --seconds 12 --uplink 1000`). **The target of 0.5 s is missed.**
+
+| Seed | 0.5.0: median / p99, s | Late packets | Now | Late packets |
+|---|---|---|---|---|
+| 1 | 0.43 / 1.15 | 1.5% | 0.26 / 1.11 | 0.1% |
+| 2 | 0.49 / 1.72 | 6% | 1.17 / 2.65 | 12% |
+| 3 | 0.81 / 1.92 | 4% | 0.27 / 0.79 | 2% |
+
 **The cost.** New devices wait about 30 ms longer at the median, in the simulator. A file with waiting edits takes up to 3 MiB more memory.
 
-At first a writer 400 ms from its holders held its turn too. A near device's single write then took a median 1.09 and 0.94 s, at two paces, where 0.5.0 took 0.13. Now only one within 150 ms holds it, which gave 0.37 and 0.14 s.
-The busier far writer's last edits then took 1.4 s in place of 0.9 (simulator, one seed).
+At first a writer 400 ms from its holders held its turn too. A near device's single write then took a median 1.05 and 0.87 s, at two paces. Now only one within 150 ms holds it, which gave 0.44 s at both.
+The busier far writer's last edits then took 1.4 s in place of 0.9 (simulator, one seed). The distance is that of the quickest round trips. So a device whose route grows after it has connected still holds
+its turn, and there the near one waits 1.09 and 0.94 s, where 0.5.0 took 0.13.
 
 **What gained nothing.** A fifth version that stopped at the first edit still fetching. Turns of at least 0.4 s.
 
