@@ -67,8 +67,7 @@ Fetching the chunks that differ and sealing them afresh takes 60 ms after a smal
 
 ## Open
 
-**Trash that gives way takes its history with it.** Ransomware that writes `a.locked` and removes `a` therefore destroys files once both no longer fit the quota. Such a deletion could keep its history, as one after a save by renaming does.
-But that version would be guarded for a day, with no name by which to forget it. A member who swapped half a quota of old videos for new ones would then have ordinary rewrites refused.
+**Trash that gives way** took its history with it. [That is fixed](bug-trash-gives-way-with-its-history.md), and the entry says what is left.
 
 **What the shorter hashes give up** is that one version id has one content, against the file's own writer. Two codewords can agree in pieces 8 and 9, so one collision at the node over the other eight is enough: 2⁷² tries for one chunk.
 Six of the latch's bytes are a constant. With six bytes of the sealed chunk's hash there, covered by the leaf and checked when the chunk is coded again, it would be 2⁹⁶ at the same size.

@@ -15,7 +15,7 @@ from tenfold.client.api import blocking
     ("name", "internal"),
     [
         ("Grid", {"free_bytes"}),
-        ("File", {"announced", "create", "decide", "own_header", "point", "verdict"}),
+        ("File", {"announced", "forget_if_deleted", "touch", "create", "decide", "own_header", "point", "verdict"}),
         ("GridPath", {"file", "holder", "known_trail"}),
     ],
 )

@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-from tenfold.client.api.grid import Grid
 from tenfold.client.api.usage import own_usage
 from tenfold.client.history.revision import NoSuchVersionError
 from tenfold.errors import DeletedError, RefusedError
@@ -209,23 +208,6 @@ async def test_a_burst_of_rewrites_is_refused_before_yesterdays_versions_give_wa
     await files[4].replace(world.random.randbytes(100_000))
     await later(world, 1)
     await files[6].replace(world.random.randbytes(100_000))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="trash that gives way takes its history with it")
-@on_device()
-async def test_yesterdays_files_outlast_ransomware_that_saves_under_new_names(world, grid):
-    await publish(world, grid, quotas={grid.peers.key: 1_000_000})
-    grid = Grid(grid.peers, None, b"secret")
-    await grid.aliases.create("home")
-    root = grid.path("home:")
-    for name in "abc":
-        await (root / name).create(world.random.randbytes(220_000))
-    await later(world, 2, reviewed=False)
-    before = await moment(grid)
-    for name in "abc":
-        await (root / f"{name}.locked").create(world.random.randbytes(220_000))
-        await (root / name).remove()
-    assert {change.action for change in await root.restore_to(before)} == {"undelete", "trash"}
 
 
 @on_device()

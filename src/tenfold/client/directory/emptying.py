@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 from functools import partial
 
+from tenfold.client.directory import into_history
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -26,10 +27,11 @@ from tenfold.errors import (
 from tenfold.format.caps import WriteCap
 
 
-async def discard(session: Session, items: list[Item], *, judged_by: Walk | None = None) -> None:
+async def discard(session: Session, items: list[Item], *, judged_by: Walk | None = None, guarded: bool = False) -> None:
     """Removes them for good, and returns once they are freed. One that is restored meanwhile is left alone.
 
     If they were `judged_by` a walk, what has been saved to them since their removal stays. See `unchanged.py`.
+    If they are also `guarded`, their versions stay, or else the files themselves. See `into_history.py`.
     """
 
     async def remove(batch: list[Item], rows: Rows) -> None:
@@ -37,7 +39,9 @@ async def discard(session: Session, items: list[Item], *, judged_by: Walk | None
             now = await (rows.row(item.row.name) if item.row else rows.get(item.entry.name))
             if not (now and (is_bound_for_trash(now) if item.row else now.names_same(item.entry))):
                 continue
-            if fingerprint := fingerprints.get(item):
+            if (fingerprint := fingerprints.get(item)) and guarded:
+                await into_history.begin(rows, now, fingerprint)
+            elif fingerprint:
                 assert judged_by
                 inner = [one.label.removed_us for one in (judged_by.under(item) or [])[1:] if one.label]
                 await discard_judged(rows, now, fingerprint, max(inner, default=0))

@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+from tenfold.client.directory import into_history
 from tenfold.client.directory.births import SavedSince, how_if_young, unless_saved_since
 from tenfold.client.directory.chores import RETRY_S
 from tenfold.client.directory.entry import HIDDEN, Entry, State
@@ -19,6 +20,8 @@ from tenfold.errors import TenfoldError
 
 async def free(holder: Holder, row: Entry) -> None:
     try:
+        if into_history.is_begun(row):
+            return await into_history.finish(holder, row)
         if legacy_marks.is_half_renamed(row):  # A replaced file stays until no pointer leads to it.
             await legacy_renames.turn(holder, row)
         if row.fingerprint:

@@ -2,13 +2,17 @@
 
 An entry goes whole, by one edit of its trash, so one that is restored meanwhile loses nothing. It is passed over if
 anything under it is another member's, is in use, has been saved since its removal, or could not be read.
+
+History guards what a file held a day ago, also if the file has been removed since. Such a file gives way only into
+history (see `into_history.py`). That takes an entry of its own, so a tree or a hard link with one is passed over.
 """
 
+import math
 from collections.abc import AsyncGenerator, Set
 from contextlib import suppress
 
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.expiring import is_worked_in
 from tenfold.client.directory.link_copies import charge_for
 from tenfold.client.directory.register import Register
@@ -17,6 +21,8 @@ from tenfold.client.directory.walking import Item, Walk
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
+from tenfold.protocol.file.keeping import DAY_S, is_a_day_old
+from tenfold.protocol.wire.features import HISTORY
 
 _WEIGHED_AT_ONCE = 64
 
@@ -30,8 +36,18 @@ def _turn_of(item: Item) -> tuple[bool, int]:
 
 
 class GivingWay:
-    def __init__(self, session: Session, walk: Walk, member: bytes, in_use: Set[bytes]) -> None:
-        """`in_use` has indexes. A directory into which a file is being saved is in use too."""
+    def __init__(
+        self, session: Session, walk: Walk, member: bytes, in_use: Set[bytes], refused_bytes: float = math.inf
+    ) -> None:
+        """`in_use` has indexes. A directory into which a file is being saved is in use too.
+
+        History is known to have no room for a file of `refused_bytes`.
+        """
+        self.guarded: set[Item] = set()
+        """Those that may only give way into history."""
+        self.has_withheld = False
+        """Whether something was passed over for history's sake."""
+        self._refused_bytes = refused_bytes
         self._session, self._walk, self._member = session, walk, member
         now_s = session.peers.host.wall_us() // 10**6
         expected = [edge for edge in walk.hidden if edge.entry.state is State.EXPECTED]
@@ -80,8 +96,32 @@ class GivingWay:
             if not any(cap.index in self._in_use for entry in entries for cap in entry.caps):
                 await each(entries, self._ask)
                 await each([one for one in items if one.label], self._check_unchanged)
+                await self._check_history(item, items)
                 return entries
         return []
+
+    async def _check_history(self, top: Item, items: list[Item]) -> None:
+        if HISTORY in self._session.peers.groups.roster.features and any(await each(items, self._is_guarded)):
+            entry = top.entry
+            is_plain = entry.kind is Kind.FILE and entry.sole_name and not (top.row or entry.next_cap or entry.move)
+            if not is_plain or self._bytes[entry.cap] >= self._refused_bytes:
+                self.has_withheld = True
+                raise _StaysError
+            self.guarded.add(top)
+
+    async def _is_guarded(self, item: Item) -> bool:
+        """Whether it is a file with history that had its name a day ago. It may have given way already."""
+        entry, session = item.entry, self._session
+        if not (entry.kind is Kind.FILE and entry.counted):
+            return False
+        now_s = await session.servers_clock.now_us(item.holder.index) // 10**6
+        if item.removed_us // 10**6 > now_s - DAY_S:
+            for cap in entry.caps:  # After a save by renaming, the name is as old as its pointer.
+                with suppress(NotFoundError):
+                    versions = await session.file(cap).past.own()
+                    if versions[-1].header.history and is_a_day_old(versions[0].time_us, now_s, now_s):
+                        return True
+        return False
 
     async def _check_unchanged(self, item: Item) -> None:
         if item not in self._unchanged and await is_worked_in(self._session, item):

@@ -26,6 +26,7 @@ from tenfold.client.directory.recounting import disown_moved, recount
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.relinking import notes_cap
 from tenfold.client.directory.removing import Removal
+from tenfold.client.directory.restoring import is_gone
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
@@ -37,6 +38,11 @@ from tenfold.format.crypto import tagged_hash
 
 EXPIRING_EVERY_S = 3600
 _REFUSAL_ON_ITS_WAY_S = 10.0
+_GUARDED = (
+    "Files that you had a day ago are in the trash, and cannot give way yet. If their removal was not meant, stop the"
+    " program that does it and run 'tenfold restore PATH --at TIME'. Otherwise wait a day, or erase them for good with"
+    " 'tenfold trash empty'"
+)
 
 
 class Member(Session, Protocol):
@@ -76,6 +82,8 @@ class MemberTrash:
         """The files whose saves have had another try since."""
         self._too_little: dict[bytes, tuple[int, int]] = {}
         """By member, the last search that found too little, and how much that was."""
+        self._has_withheld: dict[bytes, bool] = {}
+        """By member, whether that search passed over what history guards."""
 
     @property
     def lists(self) -> list[WriteCap]:
@@ -201,9 +209,11 @@ class MemberTrash:
                     if await self._free(refusal):
                         self._rooms_made += 1
                         self._counted_at, self._tried_again = now() + self._session.quota_lag_s, set()
+        if self._rooms_made == seen and self._has_withheld.get(refusal.owner) and _GUARDED not in str(refusal):
+            refusal.args = (f"{refusal}. {_GUARDED}",)
         return self._rooms_made != seen
 
-    async def _free(self, refusal: RefusedError) -> bool:
+    async def _free(self, refusal: RefusedError, refused_bytes: float = math.inf) -> bool:
         session, reach = self._session, await self._reach()
         left = [edge for edge in half_freed(reach) if not session.chores.has(edge.holder, edge.entry.name)]
         with suppress(TenfoldError):
@@ -212,19 +222,30 @@ class MemberTrash:
                 return True
         if reach.aliases is None:
             return False
-        chosen: list[Item] = []
+        chosen: dict[Item, int] = {}
         found_bytes = 0
         in_use = {refusal.index, *reach.aliases, *self._spared, *self.wanted()}
-        async with aclosing(GivingWay(session, reach, refusal.owner, in_use).oldest_first()) as entries:
+        giving = GivingWay(session, reach, refusal.owner, in_use, refused_bytes)
+        async with aclosing(giving.oldest_first()) as entries:
             async for item, size in entries:
                 if refusal.index in self.precautions and not (item.label and item.label.is_precaution):
                     return False
-                chosen.append(item)
+                chosen[item] = size
                 if (found_bytes := found_bytes + size) >= refusal.short_bytes:
-                    await discard(session, chosen, judged_by=reach)
-                    return True
-        self._too_little[refusal.owner] = self._searches, found_bytes
-        return False
+                    break
+            else:
+                self._too_little[refusal.owner] = self._searches, found_bytes
+                self._has_withheld[refusal.owner] = giving.has_withheld
+                return False
+        if guarded := [item for item in chosen if item in giving.guarded]:  # First, since they may be refused.
+            await discard(session, guarded, judged_by=reach, guarded=True)
+            gone = await each(guarded, partial(is_gone, session))
+            if not any(gone):
+                return await self._free(refusal, min(chosen[item] for item in guarded))
+            if not all(gone):
+                return True
+        await discard(session, [item for item in chosen if item not in giving.guarded], judged_by=reach)
+        return True
 
     # ---- Names that are counted, but not there ----
 

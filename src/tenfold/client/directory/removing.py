@@ -93,6 +93,8 @@ class Removal:
                 await self._delete(Register(self._session, row.superseded()).file.cap, missing_ok=True)
             if not cap.directory:
                 await self.delete_file(cap, missing_ok=True, before=before, replaced=True)
+                if Label.split(row.name):  # It may have given way into history.
+                    await self._session.file(cap).forget_if_deleted()
             if register:
                 await self._delete(register.file.cap, missing_ok=True)
         self._freed.add(row)

@@ -1,0 +1,203 @@
+"""Trash that gives way to a save does not take with it what files held a day ago."""
+
+import asyncio
+import os
+from datetime import UTC, datetime
+
+import pytest
+
+import tenfold
+from tenfold.client.api.file import File
+from tenfold.client.api.grid import Grid
+from tenfold.errors import RefusedError
+from tenfold.protocol.file.keeping import DAY_S, next_history
+from tests.operations.test_cooperative import Member
+from tests.versions.helpers import kept_bytes, later, moment, on_device, settled
+from tests.versions.test_keeping import publish
+
+SIZE = 220_000
+
+
+async def two_days_old(world, grid, names, size=SIZE):
+    """A home with those files under a quota of 1 MB, what they hold, and a time at which they did."""
+    await publish(world, grid, quotas={grid.peers.key: 1_000_000})
+    grid = Grid(grid.peers, None, b"secret")
+    await grid.aliases.create("home")
+    root, texts = grid.path("home:"), {name: world.random.randbytes(size) for name in names}
+    await (root / "d").mkdir()
+    for name, text in texts.items():
+        await (root / name).create(text)
+    await later(world, 2, reviewed=False)
+    before = await moment(grid)
+    await asyncio.sleep(5)  # Holders count in whole seconds.
+    return root, texts, before
+
+
+async def read(root, names):
+    return {name: await (await (root / name).open()).read() for name in names}
+
+
+@pytest.mark.parametrize("first", ["nothing", "edit", "rename"])
+@on_device()
+async def test_yesterdays_files_outlast_ransomware_that_saves_under_new_names(world, grid, first):
+    root, texts, before = await two_days_old(world, grid, "abc")
+    if first == "edit":
+        await (await (root / "a").open()).write(0, b"spoilt")
+    elif first == "rename":
+        await (root / "tmp").create(world.random.randbytes(SIZE))
+        await (root / "tmp").rename(root / "a")
+        await settled()
+    for name in texts:
+        await (root / f"{name}.locked").create(world.random.randbytes(SIZE))
+        await (root / name).remove()
+    await settled()
+    changes = {(change.action, change.path[-1]) for change in await root.restore_to(before)}
+    assert changes == {("create", "a"), ("create", "b"), ("undelete", "c"), ("trash", "d")}
+    assert await read(root, texts) == texts
+
+
+@on_device()
+async def test_the_burst_is_refused_once_history_is_full(world, grid):
+    root, texts, before = await two_days_old(world, grid, "abcefgh", 105_000)
+    with pytest.raises(RefusedError, match=r"over quota.*tenfold restore.*tenfold trash empty"):
+        for name in texts:
+            await (root / name).remove()
+            await (root / f"{name}.locked").create(world.random.randbytes(125_000))
+    await settled()
+    assert {change.action for change in await root.restore_to(before)} == {"create", "undelete", "trash"}
+    assert await read(root, texts) == texts
+
+
+@pytest.mark.parametrize("is_renamed", [False, True], ids=["plain", "saved by renaming"])
+@pytest.mark.parametrize("how", ["empty", "forget", "final", "expiry"])
+@on_device()
+async def test_a_removed_file_makes_room_for_another_and_can_still_be_erased(world, grid, how, is_renamed):
+    root, texts, before = await two_days_old(world, grid, ["d/a", "d/b"], 420_000)
+    files = [file := await (root / "d/a").open()]
+    if is_renamed:
+        await file.replace(b"a draft")
+        for text in b"another", texts["d/a"]:
+            files.append(file := await (root / "d/tmp").create(text))
+            await (root / "d/tmp").rename(root / "d/a")
+        await settled()
+        await later(world, 2)
+        before = await moment(grid)
+    await (root / "d/a").remove()
+    await (root / "new").create(world.random.randbytes(420_000))
+    await settled()
+    assert not await root.trash()
+    assert await (await file.past.at(int(before.timestamp() * 10**6), if_replaced=True)).read() == texts["d/a"]
+    if how == "expiry":
+        await later(world, 31)
+    elif how == "final":
+        await (root / "d").remove(recursive=True, final=True)
+    else:
+        await (root.empty_trash if how == "empty" else root.forget_history)()
+    await asyncio.sleep(2)
+    assert not any(server.server.store.archive.card(file.cap.index) for server in world.servers for file in files)
+
+
+@pytest.mark.parametrize("then", ["restore", "empty", "wait"])
+@pytest.mark.parametrize("removed", ["d", "d/a"], ids=["a tree", "more than the allowance"])
+@on_device()
+async def test_what_history_cannot_take_stays_in_the_trash_for_a_day(world, grid, removed, then):
+    root, texts, before = await two_days_old(world, grid, ["d/a"], 600_000)
+    await (root / removed).remove(recursive=True)
+    await (root / "junk").create(world.random.randbytes(SIZE), mtime_ns=1)
+    await (root / "junk").remove()
+    with pytest.raises(RefusedError, match="tenfold trash empty"):
+        await (root / "new").create(world.random.randbytes(600_000))
+    assert [one.path for one in await root.trash()] == [removed, "junk"]
+    await (root / "small").create(world.random.randbytes(SIZE))
+    assert [one.path for one in await root.trash()] == [removed]
+    await root.grid.chores.finished()
+    if then == "restore":
+        await root.restore_to(before)
+        assert await read(root, texts) == texts
+    else:
+        await (root.empty_trash() if then == "empty" else later(world, 1.01, reviewed=False))
+        await (root / "new").create(world.random.randbytes(600_000))
+        await settled()
+        assert all(kept_bytes(server) < 100_000 for server in world.servers)
+
+
+@on_device()
+async def test_a_session_that_sleeps_before_deleting_spares_a_file_that_is_back(world, grid, monkeypatch):
+    async def sleepy(file, *, before=None, **options):
+        async def check_and_sleep(draft):
+            await before(draft)
+            asleep.set()
+            await woken.wait()
+
+        if not options.get("keep_history"):
+            return await delete(file, before=before, **options)
+        if asleep.is_set():
+            raise RefusedError("history is full, for the moment")
+        return await delete(file, before=check_and_sleep, **options)
+
+    root, texts, before = await two_days_old(world, grid, "ab", 420_000)
+    asleep, woken, delete = asyncio.Event(), asyncio.Event(), File.delete
+    await (root / "a").remove()
+    monkeypatch.setattr(File, "delete", sleepy)
+    save = asyncio.create_task((root / "new").create(world.random.randbytes(420_000)))
+    await asleep.wait()
+    other = Grid(grid.peers, None, b"secret").path("home:")
+    with pytest.raises(RefusedError, match="tenfold trash empty"):
+        await (other / "more").create(world.random.randbytes(420_000))
+    assert [change.action for change in await other.restore_to(before)] == ["undelete"]
+    woken.set()
+    with pytest.raises(RefusedError):
+        await save
+    assert await read(other, texts) == texts
+
+
+@pytest.mark.parametrize("then", ["save", "empty"])
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["before", "after"])
+@on_device()
+async def test_another_device_goes_on_from_a_kill_around_the_deletion(world, grid, monkeypatch, is_deleted, then):
+    async def stuck(file, **options):
+        if is_deleted:
+            await delete(file, **options)
+        reached.set()
+        await asyncio.Event().wait()
+
+    async def save(grid):
+        await Grid(grid.peers, None, b"secret").path("home:lost").create(world.random.randbytes(420_000))
+
+    root, texts, before = await two_days_old(world, grid, "ab", 420_000)
+    file, device, delete, reached = await (root / "a").open(), world.device(), File.delete, asyncio.Event()
+    await (root / "a").remove()
+    await root.grid.chores.finished()
+    monkeypatch.setattr(File, "delete", stuck)
+    saving = asyncio.ensure_future(device.run(save(device.grid)))
+    await reached.wait()
+    device.kill()
+    saving.cancel()
+    monkeypatch.undo()
+    if then == "empty":
+        await root.empty_trash()
+        await settled()
+        assert not any(server.server.store.archive.card(file.cap.index) for server in world.servers)
+    else:
+        await (root / "new").create(world.random.randbytes(420_000))
+        await root.restore_to(before)
+        assert await read(root, texts) == texts
+
+
+def test_on_real_servers_files_make_room_until_history_is_full_and_all_come_back(shared_grid, monkeypatch):
+    def backdated(base, now_us, *others, **options):
+        return next_history(base, now_us if base else now_us - 2 * DAY_S * 10**6, *others, **options)
+
+    member, texts = Member(shared_grid, "extorted", quota="2 MB"), {name: os.urandom(600_000) for name in "abc"}
+    member("alias", "create", "mine")
+    with monkeypatch.context() as patch, tenfold.connect_blocking(member.home) as grid:
+        patch.setattr("tenfold.client.write.author.next_history", backdated)
+        for name, text in texts.items():
+            grid.path(f"mine:{name}").create(text)
+    before = datetime.now(UTC).isoformat()
+    for name, code in ("a", 0), ("b", 4):
+        member("rm", f"mine:{name}")
+        said = member("put", "-", f"mine:{name}.locked", stdin=os.urandom(600_000), code=code).stderr
+    assert "tenfold trash empty" in str(said)
+    member("restore", "mine:", "--at", before)
+    assert {name: member("get", f"mine:{name}").stdout for name in member("ls", "mine:").text.split()} == texts
