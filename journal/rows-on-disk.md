@@ -62,3 +62,7 @@ With those, quotas, the sweep for surplus shares, reviews and the cleaner read r
 | The most MiB, at thousands of saves a second | 496, 539, 562 | 195, 259, 224 |
 
 In the last row, files wait in memory for a checkpoint that cannot keep up. That is about a hundred times a server's peak. No hard disk was measured.
+
+With 2,220,000 files (`--bare`, one run) the start took 363 MiB, and the most at any time was 479. A new file cost 250 µs, as in the smaller store.
+But the start took 22 s of processor time, against 32 before. The store had been filled as fast as it could take files, so its frames had 26,000 changes each, while a slice stops at 2 MiB.
+So the start applied 1.9 million changes one by one, instead of an eighth of the table. A long checkpoint should write several slices; that was not tried.

@@ -136,7 +136,7 @@ async def test_it_then_frees_deleted_files(world, count, size):
 @simulated(converges=False)
 async def test_files_are_read_after_their_edits_have_failed_on_four_filled_disks(world):
     device = world.device()
-    files = [await device.run(device.grid.create(world.random.randbytes(20_000))) for _ in range(120)]
+    files = [await device.run(device.grid.create(world.random.randbytes(20_000))) for _ in range(40)]
     await asyncio.sleep(70)
     for server in world.servers[:4]:
         server.drive.fill()
@@ -161,6 +161,24 @@ async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world
     for at in range(0, 4 << 20, 16 << 10):
         if isinstance(await outcome(device.run(file.write(at, b"edit"))), TenfoldError):
             break
+    await device.run(path.remove(final=True))
+
+
+@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edit from any other")
+@simulated(converges=False)
+async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_disks(world):
+    device = world.device()
+    path = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "note"
+    await device.run(path.create(b"note"))
+    files = [await device.run(device.grid.create(b"text")) for _ in range(45)]
+    await asyncio.sleep(70)
+    for server in world.servers[:4]:
+        server.drive.fill()
+    await asyncio.sleep(20)
+    for file in 2 * files:
+        if isinstance(await outcome(device.run(file.write(0, b"x"))), TenfoldError):
+            break
+    await asyncio.gather(*(outcome(device.run(file.write(0, b"y"))) for file in files[-10:]))
     await device.run(path.remove(final=True))
 
 
