@@ -63,14 +63,8 @@ class Appends(Workload):
     async def step(self, file, kind=None):
         if kind or self.random.random() < 0.3:
             return await super().step(file, kind)
-        await super().step(file, "appends")
-
-    async def _call(self, file, kind, if_read=None):
-        """A run ends at its first failure. The checker cannot order a dozen edits whose outcomes are unknown."""
-        if kind != "appends":
-            return await super()._call(file, kind, if_read)
         for _ in range(self.random.randint(2, 5)):
-            await file.append(self.data())
+            await super().step(file, "append")
 
 
 class _Crowded:
@@ -80,7 +74,7 @@ class _Crowded:
         combine_at_any_rival(self.world)
         old = self.workload
         self.workload = Appends(
-            self.random, span_bytes=old.span_bytes, cancel=old.cancel, patience_s=6 * old.patience_s
+            self.random, span_bytes=old.span_bytes, cancel=old.cancel, patience_s=3 * old.patience_s
         )
         await super().run()
 

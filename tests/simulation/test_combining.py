@@ -369,11 +369,11 @@ async def test_only_a_files_writers_use_its_mailbox(world):
         assert reply.reason == reason
 
 
-@pytest.mark.parametrize("first", range(3, 150, 50))
+@pytest.mark.parametrize("first", [3, 103])
 def test_random_schedules_with_combined_appends_keep_the_promises(first):
     combined = 0
-    for seed in range(first, first + 50, 10):
+    for seed in range(first, first + 100, 10):
         world, violations = crowds.run_schedule(seed)
         assert not violations, f"python -m tests.simulation --seed {seed}\n{violations[0]}"
         combined += len(combined_versions(world))
-    assert combined
+    assert combined >= 10

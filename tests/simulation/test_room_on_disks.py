@@ -133,10 +133,11 @@ async def test_it_then_frees_deleted_files(world, count, size):
     assert server.server and server.server.store._parts.packs.size < count * size // 6
 
 
+@pytest.mark.timeout(900)
 @simulated(converges=False)
 async def test_files_are_read_after_their_edits_have_failed_on_four_filled_disks(world):
     device = world.device()
-    files = [await device.run(device.grid.create(world.random.randbytes(20_000))) for _ in range(40)]
+    files = [await device.run(device.grid.create(world.random.randbytes(20_000))) for _ in range(120)]
     await asyncio.sleep(70)
     for server in world.servers[:4]:
         server.drive.fill()
