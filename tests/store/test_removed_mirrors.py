@@ -93,7 +93,6 @@ def test_a_mirror_from_before_the_folder_was_emptied_is_not_taken_for_the_presen
     simulate(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a logged edit is replayed as if its base were there")
 def test_a_file_whose_row_was_cut_off_both_mirrors_claims_only_the_chunks_that_it_has():
     async def scenario(machine):
         file = await large_file(machine, 96)

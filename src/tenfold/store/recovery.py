@@ -113,7 +113,7 @@ async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> P
     parts.files.written, parts.files.next_checkpoint = last, last + 1
     parts.checkpoints.advance(last)
     logged = {index: parts.heads.get(index).spot for frame in frames for index, _ in frame.items}
-    gapped = set(lost if finished else logged)
+    gapped = set(lost if finished and catalog_whole else logged)
     for index in sorted(logged, key=logged.__getitem__):  # In this order, a hard disk has them in one sweep.
         await parts.files.load(index)
     cut = _name_packs(parts, frames)
