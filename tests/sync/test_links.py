@@ -98,3 +98,22 @@ def test_a_second_way_to_a_directory_is_not_entered(a, root, theirs, link):
     assert a.once().count("under another name") == 3 and a.files() == ALL
     a.write({"again/x": b"x"})
     assert "under another name" in a.once(code=1)
+
+
+@pytest.mark.parametrize("moved", ["notes", "drafts"])
+def test_what_is_moved_into_it_stays_on_the_grid_while_its_copy_is_refused(a, root, theirs, link, on_grid, moved):
+    link(theirs.cap().read_cap()), a.write(draft := {"drafts/x": b"x"}), a.once()
+    a.shell(f"mv {moved} work/ledgers"), a.once(code=4)
+    assert on_grid() == ALL | draft
+    a.shell(f"mv work/ledgers/{moved} ."), a.once()
+    assert a.files() == on_grid() == ALL | draft and not root.trash()
+
+
+@pytest.mark.parametrize("to", ["own", "inbox/2026"])
+def test_one_whose_directory_is_moved_into_the_folder_can_be_removed(a, live, theirs, on_grid, to):
+    (theirs / "inbox").mkdir(), a.write(MINE)
+    for name, target in ("past", "2026"), ("inbox", "inbox"):
+        live.cli("ln", str((theirs / target).cap()), f"{a.cap}/{name}")
+    a.once(), live.cli("mv", f"{theirs.cap()}/2026", f"{a.cap}/{to}"), a.once(code=1)
+    a.shell("rm -rf past"), a.once()
+    assert a.files() == on_grid() == MINE | {f"{to}/old": b"old", f"{to}/older": b"older"}

@@ -71,3 +71,19 @@ def test_a_running_folder_takes_both_up(a, on_grid):
 def test_only_a_directory_in_the_folder_can_be_skipped(a, path):
     a.write(REST)
     assert "is not a directory" in a.once("--skip", path, code=2)
+
+
+@pytest.mark.parametrize("where", ["in the folder", "on the grid"])
+def test_its_work_is_sent_though_a_directory_above_has_been_renamed(a, root, on_grid, where):
+    a.write(TREE), a.once(), a.write({"photos/2026/a.jpg": b"edited"})
+    a.shell("mv photos pictures") if where == "in the folder" else (root / "photos").rename(root / "pictures")
+    a.once("--skip", "photos/2026")
+    assert on_grid()["pictures/2026/a.jpg"] == b"edited" and not (a / "pictures/2026").exists()
+
+
+def test_what_was_put_there_later_stays_out_when_it_is_renamed_on_the_grid(a, root, on_grid):
+    a.write(TREE), a.once(), a.once("--skip", "photos"), a.write(later := {"photos/later.jpg": b"later"}), a.once()
+    (root / "photos").rename(root / "pictures"), a.once(), a.once()
+    assert a.files() == REST | later and b"later" not in on_grid().values()
+    a.once("--unskip", "photos")
+    assert a.files() == REST | later and later.items() <= on_grid().items()

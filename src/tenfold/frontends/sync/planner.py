@@ -25,7 +25,7 @@ is then *in doubt*, and changes nothing there until the member vouches for it. I
 was synced, or has its old inode and a file that has not been touched since.
 
 A *link* leads to a directory that lives elsewhere, and is synced like one. But if the folder has removed it, only the
-link goes, and what is moved into or out of it is copied and removed, so that no key changes hands.
+link goes, and what is moved into or out of it is copied and only then removed, so that no key changes hands.
 
 A directory that the member has *skipped* is left out, unless it is in the record. Then it first sends its changes, but
 for deletions, and after that its files are *evicted* from the folder.
@@ -55,6 +55,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync.trees import (
     DELETED,
     LEFT_OUT,
+    LINKED,
     LITTER,
     MOUNTED,
     TOP,
@@ -146,7 +147,7 @@ def plan(
     """
     paths = {*local, *remote, *synced} if paths is None else paths
     planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_another, links)
-    if lost := planning.revived() + planning.unmounted():
+    if lost := planning.revived() + planning.unmounted() + planning.superseded():
         return [Step(Do.MERGE, path) for path in lost]
     if forgotten := planning.missing_from(skipped):
         return [Step(Do.FORGET, path) for path in forgotten]
@@ -376,6 +377,10 @@ class _Planning:
         mounts = {path for path in here.gone if here.was[path].identity.endswith(MOUNTED)}
         moved = {source for source, _ in here.moves()} if mounts else set()
         return sorted(path for path in mounts - moved if not is_within(path, self._skipped))
+
+    def superseded(self) -> list[str]:
+        """Removed links whose directories have come by another name. Their records would hold up the fetch there."""
+        return sorted(path for path in self._here.gone if path in self._remote and self._remote[path].skip == LINKED)
 
     def is_emptied(self, arrivals: Container[str]) -> bool:
         """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them.
@@ -628,7 +633,7 @@ class _Planning:
         """Adds both ends of each move to `held`, whether it starts now or has to wait."""
         moving: set[str] = set()
         steps = self._vacating(moving)
-        unmatched = []
+        unmatched, copied = [], set()
         found = [(source, to, side, other) for side, other in self._sides for source, to in side.moves()]
         own = [(source, to, self._here, self._there) for source, to in self._own_moves()]
         for source, to, side, other in own + sorted(found, key=lambda move: move[:2]):
@@ -638,10 +643,11 @@ class _Planning:
             # The grid has both names after a move that release 0.5.0 left unfinished, and then the move is repeated.
             to_do = not new and other.still_has(source)
             to_do = to_do or (other is self._there and _is_same(old, was) and _is_same(new, was))
-            to_do = to_do and not (side is self._here and self._crosses_link(source, to))
             if any(is_within(path, self._skipped) or is_within(path, moving) for path in (source, to)):
                 held |= {source, to}
                 self._held_moves.append(_Held(source, to))
+            elif to_do and side is self._here and self._crosses_link(source, to):
+                copied.add(source)
             elif not (to_do or _is_same(new, was)):
                 unmatched.append((source, to, side))
                 self._held_moves.append(_Held(source, to))
@@ -651,7 +657,7 @@ class _Planning:
             elif source not in hopeless:
                 held |= {source, to}
                 self._held_moves.append(_Held(source, to, [at for at in above(to) if not other.is_directory(at)][-1]))
-        held |= moving
+        held |= moving | copied  # An original stays until its copy is recorded, since that may be refused.
         theirs = {source: to for source, to, side in unmatched if side is self._there}
         for source, to, side in unmatched:
             if side is self._here and source in theirs:
