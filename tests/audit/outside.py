@@ -51,8 +51,10 @@ def wait_until(condition, what, limit_s=HUNG_S):
 
 
 def is_alive(pid):
+    """A killed process keeps its locks until its last thread has come back from the disk."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state != "Z" or len(list(Path(f"/proc/{pid}/task").iterdir())) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 
