@@ -17,8 +17,6 @@ from tests.live_grid import tenfold, wait_for
 
 RULES = Path(__file__).parents[2] / "docs" / "alerts.yml"
 
-needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool, which comes with Prometheus")
-
 
 def status(grid):
     return json.loads(grid.cli("status", "--json").stdout)
@@ -68,7 +66,6 @@ def test_alert_rules_name_only_metrics_that_servers_have():
     assert set() < set(re.findall(r"tenfold_\w+", RULES.read_text())) <= names
 
 
-@needs_promtool
 @pytest.mark.parametrize(
     ("alert", "series", "bad"),
     [
@@ -91,7 +88,6 @@ def test_each_fault_raises_its_alert_and_no_other(tmp_path, alert, series, bad):
     assert_firing(tmp_path, healthy | {series: bad}, {alert: 1})
 
 
-@needs_promtool
 @pytest.mark.parametrize(("servers", "needed"), [(10, 7), (11, 8), (12, 9), (13, 10), (19, 10), (40, 21)])
 def test_an_alert_is_raised_when_too_few_servers_are_up_for_a_save(tmp_path, servers, needed):
     for up in needed, needed - 1:
@@ -100,6 +96,7 @@ def test_an_alert_is_raised_when_too_few_servers_are_up_for_a_save(tmp_path, ser
 
 
 def assert_firing(folder, series, alerts):
+    assert shutil.which("promtool"), "this test needs Prometheus's promtool; 'make test' installs it"
     inputs = [{"series": name, "values": f"{value}x500"} for name, value in series.items()]
     firing = {"expr": 'count by (alertname) (ALERTS{alertstate="firing"})', "eval_time": "7h"}
     firing["exp_samples"] = [{"labels": f'{{alertname="{alert}"}}', "value": n} for alert, n in alerts.items() if n]
