@@ -74,6 +74,15 @@ def chunk():
     return start | {"sealed": sealed, "leaf": leaf, "records": records}
 
 
+def opener():
+    salt, plaintext = material("a")
+    derived = ref.sha256(b"o" + ref.tagged("history-key", SECRET) + salt[:17])[:16]
+    sealed, latch = ref.seal_with_opener(READ_KEY, 5, plaintext, salt, derived)
+    leaf, records, closed = ref.code_with_latch(sealed, latch)
+    ends = {"open": [one[ref.PIECE :] for one in records], "closed": [one[ref.PIECE :] for one in closed]}
+    return {"position": 5, "label": "a", "opener": derived, "sealed": sealed, "leaf": leaf} | ends
+
+
 def statements():
     fields = {"size": 5000, "root": b"\x11" * 32, "modified_us": 1_700_000_000_000_000, "parent": b"\x22" * 32}
     full = header(900, **fields, saved=(800, b"\x33" * 32), forgotten=5, editors=[(b"session2", 800)])
@@ -198,7 +207,7 @@ def extents():
 
 
 def files():
-    makers = caps, chunk, statements, changes, editors, extents, directory
+    makers = caps, chunk, opener, statements, changes, editors, extents, directory
     return {f"{make.__name__}.json": json.dumps(make(), indent=1, default=bytes.hex) + "\n" for make in makers}
 
 

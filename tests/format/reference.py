@@ -72,6 +72,34 @@ def code(sealed):
     return nodes[0], records
 
 
+def xor(a, b):
+    return bytes(x ^ y for x, y in zip(a, b, strict=True))
+
+
+def seal_with_opener(read_key, position, plaintext, salt, opener):
+    """The sealed chunk and its latch."""
+    bare = salt + seal(read_key, position, plaintext, salt + opener)[SALT + 16 :]
+    tag = xor(bare[-16:], sha256(b"m" + opener + bare[:-16])[:16])
+    return bare[:-16] + tag, xor(opener, tag)
+
+
+def code_with_latch(sealed, latch):
+    """The leaf, the ten open records and the ten closed ones."""
+    lock, numbers = sha256(b"O" + latch)[:24], iter(range(22))
+    pieces, paths = [piece(sealed, share) for share in range(10)], [b""] * 10
+    below = pieces
+    for level in range(4):
+        nodes = [sha256((b"n" if level else b"p") + bytes([next(numbers)]) + lock[:16] + one)[:18] for one in below]
+        if len(nodes) % 2:
+            nodes.append(bytes(18))
+            next(numbers)
+        paths = [path + nodes[(share >> level) ^ 1] for share, path in enumerate(paths)]
+        below = [nodes[at] + nodes[at + 1] for at in range(0, len(nodes), 2)]
+    pairs = list(zip(pieces, paths, strict=True))
+    records = ([one + middle + path for one, path in pairs] for middle in (b"unlocked" + latch, lock))
+    return sha256(b"l" + lock + below[0]), *records
+
+
 def node(leaves, level, index):
     if index << level >= len(leaves):
         return EMPTY

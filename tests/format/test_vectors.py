@@ -56,6 +56,17 @@ def test_a_chunk():
     assert [chunks.records(coded, share).hex() for share in range(10)] == CHUNK["records"]
 
 
+def test_a_chunk_with_an_opener():
+    vector, cap = json.loads((FOLDER / "opener.json").read_text()), WriteCap(unhex(CAPS["secret"]))
+    salt, plaintext = material(vector["label"])
+    opener = chunks.openers(cap.history_key, salt)
+    coded, leaf = chunks.code(cap.read_cap().read_key, vector["position"], plaintext, salt, opener)
+    assert coded.hex().startswith(vector["sealed"])
+    assert (opener.hex(), leaf.hex()) == (vector["opener"], vector["leaf"])
+    assert [record[-96:].hex() for record in chunks.all_records(coded)] == vector["open"]
+    assert [chunks.close(record)[-96:].hex() for record in chunks.all_records(coded)] == vector["closed"]
+
+
 def test_statements():
     cap = WriteCap(unhex(STATEMENTS["secret"]))
     cooperative, member = Signer(unhex(STATEMENTS["cooperative_seed"])), Signer(unhex(STATEMENTS["member_seed"]))

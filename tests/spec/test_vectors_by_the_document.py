@@ -64,6 +64,17 @@ def test_chunk():
         assert [other for other in range(10) if v.leaf_of(record, other).hex() == CHUNK["leaf"]] == [share]
 
 
+def test_chunk_with_an_opener():
+    vector = json.loads((VECTORS / "opener.json").read_text())
+    stream = hashlib.shake_128(vector["label"].encode()).digest(4121)
+    made, latch = v.seal_with_opener(SECRET, vector["position"], stream[:25], stream[25:])
+    assert made.hex() == vector["sealed"]
+    for share in range(10):
+        record, closed = (v.piece_of(made, share) + unhex(vector[state][share]) for state in ("open", "closed"))
+        assert (record[1387:1403], v.closed(record)) == (latch, closed)
+        assert [other for other in range(10) if v.leaf_of_closed(closed, other).hex() == vector["leaf"]] == [share]
+
+
 @pytest.mark.parametrize("kind", STATEMENTS["good"])
 def test_good_statements(kind):
     good = STATEMENTS["good"][kind]

@@ -122,6 +122,31 @@ def leaf_of(record, share):
     return node
 
 
+def seal_with_opener(secret, position, salt, plaintext):
+    """Returns the sealed chunk and its latch."""
+    opener = sha(b"o", hash_of("history-key", secret), salt[:17])[:16]
+    key = sha(b"K", hash_of("read-key", secret), salt, opener)
+    box = crypto_aead_chacha20poly1305_ietf_encrypt(plaintext, position.to_bytes(8, "big"), bytes(12), key)
+    tag = number(box[4096:]) ^ number(sha(b"m", opener, salt, box[:4096])[:16])
+    return salt + box[:4096] + tag.to_bytes(16, "big"), (number(opener) ^ tag).to_bytes(16, "big")
+
+
+def closed(record):
+    require(record[1379:1387] == b"unlocked", "bad-proof")
+    return record[:1379] + sha(b"O", record[1387:1403])[:24] + record[1403:]
+
+
+def leaf_of_closed(record, share):
+    lock = record[1379:1403]
+    node = sha(b"p", bytes([share]), lock[:16], record[:1379])[:18]
+    for k, first_above in enumerate((10, 16, 20, None)):
+        sibling = record[1403 + 18 * k :][:18]
+        pair = sibling + node if share >> k & 1 else node + sibling
+        if first_above:
+            node = sha(b"n", bytes([first_above + (share >> k + 1)]), lock[:16], pair)[:18]
+    return sha(b"l", lock, pair)
+
+
 # The file tree. Sets of chunks are plain sets, which suits the vectors' small files.
 
 

@@ -108,7 +108,9 @@ async def test_a_small_edit_of_two_gigabytes_keeps_little_and_is_undone_by_sendi
 async def test_a_later_read_cap_opens_no_removed_text_even_with_all_that_holders_keep(world, grid):
     file = await grid.create(b"the secret")
     old, key = file.latest.header, file.cap.read_cap().read_key
-    opener = chunks.openers_in((await file.latest.fetcher.records(0, 1))[0][1])
+    three = await file.latest.fetcher.records(0, 1)
+    opener = chunks.decode_openers(*((share, chunks.opener_parts(record, share)) for share, record in three))
+    latch = three[0][1].partition(b"unlocked")[2][: len(opener)]
     await file.replace(b"nothing here")
     for pause_s in 10, 300:
         await asyncio.sleep(pause_s)
@@ -117,10 +119,10 @@ async def test_a_later_read_cap_opens_no_removed_text_even_with_all_that_holders
             assert not (await grid.peers.ask(server.key, Pin(old.index, old.id), 5)).shares
             assert isinstance(await grid.peers.ask(server.key, Fetch(old.index, old.id, share, 0, 1), 5), Refused)
             reply = await grid.peers.ask(server.key, Fetch(old.index, old.id, share, 0, 1, kept=True), 5)
-            assert opener not in reply.records
+            assert opener not in reply.records and latch not in reply.records
             shares.append((share, reply.records))
         with pytest.raises(ValueError, match="rejected"):
-            chunks.unseal(key, 0, sealed := chunks.decode(*shares))
+            chunks.unseal(key, 0, sealed := chunks.decode_closed(*shares))
         assert chunks.unseal(key, 0, chunks.reopen(file.cap.history_key, sealed)).startswith(b"the secret")
     assert not any(
         server.server.store.held_copy(old.index, old.id, at) for at, server in enumerate(world.holders(file))

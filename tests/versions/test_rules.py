@@ -70,23 +70,42 @@ def test_holders_that_thin_by_different_steps_keep_the_same_versions(seed):
     assert len(outcomes) == 1 and spared in left
 
 
-def test_records_with_an_opener_are_as_the_document_says():
-    def sha(length, *parts):
-        return hashlib.sha256(b"".join(parts)).digest()[:length]
+def test_a_writer_cannot_give_two_chunks_one_lock():
+    """Hashes collide only under one lock. Whoever has the key can give another text the same Poly1305 tag."""
+    key, prime = hashlib.sha256(b"K" + KEY + SALT + OPENER).digest(), 2**130 - 5
 
-    opener = sha(16, b"o", HISTORY_KEY, SALT[:17])
-    lock, key = sha(16, b"O", opener), sha(32, b"K", KEY, SALT, opener)
-    sealed = SALT + crypto_aead_chacha20poly1305_ietf_encrypt(PLAINTEXT, (5).to_bytes(8), bytes(12), key)
-    pieces = [record[:1379] for record in reference.code(sealed)[1]]
-    levels = [[sha(18, b"p", lock, piece) for piece in pieces]]
-    for _ in range(3):
-        levels[-1] += [bytes(18)] * (len(levels[-1]) % 2)
-        levels.append([sha(18, b"n", lock, *levels[-1][at : at + 2]) for at in range(0, len(levels[-1]), 2)])
-    assert sha(32, b"l", lock, *levels[3]) == LEAF
-    for share, piece in enumerate(pieces):
-        path = b"".join(levels[level][share >> level ^ 1] for level in range(4))
-        assert RECORDS[share] == piece + b"opener\0\1" + opener + path
-        assert chunks.close(RECORDS[share]) == piece + b"opener\0\2" + lock + path
+    def box(plaintext):
+        return crypto_aead_chacha20poly1305_ietf_encrypt(plaintext, (5).to_bytes(8), bytes(12), key)
+
+    def with_end(before_last, last):
+        end = before_last.to_bytes(16, "little") + last.to_bytes(16, "little")
+        return box(PLAINTEXT[:-32] + reference.xor(end, box(bytes(CHUNK_BYTES))[-48:-16]))
+
+    true = box(PLAINTEXT)
+    before_last, last = (int.from_bytes(true[at : at + 16], "little") for at in (-48, -32))
+    # A step in a block adds r² or r³ to the tag, but for the bits that are cut off. Those are guessed.
+    zero, square, cube = (int.from_bytes(with_end(*end)[-16:], "little") for end in ((0, 0), (0, 1), (1, 0)))
+    squares, cubes = (
+        [(tag - zero - wrapped) % 2**128 + (top << 128) for top in range(4) for wrapped in (0, 5)]
+        for tag in (square, cube)
+    )
+    guesses = [one * pow(other, -1, prime) for one in cubes for other in squares]
+    ends = ((before_last + step, (last - step * r) % prime) for step in range(1, 30) for r in guesses)
+    twin = next(made for end in ends if end[1] < 2**128 and (made := with_end(*end))[-16:] == true[-16:])
+    assert twin != true
+    with pytest.raises(ValueError, match="rejected"):
+        chunks.unseal(KEY, 5, SALT + twin[:-16] + CODED[SALT_BYTES + CHUNK_BYTES : chunks.SEALED_BYTES])
+
+
+def test_a_kept_chunk_opens_only_under_its_own_lock():
+    three = [(share, flipped(chunks.close(RECORDS[share]), 1379 + 23)) for share in range(3)]
+    with pytest.raises(ValueError, match="rejected"):
+        chunks.unseal(KEY, 5, chunks.reopen(HISTORY_KEY, chunks.decode_closed(*three)))
+
+
+def test_any_three_shares_give_the_opener_without_the_chunk():
+    parts = [(share, chunks.opener_parts(record, share)) for share, record in enumerate(RECORDS)]
+    assert {chunks.decode_openers(*three) for three in itertools.permutations(parts, 3)} == {OPENER}
 
 
 def test_closed_records_are_validated_and_rebuilt_with_no_key_and_pass_for_no_open_ones():
@@ -97,10 +116,10 @@ def test_closed_records_are_validated_and_rebuilt_with_no_key_and_pass_for_no_op
         for record, leaves in (RECORDS[share], chunks.leaves), (closed[share], chunks.closed_leaves):
             assert LEAF not in leaves(b"".join(flipped(record, at, at % 8) for at in range(RECORD_BYTES)), share)
     for three in itertools.combinations(enumerate(closed), 3):
-        assert list(chunks.all_records(chunks.encode(chunks.decode(*three)))) == closed
-    assert chunks.unseal(KEY, 5, chunks.reopen(HISTORY_KEY, chunks.decode(*three))) == PLAINTEXT
+        assert list(chunks.all_records(chunks.encode(chunks.decode_closed(*three)))) == closed
+    assert chunks.unseal(KEY, 5, chunks.reopen(HISTORY_KEY, chunks.decode_closed(*three))) == PLAINTEXT
     with pytest.raises(ValueError, match="rejected"):
-        chunks.unseal(KEY, 5, chunks.reopen(KEY, chunks.decode(*three)))
+        chunks.unseal(KEY, 5, chunks.reopen(KEY, chunks.decode_closed(*three)))
 
 
 def test_a_salt_shows_no_checksum_without_its_opener():

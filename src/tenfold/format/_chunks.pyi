@@ -7,6 +7,9 @@ def leaves(records: bytes, share: int, /) -> bytes: ...
 def decode(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) -> bytes:
     """Sealed chunks from three (share number, records)."""
 
+def decode_closed(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) -> bytes:
+    """`decode` for closed records."""
+
 def code(key: bytes, first: int, plaintext: bytes, salts: bytes, openers: bytes = ..., /) -> tuple[bytes, bytes]:
     """Seal and `encode` in one pass: the coded chunks and their leaves."""
 
@@ -17,13 +20,13 @@ def openers(history_key: bytes, salts: bytes, /) -> bytes:
     """Hiding a checksum in a salt does not change its opener."""
 
 def close(records: bytes, /) -> bytes:
-    """The same records with their openers forgotten. They no longer pass `leaves`."""
+    """The same records with their latches forgotten. They no longer pass `leaves`."""
 
 def closed_leaves(records: bytes, share: int, /) -> bytes:
     """`leaves` for closed records. An open one misses its leaf."""
 
 def reopen(history_key: bytes, sealed: bytes, /) -> bytes:
-    """Gives chunks that were decoded from closed records their openers again."""
+    """Gives chunks that were decoded from closed records their openers again, if those fit their locks."""
 
 def checksums(key: bytes, plaintext: bytes, /) -> bytes:
     """One for each chunk, as the machine's 64-bit numbers."""
@@ -49,3 +52,9 @@ def open_records(key: bytes, first: int, shares: tuple[tuple[int, bytes], ...], 
 
 def decode_salts(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) -> bytes:
     """The chunks' salts from three (share number, the first SALT_BYTES of each record)."""
+
+def opener_parts(records: bytes, share: int, /) -> bytes:
+    """OPENER_BYTES for each open record. Any three shares' give the chunks' openers."""
+
+def decode_openers(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) -> bytes:
+    """The chunks' openers from three (share number, `opener_parts`)."""

@@ -7,9 +7,10 @@
 A hole is all zeros in every one of these forms. The coded form never leaves the process: it holds the hashes
 from which any share's records follow cheaply. Large inputs release the GIL.
 
-In a file with history, each chunk's key also depends on an *opener*, which its records carry in a *latch*. A holder
-*closes* the records that it keeps for an earlier version: it forgets the opener, and keeps its hash. They can still be
-validated and repaired, but only the write cap can derive the opener again. The sealed form ends in the latch, or zeros.
+In a file with history, each chunk's key also depends on an *opener*, which follows from its tag and a *latch* in its
+records. A holder *closes* the records that it keeps for an earlier version: it forgets the latch, and keeps its hash,
+the *lock*. They can still be validated and repaired, but only the write cap can derive the opener again. The sealed
+form ends in the latch or the lock and a byte that says which, or in zeros.
 """
 
 from tenfold.format import _chunks
@@ -19,11 +20,10 @@ TOTAL_SHARES = 10
 CHUNK_BYTES = 4096
 SALT_BYTES = 25
 OPENER_BYTES = 16
-LATCH_BYTES = 24
+LATCH_BYTES = 25
 SEALED_BYTES = 4137 + LATCH_BYTES
 CODED_BYTES = 4697 + LATCH_BYTES
 RECORD_BYTES = 1475
-_OPENER_AT = 1387
 HASH_BYTES = 32
 SEGMENT_CHUNKS = 32
 MAX_CHUNKS = 1 << 20
@@ -41,16 +41,15 @@ all_records = _chunks.all_records
 open_records = _chunks.open_records
 close = _chunks.close
 closed_leaves = _chunks.closed_leaves
+decode_closed = _chunks.decode_closed
+opener_parts = _chunks.opener_parts
+decode_openers = _chunks.decode_openers
 reopen = _chunks.reopen
 
 
 def openers(history_key: bytes, salts: bytes) -> bytes:
     """A file without history has no such key, and no openers."""
     return history_key and _chunks.openers(history_key, salts)
-
-
-def openers_in(records: bytes) -> bytes:
-    return b"".join([records[at : at + OPENER_BYTES] for at in range(_OPENER_AT, len(records), RECORD_BYTES)])
 
 
 def is_codeword(sealed: bytes, share: int, validated: bytes) -> bool:

@@ -273,6 +273,6 @@ class Mender:
         size, now = NEEDED_SHARES * count * RECORD_BYTES, self._peers.host.now()
         try:
             async with self._membership.budget.inward.transfer(size, TOTAL_SHARES, now, COMPARE_S[1]):
-                return chunks.records(chunks.encode(decoded(await fetcher.records(first, count))), share)
+                return chunks.records(chunks.encode(decoded(await fetcher.records(first, count), closed=True)), share)
         except TimeoutError:
             raise FetchError("other repairs have gone first for too long") from None
