@@ -34,6 +34,19 @@ async def test_a_group_renews_within_15_s_and_without_a_storm_of_polls(world):
     assert max(sum(at <= other < at + 1 for other in times) for at in times[::COUNCIL_SIZE]) < 150 * COUNCIL_SIZE
 
 
+@simulated(servers=24, group_bits=0)
+async def test_a_holder_that_takes_its_turn_is_not_reported_as_catching_up(world):
+    file = await world.device().create(b"")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    retire_a_councillor(world, view_on(holders[0], file))
+    await world.add_servers(1, wait=False)
+    async with asyncio.timeout(15):
+        while not all(holder.generation for holder in view_on(holders[0], file).holders):
+            assert all(holder.server.membership.ready for holder in holders)
+            await asyncio.sleep(0.005)
+
+
 @simulated(servers=24, group_bits=0, seeds=range(4))
 async def test_slow_turns_leave_seven_witnesses(world):
     """With a silent holder and long links a turn outlasts the pace, so the later slots must still wait for theirs."""

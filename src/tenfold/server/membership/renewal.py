@@ -34,6 +34,8 @@ class Renewal:
         self._due_since = math.inf
         self._generation = 0
         self._begins_at = -math.inf
+        self.has_turn = False
+        """While it renews its tenure the holder is no witness, although it has nothing to catch up with."""
 
     async def attend(self) -> tuple[float, bool]:
         """Returns the longest rest, and whether something may happen sooner.
@@ -72,7 +74,11 @@ class Renewal:
                 return math.inf, True
         self._due_since = math.inf
         if queue is due:
-            await joining.join(seat, seat.slot)
+            self.has_turn = True
+            try:
+                await joining.join(seat, seat.slot)
+            finally:
+                self.has_turn = False
             return 0.0, False
         await joining.hand_over(seat, answers)
         return (0.0, False) if seat.view.councils[0].serial >= generation else (math.inf, True)
