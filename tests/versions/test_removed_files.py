@@ -2,13 +2,16 @@
 
 import asyncio
 import os
+from contextlib import suppress
 from datetime import UTC, datetime
+from unittest import mock
 
 import pytest
 
 import tenfold
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.member_trash import MemberTrash
 from tenfold.errors import RefusedError
 from tenfold.protocol.file.keeping import DAY_S, next_history
 from tests.operations.test_cooperative import Member
@@ -65,6 +68,53 @@ async def test_the_burst_is_refused_once_history_is_full(world, grid):
             await (root / f"{name}.locked").create(world.random.randbytes(125_000))
     await settled()
     assert {change.action for change in await root.restore_to(before)} == {"create", "undelete", "trash"}
+    assert await read(root, texts) == texts
+
+
+async def fill_quota(path):
+    """To the last few bytes. No trash gives way."""
+    file = await path.create(b"")
+    await settled()
+    with mock.patch.object(MemberTrash, "_free", mock.AsyncMock(return_value=False)):
+        for bits in range(19, 3, -1):
+            with suppress(RefusedError):
+                await file.append(b"x" * (1 << bits))
+        await settled()
+
+
+@pytest.mark.parametrize("into", ["", "new/"])
+@on_device()
+async def test_a_restore_makes_its_room_from_what_was_added(world, grid, into):
+    root, texts, before = await two_days_old(world, grid, "abcefgh", 105_000)
+    if into:
+        await (root / "new").mkdir()
+        await (root / "h").rename(root / "new/h")
+    for name in "abce":
+        await (root / name).remove()
+        await (root / f"{into}{name}.locked").create(world.random.randbytes(140_000))
+    await settled()
+    await fill_quota(root / f"{into}note")
+    await root.restore_to(before)
+    assert await read(root, texts) == texts
+
+
+@on_device()
+async def test_what_a_restore_needs_does_not_give_way_to_it(world, grid):
+    """History does not guard a file of today, so it would be gone for good."""
+    root, texts, _ = await two_days_old(world, grid, "a")
+    texts["z"] = world.random.randbytes(SIZE)
+    await (root / "z").create(texts["z"])
+    await asyncio.sleep(600)
+    before = await moment(root.grid)
+    await asyncio.sleep(5)
+    await root.grid.aliases.create("away")
+    await (root / "d").rename(root.grid.path("away:d"))  # Making it again needs room before "z" is back.
+    await (root / "a").remove()
+    await (root / "locked").create(world.random.randbytes(3 * SIZE))
+    await (root / "z").remove()
+    await settled()
+    await fill_quota(root / "note")
+    await root.restore_to(before)
     assert await read(root, texts) == texts
 
 
