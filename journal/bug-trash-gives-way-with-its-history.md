@@ -21,6 +21,7 @@ A refused deletion gives the entry back, so a session that slept could delete a 
 
 - `--forget` passed over a deleted file, since it can take no further save. It now sends the later deletion that erases.
 - The test on real servers first backdated the directory's saves too. Times then come from the holders, in whole seconds, and the last file counted as added later.
+- At first only files were guarded. Ransomware that moved them out of their directories and removed those lost 8 of 16 files on a real mount: the empty directories gave way, and with their history went the only names of the files. A directory that had names a day ago now stays too.
 
 ## Costs, and what is left
 

@@ -251,3 +251,23 @@ def test_on_real_servers_files_make_room_until_history_is_full_and_all_come_back
     assert "tenfold trash empty" in str(said)
     member("restore", "mine:", "--at", before)
     assert {name: member("get", f"mine:{name}").stdout for name in member("ls", "mine:").text.split()} == texts
+
+
+@on_device()
+async def test_a_directory_that_was_emptied_today_keeps_yesterdays_names(world, grid):
+    """One that was empty yesterday too gives way."""
+    root, texts, _ = await two_days_old(world, grid, ["d/a", "d/b", "d/c"])
+    await (root / "empty").mkdir()
+    await later(world, 2, reviewed=False)
+    before = await moment(root.grid)
+    await asyncio.sleep(5)
+    for name in "abc":
+        await (root / "d" / name).rename(root / name)
+    for name in "empty", "d":
+        await (root / name).remove()
+    for name in "abc":
+        await (root / name).remove()
+        await (root / f"{name}.locked").create(world.random.randbytes(SIZE))
+    await settled()
+    assert [change.path for change in await root.restore_to(before) if change.action == "skip"] == ["home:empty"]
+    assert await read(root, texts) == texts

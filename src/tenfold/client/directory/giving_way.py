@@ -5,19 +5,22 @@ anything under it is another member's, is in use, has been saved since its remov
 
 History guards what a file held a day ago, also if the file has been removed since. Such a file gives way only into
 history (see `into_history.py`). That takes an entry of its own, so a tree or a hard link with one is passed over.
+So is a directory that had names a day ago, even if it is empty now, since only its history leads to what they named.
 """
 
 import math
 from collections.abc import AsyncGenerator, Set
 from contextlib import suppress
 
+from tenfold.client.directory.btree import scan
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.expiring import is_worked_in
 from tenfold.client.directory.link_copies import charge_for
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.walking import Item, Walk
+from tenfold.client.history.revision import Revision
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
@@ -33,6 +36,12 @@ class _StaysError(TenfoldError):
 
 def _turn_of(item: Item) -> tuple[bool, int]:
     return not (item.label and item.label.is_precaution), item.removed_us
+
+
+async def _had_names(versions: list[Revision], time_us: int) -> bool:
+    version = next((one for one in reversed(versions) if one.time_us <= time_us), versions[0])
+    with version.fetching():
+        return any(HIDDEN not in key for key, _ in await scan(version.snapshot))
 
 
 class GivingWay:
@@ -110,9 +119,9 @@ class GivingWay:
             self.guarded.add(top)
 
     async def _is_guarded(self, item: Item) -> bool:
-        """Whether it is a file with history that had its name a day ago. It may have given way already."""
+        """Whether it has history, and had its name a day ago. A file may have given way already."""
         entry, session = item.entry, self._session
-        if not (entry.kind is Kind.FILE and entry.counted):
+        if not entry.counted:
             return False
         now_s = await session.servers_clock.now_us(item.holder.index) // 10**6
         if item.removed_us // 10**6 > now_s - DAY_S:
@@ -120,7 +129,7 @@ class GivingWay:
                 with suppress(NotFoundError):
                     versions = await session.file(cap).past.own()
                     if versions[-1].header.history and is_a_day_old(versions[0].time_us, now_s, now_s):
-                        return True
+                        return entry.kind is Kind.FILE or await _had_names(versions, (now_s - DAY_S) * 10**6)
         return False
 
     async def _check_unchanged(self, item: Item) -> None:
