@@ -189,3 +189,11 @@ async def test_a_version_that_has_lost_its_shares_is_a_clear_error_and_changes_n
     with pytest.raises(UnavailableError, match="fewer than three of its shares"):
         await file.restore((await file.history())[1])
     assert len(await file.history()) == 4 and await file.read() == texts[-1]
+
+
+@on_device()
+async def test_a_version_is_listed_before_the_notice_of_the_one_that_replaces_it(world, grid):
+    file, texts = await edited(world, grid)
+    world.lose_notices()
+    await file.replace(b"last")
+    assert await contents(file) == [*texts, b"last"]

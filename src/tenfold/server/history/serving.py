@@ -7,6 +7,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import height
 from tenfold.protocol.file import keeping
+from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire.history_messages import (
     MAX_LISTED,
     GetKept,
@@ -63,15 +64,15 @@ class KeptReads:
 
     async def _read(self, request: Fetch | GetHashes, card: Card | None) -> Records | Hashes:
         shares, index = self._shares, request.index
-        erased_below = keeping.erased_below(await shares.store.load(index))
-        for copy, _ in self._held(index, erased_below):
+        state = await shares.store.load(index)
+        for copy, _ in self._held(index, state):
             if (copy.header.id, copy.share) == (request.version, request.share):
                 if isinstance(request, GetHashes):
                     return Hashes(b"".join(await shares.tiling(copy, request.nodes)))
                 records, proof = await shares.records(copy, request.first, request.count)
                 return Records(request.first, chunks.close(records), proof)
         view = await self._view(card, request.version) if card and card.share == request.share else None
-        if not view or view.header.sequence < erased_below:
+        if not view or view.header.sequence < keeping.erased_below(state):
             raise Refusal(Reason.NOT_HELD, "this server does not keep that share of that version")
         if isinstance(request, Fetch):
             return Records(request.first, *await view.records(request.first, request.count))
@@ -90,15 +91,18 @@ class KeptReads:
             del self._views[next(iter(self._views))]
         return view
 
-    def _held(self, index: bytes, erased_below: int) -> list[Held]:
-        held = self._keeper.held(index)
+    def _held(self, index: bytes, state: FileState) -> list[Held]:
+        """With those still to be held: a reader can be given their successor before its notice has come here."""
+        erased_below, now_s = keeping.erased_below(state), self._shares.peers.host.wall_us() // 10**6
+        named = keeping.to_keep(state.headers(), state.floor().id)
+        held = self._keeper.held(index) + [Held(copy, now_s) for copy in state.copies if copy.header in named]
         return [one for one in held if one.ended_s is not None and one.copy.header.sequence >= erased_below]
 
     async def _all(self, index: bytes) -> tuple[list[Held], KeptList, list[Entry]]:
         """Holds come first, since one ends only after its version is in the list."""
-        erased_below = keeping.erased_below(await self._shares.store.load(index))
-        held, kept = self._held(index, erased_below), await KeptList.read(self._shares, index)
-        now_s = kept.now_s
+        state = await self._shares.store.load(index)
+        held, kept = self._held(index, state), await KeptList.read(self._shares, index)
+        erased_below, now_s = keeping.erased_below(state), kept.now_s
         return (
             held,
             kept,
