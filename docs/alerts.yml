@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "{{ $value }} files have fewer than seven shares, and repair is not mending them. Run 'tenfold doctor'."
       - alert: TooFewServersForSaves
-        expr: count(up{job="tenfold"}) >= 10 and (sum(up{job="tenfold"}) < clamp_max(count(up{job="tenfold"}) - 3, 10) or avg(up{job="tenfold"}) <= 0.5)
+        expr: count(up{job="tenfold"}) >= 10 and (sum(up{job="tenfold"}) < clamp_max(count(up{job="tenfold"}) - 3, 10) or 2 * sum(up{job="tenfold"}) <= count(up{job="tenfold"}))
         for: 5m
         labels: {severity: critical}
         annotations:
