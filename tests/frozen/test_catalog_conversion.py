@@ -61,3 +61,34 @@ def test_without_room_to_convert_it_the_folder_is_left_to_its_release(old_folder
         assert all(await contents(machine))
 
     simulate(scenario)
+
+
+@pytest.mark.parametrize("ballast_bytes", [0, 16 << 10, 128 << 10])
+def test_a_disk_that_fills_at_any_step_leaves_a_folder_for_one_release_or_the_other(old_folder, ballast_bytes):
+    async def scenario(machine, change):
+        def keep_full():
+            drive.fill()
+            drive.tripwire = drive.changes + 1, take_what_is_freed
+
+        def take_what_is_freed():
+            if (ballast := machine.sizes.get("ballast", 0)) == held[-1]:
+                drive.fill()
+            held.append(ballast)
+            drive.tripwire = drive.changes + 1, take_what_is_freed
+
+        drive, held = machine.drive, [ballast_bytes]
+        drive.restore(old_folder | {"ballast": b"x" * ballast_bytes})
+        drive.tripwire = change, keep_full
+        try:
+            assert all(await contents(machine))
+        except StoreError as error:
+            assert "to convert" in str(error)
+            assert drive.snapshot() | {"ballast": b""} == old_folder | {"ballast": b""}
+            assert machine.sizes["ballast"] >= ballast_bytes // 2
+            return "refused"
+        return "converted" if held[1:] else "ended"
+
+    outcomes = []
+    while "ended" not in outcomes:
+        outcomes.append(simulate(lambda machine: scenario(machine, 1 + len(outcomes))))
+    assert "converted" in outcomes and (ballast_bytes or "refused" in outcomes)

@@ -17,6 +17,7 @@ from tenfold.store import cells, manifest
 from tenfold.store.errors import DamagedError, StoreError
 from tenfold.store.log import LOG_NAMES
 from tests.simulation.disk import SECTOR_BYTES, SimDisk
+from tests.simulation.loop import KilledError
 from tests.store.machine import Workload, check_totals, simulate
 from tests.store.model import SHARE, ModelFile, Nowhere, WrongRecords
 
@@ -312,6 +313,50 @@ def test_the_last_save_is_not_taken_for_a_torn_one_when_its_record_and_four_mark
         assert (await machine.start()).head(file.index).head == file.head.header
 
     simulate(scenario)
+
+
+def rot_the_last_frame(drive, record):
+    """One of its records, and all that follows the frame."""
+    [(name, data)] = [(name, drive.files[name].data) for name in LOG_NAMES if record in drive.files[name].data]
+    data[at := data.find(record)] ^= 0x10
+    stop = cells.round_up(at + len(record), cells.BLOCK_BYTES)
+    data[stop : stop + 2 * cells.BLOCK_BYTES] = bytes(2 * cells.BLOCK_BYTES)
+    drive.files[name].unsynced.clear()
+
+
+@pytest.mark.parametrize("with_meta", [False, True])
+def test_a_store_that_drops_a_bad_last_frame_knows_it_whenever_the_power_fails(with_meta):
+    async def last_save(store, file):
+        if with_meta:
+            store.put_meta(b"view", b"new")
+        await file.edit(store, 100, runs=[(7, 1)])
+        await store.durable(file.index)
+
+    async def end_doubt(store):
+        store.end_doubt()
+        await store.sync()
+
+    async def scenario(machine, change):
+        (file,) = await saved_files(machine)
+        machine.kill()
+        store = await machine.start()
+        assert not store.may_have_forgotten()
+        await machine.run(last_save(store, file))
+        machine.kill()
+        rot_the_last_frame(machine.drive, file.head.chunks[7][0])
+        machine.drive.tripwire = machine.drive.changes + change, machine.cut_power
+        with contextlib.suppress(KilledError, StoreError):
+            await machine.start()
+        has_started, machine.drive.tripwire = bool(machine.drive.tripwire), None
+        machine.cut_power()
+        store = await machine.start()
+        assert not store.fresh and store.may_have_forgotten() and store.may_have_forgotten(meta=True) == with_meta
+        await machine.run(end_doubt(store))
+        machine.kill()
+        assert not (await machine.start()).may_have_forgotten()
+        return has_started
+
+    assert any(simulate(lambda machine, change=change: scenario(machine, change), change) for change in range(1, 99))
 
 
 @pytest.mark.parametrize("where", ["log", "catalog"])

@@ -49,9 +49,11 @@ def test_a_chunk_needs_one_page_and_the_map_shares_no_pack_with_records(monkeypa
 @pytest.mark.parametrize("halves", [[0], [0, 1]], ids=["worn", "lost"])
 def test_a_worn_page_is_written_again_and_a_lost_one_costs_only_its_chunks(halves):
     def zero(machine, page, which):
-        (pack, offset), half = divmod(page.place, 1 << OFFSET_BITS), encoded_bytes(page.length, page.spares) // 1024
-        for start in (offset + one * half * 512 for one in which):
-            machine.drive.files[name_of(pack)].data[start : start + half * 512] = bytes(half * 512)
+        """Its halves are the text and the spares."""
+        pack, offset = divmod(page.place, 1 << OFFSET_BITS)
+        edges = offset, offset + encoded_bytes(page.length), offset + encoded_bytes(page.length, page.spares)
+        for start, stop in (edges[one : one + 2] for one in which):
+            machine.drive.files[name_of(pack)].data[start:stop] = bytes(stop - start)
 
     async def scenario(machine):
         file, _, pages = await scattered_file(machine)

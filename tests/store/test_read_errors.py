@@ -143,7 +143,7 @@ def test_a_bad_sector_at_the_end_of_one_catalog_mirror_is_left_behind(mirror, mo
 @pytest.mark.parametrize("code", [errno.EBADMSG, errno.EUCLEAN])
 def test_a_pack_with_a_damaged_inode_costs_only_its_chunks(code, monkeypatch):
     def find(disk, name):
-        if name == "pack-000000001":
+        if name == min(name for name in disk.names() if name.startswith("pack")):
             raise OSError(code, "damaged")
         return plain_find(disk, name)
 
@@ -224,9 +224,10 @@ def test_a_missing_pack_that_only_the_log_points_to_is_noticed_too(harm):
     async def scenario(machine):
         await machine.run(save(await machine.start()))
         machine.kill()
-        del machine.drive.files["pack-000000001"].data[100:]
+        [pack] = [name for name in machine.sizes if name.startswith("pack")]
+        del machine.drive.files[pack].data[100:]
         if harm == "removed":
-            del machine.drive.files["pack-000000001"]
+            del machine.drive.files[pack]
         store = await machine.start()
         assert list(store.head(uploaded.index).copies[-1].missing) == [(0, 8)]
         await machine.run(small.check(store, small.head.header.id))

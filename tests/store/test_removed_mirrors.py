@@ -6,7 +6,6 @@ import pytest
 
 from tenfold.store.cells import BLOCK_BYTES
 from tenfold.store.disk import FolderDisk
-from tenfold.store.errors import StoreError
 from tenfold.store.mirrors import NAMES
 from tenfold.store.store import Store
 from tests.simulation.disk import SimDisk
@@ -15,10 +14,8 @@ from tests.store.model import ModelFile
 from tests.store.test_damage import large_file, saved_files, unsound_chunks
 from tests.store.test_lost_catalogs import edit
 
-only_the_second_is_tried = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the second is tried")
 
-
-@pytest.mark.parametrize("closed", [NAMES[0], pytest.param(NAMES[1], marks=only_the_second_is_tried)])
+@pytest.mark.parametrize("closed", NAMES)
 def test_two_removed_mirrors_are_written_again_from_the_one_that_is_open(tmp_path, closed):
     async def scenario():
         cold, busy = ModelFile("cold"), ModelFile("busy")
@@ -44,7 +41,6 @@ def test_two_removed_mirrors_are_written_again_from_the_one_that_is_open(tmp_pat
     asyncio.run(scenario())
 
 
-@pytest.mark.xfail(strict=True, raises=StoreError, reason="a start insists on copying the mirror")
 def test_a_store_with_one_mirror_starts_while_another_program_takes_what_it_frees(monkeypatch):
     def truncate(disk, name, size):
         plain_truncate(disk, name, size)
@@ -60,6 +56,17 @@ def test_a_store_with_one_mirror_starts_while_another_program_takes_what_it_free
         monkeypatch.setattr(SimDisk, "truncate", truncate)
         store = await machine.start()
         assert not (store.fresh or store.lost)
+        for file in files[:20]:
+            await machine.run(edit(store, file, 100))
+        await asyncio.sleep(90)
+        assert NAMES[1] not in machine.sizes
+        monkeypatch.undo()
+        machine.drive.make_room()
+        await machine.run(edit(store, files[0], 100))
+        await machine.run(store.close())
+        del machine.drive.files[NAMES[0]]
+        store = await machine.start()
+        assert not (store.fresh or store.lost)
         for file in files:
             await machine.run(file.check(store, file.head.header.id))
 
@@ -67,7 +74,6 @@ def test_a_store_with_one_mirror_starts_while_another_program_takes_what_it_free
     simulate(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every catalog numbers its commits from 1")
 def test_a_mirror_from_before_the_folder_was_emptied_is_not_taken_for_the_present_one():
     async def run_once(machine, file):
         store = await machine.start()

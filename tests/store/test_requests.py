@@ -229,6 +229,7 @@ def test_background_reads_take_a_quarter_of_a_disk_that_members_use_and_all_of_a
 
     async def work(store, file, other):
         done = []
+        await asyncio.sleep(2)  # Loading the rows was members' work.
         task = asyncio.create_task(repair(store, file, done))
         await asyncio.sleep(2)
         assert len(done) > 180

@@ -17,11 +17,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from tenfold.store.numbering import gap_after
 from tenfold.store.shelf import Place, Shelf
 from tenfold.store.volume import JOB_BYTES, Volume
 
 ANCHOR_BYTES = 4
-_TABLE = re.compile(r"kept-table-(\d{8})-[ab]")
+_TABLE = re.compile(r"kept-table-(\d{11})-[ab]")
 _CARD = struct.Struct(f"<32sIIIB{ANCHOR_BYTES}s32sQQQIIBQ")
 _FRAME = struct.Struct("<II")
 _BUCKET_BITS = 12
@@ -72,7 +73,7 @@ _decode = msgspec.msgpack.Decoder(_Frame).decode
 
 
 def _mirrors(generation: int) -> list[str]:
-    return [f"kept-table-{generation:08}-{mirror}" for mirror in "ab"]
+    return [f"kept-table-{generation:011}-{mirror}" for mirror in "ab"]
 
 
 def _bucket(index: bytes) -> int:
@@ -195,24 +196,31 @@ class Archive:
     # ---- The table ----
 
     async def open(self) -> None:
+        """Takes the newest table that goes with the shelf. A card whose list is gone would only keep repair away."""
         for generation in reversed(self._generations):
-            if await self._replay(_mirrors(generation)):
+            batches, live, size = await self._read_table(_mirrors(generation))
+            if any(live[pack] > 0 for pack in self.shelf.sizes):
+                self.live, self._table_bytes = live, size
+                for cards in batches:
+                    for start in range(0, len(cards), _CARD.size):
+                        card = Card(*_CARD.unpack_from(cards, start))
+                        card = card if self.shelf.has(card.place) else Card(card.file, 0)
+                        self._set(card, cards[start : start + _CARD.size])
                 break
         self.shelf.filling = max(self.shelf.filling, max(self.live, default=0) + 1)
 
-    async def _replay(self, names: list[str]) -> bool:
+    async def _read_table(self, names: list[str]) -> tuple[list[bytes], Counter[int], int]:
+        """Its cards in order, the live bytes of each pack, and its length, as of its last whole `sync`."""
         mirrors = [await self._volume.read(name, 0, self._volume.size(name)) for name in names]
-        at, waiting = 0, []
+        at = size = count = 0
+        batches, live = [], Counter[int]()
         while body := next(filter(None, (_body_at(mirror, at) for mirror in mirrors)), None):
             frame, at = _decode(body), at + _FRAME.size + len(body)
-            waiting.append(frame.cards)
+            batches.append(frame.cards)
             if frame.live is not None:
-                for cards in waiting:
-                    for start in range(0, len(cards), _CARD.size):
-                        self._set(Card(*_CARD.unpack_from(cards, start)), cards[start : start + _CARD.size])
-                dict.update(self.live, frame.live)
-                self._table_bytes, waiting = at, []
-        return bool(self._table_bytes)
+                dict.update(live, frame.live)
+                size, count = at, len(batches)
+        return batches[:count], live, size
 
     async def sync(self) -> None:
         """Makes every `put` so far durable, and removes the packs that are dead. Raises DiskFullError."""
@@ -237,7 +245,8 @@ class Archive:
     async def _write(self, cards: Iterable[bytes | bytearray], packs: Iterable[int]) -> None:
         volume, at = self._volume, self._table_bytes
         if not self._is_begun or at > 2 * sum(map(len, self._cards.values())) + 16 * len(self.live) + _SLACK_BYTES:
-            self._generations.append(max(self._generations, default=0) + 1)
+            last = max(self._generations, default=0)
+            self._generations.append(last + 1 + (0 if self._is_begun else gap_after(last, volume.disk)))
             cards, packs, at = self._cards.values(), self.live, 0
         names, is_new = _mirrors(self._generations[-1]), not at
         packed, live = b"".join(cards), {pack: self.live[pack] for pack in packs}

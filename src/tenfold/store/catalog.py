@@ -26,6 +26,8 @@ from tenfold.store.arm import Urgency, urgency
 from tenfold.store.cells import BLOCK_BYTES
 from tenfold.store.errors import UnreadableError
 from tenfold.store.heads import HEAD_BYTES, SPLIT, Head, Heads
+from tenfold.store.log import NUMBERS
+from tenfold.store.log_reading import find_start
 from tenfold.store.mirrors import FRAME_WIDTH, NAMES, NOWHERE, PIECE_BYTES, ROW_WIDTH, Fit, Mirrors, Spot, blocks_for
 from tenfold.store.packed import END
 from tenfold.store.volume import READ_TRIES, RETRY_S, SMALL_STEP, Volume, unreadable
@@ -68,6 +70,7 @@ class _Frame(msgspec.Struct, array_like=True):
     """The frames that are needed besides, oldest first."""
     meta: Meta
     sums: Sums
+    lengths: dict[int, int]
     heads: list[bytes]
     """An index alone removes its head."""
     start: bytes
@@ -109,6 +112,9 @@ class Catalog:
         self.root = Root()
         self.meta: dict[bytes, bytes] = {}
         self.sums: Counter[int | bytes] = Counter()
+        self.lengths: dict[int, int] = {}
+        """How much has been synced of each pack that rows use. An older copy of a pack is shorter."""
+        self._new_lengths: dict[int, int] = {}
         self.worn: dict[bytes, None] = {}
         """The files whose rows have lost cells, and should be written again."""
         self.has_worn_frames = False
@@ -130,10 +136,7 @@ class Catalog:
     async def open(self) -> bool:
         """Fill the table of heads. False if the root or a frame is lost, and then it has only some meta values."""
         mirrors, table = self.mirrors, self._heads.table
-        if not (root := await mirrors.read_root()):
-            return False
-        self.root = msgspec.msgpack.decode(root, type=Root)
-        if not (newest := await self._read_frame(self.root.frame)):
+        if not (await self._choose_root() and (newest := await self._read_frame(self.root.frame))):
             return False
         earlier = _decode_frame(newest).earlier
         for spot in earlier:
@@ -149,6 +152,18 @@ class Catalog:
         mirrors.hold((piece[:2] for frame in self._frames for piece in mirrors.pieces(frame.spot)), FRAME_WIDTH)
         await self.hold_rows()
         return True
+
+    async def _choose_root(self) -> bool:
+        """The newest that belongs with the log. A crash leaves the mirrors one commit apart at most."""
+        roots = [(serial, msgspec.msgpack.decode(raw, type=Root)) for serial, raw in await self.mirrors.read_roots()]
+        if len(roots) > 1:
+            start = await find_start(self._volume)
+            own = [(serial, root) for serial, root in roots if abs(root.log_start - start) < NUMBERS]
+            self.has_worn_frames = own != roots or roots[-1][0] != roots[0][0] + 1
+            roots = own or roots
+        if roots:
+            self.root = roots[-1][1]
+        return bool(roots)
 
     async def hold_rows(self) -> None:
         """Mark the blocks that the heads lead to as in use."""
@@ -171,7 +186,8 @@ class Catalog:
     def _take_frame(self, spot: Spot, data: bytes) -> None:
         frame, table = _decode_frame(data), self._heads.table
         if not frame.start:
-            self.meta, self.sums = {}, Counter()
+            self.meta, self.sums, self.lengths = {}, Counter(), {}
+        self.lengths |= frame.lengths
         self._apply(frame.meta, frame.sums)
         for head in frame.heads:
             table.put(head) if len(head) == HEAD_BYTES else table.remove(head)
@@ -216,6 +232,11 @@ class Catalog:
     def renew(self) -> None:
         """Have the next commit write the whole table, all meta values and all sums."""
         self._is_renewing = True
+
+    def note_lengths(self, lengths: dict[int, int]) -> None:
+        """For the next commit, given those of all packs that are in use from then on."""
+        self._new_lengths |= {pack: size for pack, size in lengths.items() if size != self.lengths.get(pack)}
+        self.lengths = {pack: size for pack, size in self.lengths.items() if pack in self.sums} | lengths
 
     async def append(self, root: Root, meta: Meta, rows: list[NewRow]) -> None:
         """Record a checkpoint. Recovery copes with rows that are ahead of it, but not with removals or meta values."""
@@ -287,12 +308,14 @@ class Catalog:
             first = self._heads.table.runs(b"", self._frames[0].stop if self._frames else b"")
             slice_bytes = min(sum(map(len, first)), 2 * MIN_SLICE_BYTES)
         records, stop = self._heads.table.take(start, min(max(slice_bytes, MIN_SLICE_BYTES), MAX_SLICE_BYTES))
+        lengths, self._new_lengths = self._new_lengths, {}
         if not start:
-            meta, sums = dict(self.meta), dict(self.sums)
+            meta, sums, lengths = dict(self.meta), dict(self.sums), self.lengths
         dropped = [frame for frame in self._frames if start < frame.stop <= stop]
         del self._frames[: len(dropped)]
         heads = [head for head in heads if not start <= head[:HASH_BYTES] < stop]
-        data = _encode(frame := _Frame([one.spot for one in self._frames], meta, sums, heads, start, stop, records))
+        earlier = [one.spot for one in self._frames]
+        data = _encode(frame := _Frame(earlier, meta, sums, lengths, heads, start, stop, records))
         [spot] = await self.mirrors.write([data], FRAME_WIDTH, fit)
         self._note_frame(spot, frame, len(data))
         return dropped
@@ -414,6 +437,12 @@ class Catalog:
         wanted = len(self.mirrors) + min(lacking + self._live_blocks // 32, 4 * STEP_BLOCKS, room)
         await self.mirrors.grow(wanted - len(self.mirrors))
         self._is_reserving = min(lacking, room) > 4 * STEP_BLOCKS and len(self.mirrors) == wanted
+
+    async def take_working_room(self) -> bool:
+        """Whether the disk had enough for a commit of the whole table."""
+        wanted = self._least_blocks - self._row_blocks
+        await self.mirrors.grow(wanted - self.mirrors.free)
+        return self.mirrors.free >= wanted
 
     async def _in_use(self, found: list[tuple[Spot, bytes]]) -> list[NewRow]:
         """Those of these rows that heads lead to, given at least their indexes. One that is lost stays where it is."""

@@ -23,6 +23,8 @@ from tenfold.store.parts import Parts
 from tenfold.store.regions import regions_of
 from tenfold.store.rows import Row, change_in, encode_row
 
+SIZED_PACKS = 256
+
 
 async def checkpoint(parts: Parts) -> None:
     files, packs, catalog, log = parts.files, parts.packs, parts.catalog, parts.log
@@ -49,6 +51,7 @@ async def checkpoint(parts: Parts) -> None:
     if not parts.volume.blocking:  # The log still has what went into a pack that is gone.
         await parts.volume.write(partial(_check_packs, parts, [pack for pack in packs.all.values() if pack.written]))
     await log.reach(log_start - 1)  # Recovery takes a log without that frame for a damaged one.
+    catalog.note_lengths({pack.number: pack.synced for pack in packs.all.values() if pack.live})
     await catalog.append(Root(number, log_start, log.change), meta, list(rows.values()))
     parts.grown_bytes -= grown_bytes
     await log.reach(log.finish_checkpoint(number))
@@ -101,8 +104,10 @@ def write_row(parts: Parts, file: File, loose_nodes: int) -> NewRow:
 
 
 def _check_packs(parts: Parts, packs: list[Pack]) -> None:
-    names = set(parts.volume.disk.names())
+    """A large store looks at the sizes of its packs in turns."""
+    names, turns = set(parts.volume.disk.names()), len(packs) // SIZED_PACKS + 1
     parts.packs.check_kept(pack for pack in packs if pack.name not in names)
+    parts.packs.check_kept(packs[parts.files.written % turns :: turns])
 
 
 def check_names(parts: Parts, packs: Iterable[Pack] = ()) -> None:

@@ -11,6 +11,7 @@ import asyncio
 import bisect
 import re
 import struct
+import zlib
 from functools import partial
 from itertools import accumulate
 from typing import NamedTuple
@@ -22,6 +23,7 @@ from tenfold.protocol.file.summary import SUMMARY_BYTES
 from tenfold.store import cells
 from tenfold.store.cells import CELL_BYTES, PAYLOAD_BYTES, Text
 from tenfold.store.errors import ForgottenError
+from tenfold.store.numbering import gap_after
 from tenfold.store.rows import change_in
 from tenfold.store.volume import READ_TRIES, RETRY_S, Volume, unreadable
 
@@ -41,6 +43,11 @@ class Plot(msgspec.Struct, frozen=True, array_like=True, gc=False):
     first: bytes
     number: int
     lengths: tuple[int, int]
+    checksum: int = 0
+    """Of both texts, since format 5. It is in every cell's tag, so no other plot's cell passes for one of these."""
+
+    def tag(self, part: int) -> int:
+        return self.checksum << 32 ^ 2 * self.number + part
 
     @property
     def name(self) -> str:
@@ -72,6 +79,7 @@ class Graves:
         self._volume = volume
         self._found = {name for name in names if PLOT_NAME.fullmatch(name)}
         self._last_number = max((int(name[-9:], 16) for name in self._found), default=0)
+        self._is_begun = False
         self.plots: list[Plot] = []
         self.size = 0
         self.worn: set[Plot] = set()
@@ -121,7 +129,7 @@ class Graves:
                 return found[:limit]
 
     async def _read(self, plot: Plot, part: int, start: int = 0, stop: int | None = None) -> bytes:
-        volume, text, tag = self._volume, Text(plot.lengths[part]), 2 * plot.number + part
+        volume, text, tag = self._volume, Text(plot.lengths[part]), plot.tag(part)
         stop = text.length if stop is None else stop
         skipped = start // PAYLOAD_BYTES * CELL_BYTES
         where = plot.name, plot.offset(part) + skipped, cells.encoded_bytes(stop) - skipped
@@ -142,7 +150,7 @@ class Graves:
         volume, length = self._volume, cells.encoded_bytes(text.length, SPARES)
         for _ in range(READ_TRIES):
             data, failed = await volume.try_read(plot.name, plot.offset(part), length)
-            text.take(data, 2 * plot.number + part)
+            text.take(data, plot.tag(part))
             if not failed or text.mend() or plot not in self.plots:
                 return
             await asyncio.sleep(RETRY_S)
@@ -168,9 +176,12 @@ class Graves:
             for (index, row), stop in zip(graves, stops, strict=True)
         )
         texts = b"".join(entries), b"".join([row for _, row in graves])
-        self._last_number += 1
-        plot = Plot(graves[0][0], self._last_number, (len(texts[_LIST]), len(texts[_ROWS])))
-        encoded = [cells.encode(2 * plot.number + part, text, spares=SPARES) for part, text in enumerate(texts)]
+        self._last_number += 1 if self._is_begun else 1 + gap_after(self._last_number, self._volume.disk)
+        self._is_begun = True
+        plot = Plot(
+            graves[0][0], self._last_number, (len(texts[_LIST]), len(texts[_ROWS])), zlib.crc32(b"".join(texts))
+        )
+        encoded = [cells.encode(plot.tag(part), text, spares=SPARES) for part, text in enumerate(texts)]
         self.size += plot.size
         await self._volume.put(plot.name, 0, b"".join(encoded))
         return plot

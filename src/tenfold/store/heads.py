@@ -1,4 +1,4 @@
-"""What stays in memory of every file: its *head*, of 133 bytes. Its row stays on disk until the file is used.
+"""What stays in memory of every file: its *head*, of 137 bytes. Its row stays on disk until the file is used.
 
 A head has what servers compare with each other, where the row lies, and just enough for background work to pass over
 the files that do not concern it. The table has the heads of the rows in the catalog, and is stored there as it is.
@@ -23,7 +23,7 @@ from tenfold.store.rows import Row, change_in, shares_in
 
 PAYER_BYTES = 8
 _FILTER_BYTES = 16
-_HEAD = struct.Struct(f"<{HASH_BYTES}sQ{SUMMARY_BYTES + 1}pQIIIIH{PAYER_BYTES}sIB{_FILTER_BYTES}s")
+_HEAD = struct.Struct(f"<{HASH_BYTES}sQ{SUMMARY_BYTES + 1}pQIIIIIH{PAYER_BYTES}sIB{_FILTER_BYTES}s")
 HEAD_BYTES = _HEAD.size
 _SPOT_AT = HASH_BYTES + 8 + SUMMARY_BYTES + 1
 _FILTER_AT = HEAD_BYTES - _FILTER_BYTES
@@ -32,7 +32,7 @@ _FLAGS_AT = _FILTER_AT - 1
 _SUMMARY = struct.Struct(f"<{HASH_BYTES}s8x{SUMMARY_BYTES + 1}p{HEAD_BYTES - _SPOT_AT}x")
 _LAST_CHANGE = struct.Struct(f"<{HASH_BYTES}xQ{SUMMARY_BYTES + 1}p")
 _SPAN = struct.Struct(f"<{_SPOT_AT}xQI{HEAD_BYTES - _SPOT_AT - 12}x")
-_SIZE = struct.Struct(f"<{_SPOT_AT + 16}xI{HEAD_BYTES - _SPOT_AT - 20}x")
+_SIZE = struct.Struct(f"<{_SPOT_AT + 20}xI{HEAD_BYTES - _SPOT_AT - 24}x")
 _CHANGE = struct.Struct(f">Q{HASH_BYTES}s")
 _COUNTED_RANGES = 2048
 
@@ -69,7 +69,7 @@ class Head(NamedTuple):
 
 def _unpack(records: bytes, at: int = 0) -> Head:
     fields = _HEAD.unpack_from(records, at)
-    return Head._make((*fields[:3], Spot(*fields[3:6]), *fields[6:]))
+    return Head._make((*fields[:3], Spot(*fields[3:7]), *fields[7:]))
 
 
 def _filter_bits(pack: int) -> list[tuple[int, int]]:

@@ -1,12 +1,14 @@
 """Reading the log at the start.
 
 After each sync a mark with the next number is written. So a bad frame with a higher number anywhere beyond it was once
-whole and has rotted, whereas a bad frame with none was torn and was never acknowledged.
+whole and has rotted. A bad frame with none was most likely torn, and so never acknowledged. It is dropped, but the
+caller hears of it: the mark may have rotted too, or gone with the power.
 
 The mirrors make up for one block that cannot be read. More could hide whole frames, so then nothing is concluded.
 """
 
 import zlib
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -24,20 +26,23 @@ class Replayed(NamedTuple):
     label: Label
     items: list[tuple[bytes, bytes | None]]
     records: memoryview
+    are_sound: bool
     file: int
     end: int
     blocks: bytes
     """All that it lies in."""
 
 
-async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed], bool]:
+async def read_log(
+    volume: Volume, log: Log, start: int, note_torn: Callable[[Frame], Awaitable[None]]
+) -> tuple[list[Replayed], bool]:
     """The frames from this number on, and whether every frame that was ever synced is among them.
 
-    If so, they are durable on return, and the log goes on after them.
+    If so, they are durable on return, and the log goes on after them. A torn frame is noted before it is erased.
     """
     failed = set[Sector]()
     found, last, last_sectors = await _scan(volume, log, start, failed)
-    whole, torn = bool(found) and min(log.sizes) >= MIN_LOG_BYTES, bool(found) and not found[last].is_mark
+    whole, last_frame = bool(found) and min(log.sizes) >= MIN_LOG_BYTES, found.get(last)
     replayed, following = [], start
     for number in sorted(found):
         frame = found.pop(number)
@@ -52,9 +57,10 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
         blocks = await _read(volume, file, first, end - first, failed)
         records = memoryview(blocks)[at - first : at - first + record_bytes]
         is_unread = bool(_within(failed, file, label.offset, at + record_bytes))
-        if number < last or is_unread or (frame.whole and zlib.crc32(records) == checksum):
+        are_sound = zlib.crc32(records) == checksum
+        if number < last or is_unread or (frame.whole and are_sound):
             whole &= number == following
-            replayed.append(Replayed(label, list(frame.items(label)), records, file, end, blocks))
+            replayed.append(Replayed(label, list(frame.items(label)), records, are_sound, file, end, blocks))
             following, log.checkpoint = number + 1, checkpoint
     whole &= last <= following
     if whole:  # The next frame would begin after the last, or at the start of a file.
@@ -65,7 +71,8 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
         raise unreadable(*sorted({LOG_NAMES[file] for file, _ in failed}))
     if whole:
         await _write_again(volume, replayed)
-        if torn and last == following:
+        if last_frame and not last_frame.is_mark and last == following:
+            await note_torn(last_frame)
             await volume.write(partial(_erase, volume, last_sectors, following))
         files = (replayed[0].file, replayed[-1].file) if replayed else (0, 0)
         await log.resume(following, *files, replayed[-1].end if replayed else 0)

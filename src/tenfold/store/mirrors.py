@@ -4,13 +4,15 @@
 whole, and is free again when the last item in it has been released. An item that fits in no run is cut into *pieces*,
 each of which names the next.
 
-Each block is a text of its own, whose unused cells are spares. Its tag has the *serial* of the commit that wrote it, so
-what a block held earlier is never taken for what it holds now. Block 0 has the *root*, which is overwritten.
+Each block is a text of its own, whose unused cells are spares. Its tag has the *serial* of the commit that wrote it.
+Block 0 has the *root*, which is overwritten. Whatever leads to a piece has its checksum. So all that is reached from
+one root is what was written under that root, whichever copies of the two files have been put here since.
 """
 
 import enum
 import struct
-from collections.abc import Iterable
+import zlib
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -32,10 +34,12 @@ RUN_BLOCKS = 64
 _TIGHT_BLOCKS = 16
 _SEEK_BYTES = JOB_BYTES // 16
 
-_PIECE = struct.Struct("<BIQII")
-"""Starts a piece: whether it is its item's first or a later one, its length, and the spot of the next."""
+_PIECE = struct.Struct("<BII")
+"""Starts a piece: whether it is its item's first or a later one, its length, and the checksum of the rest."""
+_SPOT = struct.Struct("<QIII")
+"""Follows that, and leads to the next piece."""
 _FIRST, _LATER = 1, 2
-PIECE_BYTES = _PIECE.size
+PIECE_BYTES = _PIECE.size + _SPOT.size
 _START_BITS = 16
 """The low bits of a block's tag say where in it the first piece of a row starts, so that a scan can find rows."""
 _NO_START = (1 << _START_BITS) - 1
@@ -48,13 +52,17 @@ class Spot(NamedTuple):
     """Its first block's, plus how far into that block's text it starts."""
     length: int
     serial: int
+    checksum: int
+
+    def has(self, piece: bytes) -> bool:
+        return len(piece) == self.length and zlib.crc32(memoryview(piece)[_PIECE.size :]) == self.checksum
 
     def blocks(self, width: int) -> range:
         first, skipped = divmod(self.offset, BLOCK_BYTES)
         return range(first, first + blocks_for(skipped + self.length, width))
 
 
-NOWHERE = Spot(0, 0, 0)
+NOWHERE = Spot(0, 0, 0, 0)
 
 
 def blocks_for(size: int, width: int) -> int:
@@ -99,8 +107,12 @@ class _Run:
         block, skipped = divmod(len(self.data), self._width)
         if self._width == ROW_WIDTH:
             self._starts.setdefault(block, skipped)
-        self.data += _PIECE.pack(_FIRST if is_first else _LATER, PIECE_BYTES + len(piece), *following) + piece
-        return Spot((self.first + block) * BLOCK_BYTES + skipped, PIECE_BYTES + len(piece), self._serial)
+        rest = _SPOT.pack(*following) + piece
+        spot = Spot(
+            (self.first + block) * BLOCK_BYTES + skipped, _PIECE.size + len(rest), self._serial, zlib.crc32(rest)
+        )
+        self.data += _PIECE.pack(_FIRST if is_first else _LATER, spot.length, spot.checksum) + rest
+        return spot
 
     def encode(self, block: int) -> bytes:
         at, width = block - self.first, self._width
@@ -112,13 +124,15 @@ class _Run:
 def _text_of(found: Iterable[Cell | None], serial: int, width: int) -> bytes | None:
     own = [cell for cell in found if cell and cell[0] >> _START_BITS == serial]
     text = Text(own[0][2] if own else 0)
-    text.cells = {cell[1]: cell[3] for cell in own}
+    text.cells = {cell[1]: cell[3] for cell in own if cell[2] == text.length}
     return text.data().ljust(width, b"\0") if text.mend() else None
 
 
 class Mirrors:
     def __init__(self, volume: Volume) -> None:
         self._volume = volume
+        self._names = tuple(filter(volume.size, NAMES)) or NAMES
+        """Those in use. One does alone while the disk has no room for the other."""
         self._is_listed = False
         """Whether the folder has been synced since both files were made."""
         self._users = bytearray(b"\1").ljust(max(map(volume.size, NAMES)) // BLOCK_BYTES, b"\0")
@@ -180,7 +194,7 @@ class Mirrors:
         with suppress(DiskFullError):
             for first in range(len(self), wanted := len(self) + count, PIECE_BLOCKS):
                 stop = min(wanted, first + PIECE_BLOCKS)
-                for name in NAMES:
+                for name in self._names:
                     await self._volume.try_write(partial(extend, name, first, stop))
                 self._users += bytes(stop - first)
 
@@ -192,21 +206,54 @@ class Mirrors:
                 if self._volume.size(name) > count * BLOCK_BYTES:
                     await self._volume.write(partial(self._volume.disk.truncate, name, count * BLOCK_BYTES))
 
+    def remove(self) -> None:
+        """Both files, when nothing in them is needed. Blocks."""
+        for name in NAMES:
+            self._volume.remove(name)
+        self._names, self._users, self._is_listed = NAMES, bytearray(b"\1"), False
+
     async def mend(self) -> bool:
         """Fill up a file that was removed or cut from the other. False if both lack blocks that are in use."""
         volume = self._volume
         (least, short), (most, long) = sorted((volume.size(name) // BLOCK_BYTES, name) for name in NAMES)
+        if self._names != NAMES:  # A file that has turned up under the other name has missed what was written.
+            short, long = sorted(NAMES, key=self._names.__contains__)
+            least, most = 0, volume.size(long) // BLOCK_BYTES
         if least >= len(self):
             return True
-        await self.shrink(least)
-        is_only_open = not most and any(await volume.read(long, 0, BLOCK_BYTES))  # A removed file can still be read.
+        if not least and await self._has_root(short) and not await self._has_root(long):
+            short, long, most = long, short, 0
+        is_only_open = not most and await self._has_root(long)  # A removed file can still be read.
         if not least:
             await volume.write(partial(volume.remove, short))  # And it would take the writes, too.
-        for first in range(least, stop := len(self) if is_only_open else min(most, len(self)), PIECE_BLOCKS):
-            data = await volume.read(long, first * BLOCK_BYTES, min(PIECE_BLOCKS, stop - first) * BLOCK_BYTES)
-            await volume.put(short, first * BLOCK_BYTES, data)
-        self._is_listed = False
-        return await self.mend() if is_only_open else most >= len(self)
+        self._is_listed, is_whole = False, most >= self.end
+        try:
+            if is_whole and least < self.end and (len(self) - least) * BLOCK_BYTES > volume.disk.free_bytes():
+                raise DiskFullError("there is no room for a second mirror")
+            blocks = range(least, self.end if is_only_open else min(most, self.end))
+            await self._copy(long, short, blocks, volume.try_write if is_whole else volume.write)
+        except DiskFullError:
+            self._names = (long,)
+            await volume.write(partial(volume.remove, short))
+            return True
+        self._names = NAMES
+        await self.shrink(least)
+        return await self.mend() if is_only_open else is_whole
+
+    async def _has_root(self, name: str) -> bool:
+        """Of the last commit."""
+        return any(cell and cell[0] == self.serial - 1 for cell in (await self._cells(name, range(1)))[0])
+
+    async def _copy(
+        self, source: str, name: str, blocks: range, write: Callable[[Callable[[], None]], Awaitable[None]]
+    ) -> None:
+        def put(offset: int, data: bytes) -> None:
+            self._volume.disk.write(name, offset, data)
+            self._volume.sync(name)
+
+        for first in blocks[::PIECE_BLOCKS]:
+            offset, length = first * BLOCK_BYTES, min(PIECE_BLOCKS, blocks.stop - first) * BLOCK_BYTES
+            await write(partial(put, offset, await self._volume.read(source, offset, length)))
 
     # ---- Writing ----
 
@@ -271,18 +318,18 @@ class Mirrors:
                 self._volume.disk.write(name, first * BLOCK_BYTES, b"".join(blocks))
             self._volume.write_back(name)
 
-        for name in NAMES if job else ():
+        for name in self._names if job else ():
             await self._volume.write(partial(work, name))
 
     async def commit(self, root: bytes) -> None:
         """Make all that was written durable, and then a root. One mirror has a sound root at every moment."""
         volume = self._volume
-        for name in NAMES:
+        for name in self._names:
             await volume.write(partial(volume.sync, name))
         if not self._is_listed:
             await volume.write(partial(volume.sync, None))
         block = b"".join([cells.encode(self.serial, root, sector) for sector in range(BLOCK_CELLS)])
-        for name in NAMES:
+        for name in self._names:
             await volume.put(name, 0, block)
         self.serial, self._is_listed = self.serial + 1, True
 
@@ -295,16 +342,15 @@ class Mirrors:
         data, failed = (cached, []) if cached else await volume.try_read(*where)
         return list(cells.scan(data, blocks.start * BLOCK_CELLS)), bool(failed)
 
-    async def read_root(self) -> bytes | None:
+    async def read_roots(self) -> list[tuple[int, bytes]]:
+        """All that differ, each with its serial."""
         reads = [await self._cells(name, range(1)) for name in NAMES]
         # In sector 0, a stray cell of the log or of a map would pass the checksum.
-        if sound := [cell for found, _ in reads for cell in found[1:] if cell]:
-            serial, _, length, payload = max(sound)
-            self.serial = serial + 1
-            return payload[:length]
-        if any(failed for _, failed in reads):
+        if roots := sorted({(cell[0], cell[3][: cell[2]]) for found, _ in reads for cell in found[1:] if cell}):
+            self.serial = roots[-1][0] + 1
+        elif any(failed for _, failed in reads):
             raise unreadable(*NAMES)
-        return None
+        return roots
 
     async def read(self, spot: Spot, width: int, *, both: bool = False) -> tuple[bytes | None, bool]:
         """An item unless it is lost, and whether damage was met. Raises UnreadableError if an error may hide it."""
@@ -313,7 +359,7 @@ class Mirrors:
             piece, was_mended = await self._read_piece(spot, width, both)
             if piece is None:
                 return None, True
-            following = Spot(*_PIECE.unpack_from(piece)[2:])
+            following = Spot(*_SPOT.unpack_from(piece, _PIECE.size))
             if following.length and self._volume.blocking:  # Otherwise it is known, and may have been released since.
                 self._following[spot] = following
             pieces.append(piece[PIECE_BYTES:])
@@ -322,17 +368,19 @@ class Mirrors:
 
     async def _read_piece(self, spot: Spot, width: int, both: bool) -> tuple[bytes | None, bool]:
         blocks, skipped = spot.blocks(width), spot.offset % BLOCK_BYTES
-        first, failed = await self._cells(NAMES[0], blocks)
+        first, failed = await self._cells(self._names[0], blocks)
         sound = [cell for cell in first if cell and cell[0] >> _START_BITS == spot.serial]
-        is_sound = len(sound) == len(first)
-        second, also_failed = (first, False) if is_sound and not both else await self._cells(NAMES[1], blocks)
+        inside = slice(skipped, skipped + spot.length)
+        piece = b"".join([cell[3] for cell in sound if cell[1] * PAYLOAD_BYTES < cell[2]])[inside]
+        is_sound = len(sound) == len(first) and spot.has(piece)
+        second, also_failed = (first, False) if is_sound and not both else await self._cells(self._names[-1], blocks)
         if is_sound:
-            texts = [cell[3] for cell in sound if cell[1] * PAYLOAD_BYTES < cell[2]]
-        else:
-            edges = (slice(at, at + BLOCK_CELLS) for at in range(0, len(first), BLOCK_CELLS))
-            texts = [_text_of(first[inside] + second[inside], spot.serial, width) or b"" for inside in edges]
-        if all(texts):
-            return b"".join(texts)[skipped : skipped + spot.length], not is_sound or first != second
+            return piece, first != second
+        edges = [slice(at, at + BLOCK_CELLS) for at in range(0, len(first), BLOCK_CELLS)]
+        for one, other in (first, second), (first, []), (second, []):  # Another catalog has had the same serials.
+            piece = b"".join([_text_of(one[edge] + other[edge], spot.serial, width) or b"" for edge in edges])[inside]
+            if spot.has(piece):
+                return piece, True
         if failed or also_failed:
             raise UnreadableError
         return None, True
@@ -350,9 +398,16 @@ class Mirrors:
         for block, (serial, start, text), (next_serial, _, more) in zip(blocks, texts, texts[1:], strict=False):
             joined = text + more if next_serial == serial else text
             while start < len(text) and text[start] and start + PIECE_BYTES <= len(joined):
-                kind, length, *_ = _PIECE.unpack_from(joined, start)
+                kind, length, checksum = _PIECE.unpack_from(joined, start)
+                spot, piece = (
+                    Spot(block * BLOCK_BYTES + start, length, serial, checksum),
+                    joined[start : start + length],
+                )
+                if not PIECE_BYTES < length <= PIECE_BLOCKS * ROW_WIDTH or (
+                    len(piece) == length and not spot.has(piece)
+                ):
+                    break
                 if kind == _FIRST:
-                    spot = Spot(block * BLOCK_BYTES + start, length, serial)
-                    rows.append((spot, joined[start + PIECE_BYTES : start + length]))
+                    rows.append((spot, piece[PIECE_BYTES:]))
                 start += length
         return rows

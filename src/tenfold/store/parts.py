@@ -41,6 +41,12 @@ ROOMY_S = 0.1
 """For changes that bring no records, a disk is taken to have room for this long after it last had."""
 CACHED_S = 600.0
 STEPS_PER_SAVE = 3
+OWN = b"\0"
+"""Starts the meta keys that the store itself uses."""
+TORN = b"\0torn/"
+"""Starts the meta key that marks a last frame of the log which was dropped, though it may only have rotted."""
+ONLY_FILES, META_TOO = b"files", b"meta"
+"""Its values: what that frame may have had."""
 LOST = b"\0lost/"
 """Starts the meta key that marks a file whose last state was destroyed."""
 SUSPECT = b"\0suspect"

@@ -21,13 +21,14 @@ from tenfold.store import format1, format4, mirrors, salvage
 from tenfold.store.checkpoint import checkpoint
 from tenfold.store.delta import Delta, Run
 from tenfold.store.errors import ForgottenError
+from tenfold.store.frames import Frame
 from tenfold.store.graves import PLOT
 from tenfold.store.heads import PINNED
 from tenfold.store.log import LOG_NAMES
 from tenfold.store.log_reading import Replayed, find_start, read_log
 from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
 from tenfold.store.packs import PACK_NAME
-from tenfold.store.parts import LOST, SUSPECT, Parts, Saved
+from tenfold.store.parts import LOST, META_TOO, ONLY_FILES, SUSPECT, TORN, Parts, Saved
 from tenfold.store.shortfall import note_shortfall
 from tenfold.store.volume import Volume, unreadable
 
@@ -85,27 +86,34 @@ async def _migrate(volume: Volume, capacity_bytes: int | None, manifests: list[b
 
 async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> Parts:
     volume, catalog, log, lost = parts.volume, parts.catalog, parts.log, set[bytes]()
-    is_listed = catalog_whole = await catalog.open()
-    is_converted = not catalog.root.checkpoint and any(map(format4.NAME.fullmatch, volume.disk.names()))
-    if is_converted:
+    has_old = any(map(format4.NAME.fullmatch, volume.disk.names()))
+    # While the manifests are old, so is the catalog that counts: its release may have run since an attempt to convert.
+    is_listed = catalog_whole = not (is_older and has_old) and await catalog.open()
+    if is_converted := has_old and not catalog.root.checkpoint:
         logger.info("converting the data folder to format %d", FORMAT)
-        catalog_whole = await salvage.convert_rows(parts, lost)
+        catalog_whole = await salvage.convert(parts, lost)
     if is_older:  # Until here its release could still open it, as it must if there is no room to convert it.
         await write_manifests(volume)
     missing_plots = await parts.graves.open(catalog.meta)
     if not (is_listed or is_converted):
         await salvage.find_rows(parts)
     is_suspect = thorough or SUSPECT in catalog.meta or catalog.has_worn_frames
-    if thorough := is_suspect or not is_listed or len(parts.heads.table) <= CHECKED_ROWS:
+    thorough = is_suspect or not is_listed or len(parts.heads.table) <= CHECKED_ROWS
+    if thorough and not is_converted:
         lost |= await salvage.check_rows(parts)
     if is_listed:
         await catalog.vouch()
-    elif catalog_whole:
-        await catalog.commit(catalog.root, {LOST + index: b"1" for index in sorted(lost)}, [], mirrors.Fit.ANYWHERE)
     await _take_catalog(parts)
     finished, mend = catalog.root.checkpoint, is_suspect or bool(lost)
     start = catalog.root.log_start if finished else await find_start(volume)
-    frames, log_whole = await read_log(volume, log, start) if start else ([], False)
+
+    async def note_torn(frame: Frame) -> None:
+        if catalog_whole:
+            key, label = TORN + frame.number.to_bytes(8), frame.label()
+            parts.meta[key] = parts.meta.get(key, ONLY_FILES) if label and not label.meta else META_TOO
+            await catalog.commit(catalog.root, salvage.marks(lost) | {key: parts.meta[key]}, [], mirrors.Fit.INSIDE)
+
+    frames, log_whole = await read_log(volume, log, start, note_torn) if start else ([], False)
     if not thorough and any(SUSPECT in frame.label.meta for frame in frames):
         raise ForgottenError("a row was found rotten in the last run")
     whole = log_whole and catalog_whole and log.checkpoint <= finished and not missing_plots
@@ -113,7 +121,7 @@ async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> P
     parts.files.written, parts.files.next_checkpoint = last, last + 1
     parts.checkpoints.advance(last)
     logged = {index: parts.heads.get(index).spot for frame in frames for index, _ in frame.items}
-    gapped = set(lost if finished and catalog_whole else logged)
+    gapped = set(lost if whole else logged)
     for index in sorted(logged, key=logged.__getitem__):  # In this order, a hard disk has them in one sweep.
         await parts.files.load(index)
     cut = _name_packs(parts, frames)
@@ -197,14 +205,16 @@ async def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes]
         delta = delta and replace(delta, runs=runs)
         file = await parts.files.load(index)
         state, is_whole = file.state.changed_to(bytes(saved.state))
-        parts.apply(
-            file, saved.change, _over_gap(file.state, state, delta) if index in gapped else state, delta, len(item)
-        )
+        if index in gapped:
+            # A frame that a lost checkpoint had freed may be partly overwritten.
+            unsound = ChunkSet.of([] if frame.are_sound else [(run.first, run.count) for run in runs])
+            state = _over_gap(file.state, state, delta, unsound)
+        parts.apply(file, saved.change, state, delta, len(item))
         lost.discard(index) if is_whole else lost.add(index)
     parts.log.change = max(parts.log.change, frame.label.change)
 
 
-def _over_gap(held: FileState, logged: FileState, delta: Delta | None) -> FileState:
+def _over_gap(held: FileState, logged: FileState, delta: Delta | None, unsound: ChunkSet) -> FileState:
     """A logged state, less the chunks that came with a lost change. Older copies stay, since they have the rest."""
     copies = {(copy.header.id, copy.share): copy for copy in held.copies}
     for copy in logged.copies:
@@ -215,6 +225,6 @@ def _over_gap(held: FileState, logged: FileState, delta: Delta | None) -> FileSt
             for name in {*filter(None, [delta.base]), *(name for name, _ in delta.grafts)}:
                 source = held.copy(name, delta.share)
                 lacking |= source.missing if source else first_chunks(delta.chunks)
-            lacking -= ChunkSet.of([*delta.holes, *delta.written()])
+            lacking = lacking - ChunkSet.of([*delta.holes, *delta.written()]) | unsound
         copies[key] = replace(copy, missing=lacking & first_chunks(copy.header.chunks))
     return accept.pruned(replace(logged, copies=tuple(sorted(copies.values(), key=lambda copy: copy.header.version))))

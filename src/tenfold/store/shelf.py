@@ -11,12 +11,13 @@ from collections.abc import AsyncIterator, Iterable
 from functools import partial
 from typing import NamedTuple
 
+from tenfold.store.numbering import gap_after
 from tenfold.store.volume import JOB_BYTES, Volume
 
 MIN_PACK_BYTES = 256 << 10
 MAX_PACK_BYTES = 64 << 20
 _PACK_PARTS = 32
-_NAME = re.compile(r"kept-(\d{8})")
+_NAME = re.compile(r"kept-(\d{11})")
 _FRAME = struct.Struct("<32sII")
 """The file's storage index, the length of the data, and their checksum."""
 
@@ -29,7 +30,7 @@ class Place(NamedTuple):
 
 
 def _name(pack: int) -> str:
-    return f"kept-{pack:08}"
+    return f"kept-{pack:011}"
 
 
 def _frame(index: bytes, data: bytes) -> bytes:
@@ -44,6 +45,7 @@ class Shelf:
         self.sizes = {int(match[1]): volume.size(match[0]) for match in map(_NAME.fullmatch, names) if match}
         self.size = sum(self.sizes.values())
         self.filling = max(self.sizes, default=0) + 1
+        self._is_begun = False
         self._buffers: dict[int, bytearray] = {}
         """The end of each pack that is not all written."""
         self._unsynced: dict[int, None] = {}
@@ -53,6 +55,8 @@ class Shelf:
         return sum(map(len, self._buffers.values()))
 
     def append(self, index: bytes, data: bytes) -> Place:
+        if not self._is_begun:
+            self.filling, self._is_begun = self.filling + gap_after(self.filling - 1, self._volume.disk), True
         if self.sizes.get(self.filling, 0) >= min(max(MIN_PACK_BYTES, self.size // _PACK_PARTS), MAX_PACK_BYTES):
             self.filling += 1
         place = Place(self.filling, self.sizes.get(self.filling, 0), _FRAME.size + len(data))
@@ -60,6 +64,9 @@ class Shelf:
         self.sizes[place.pack] = place.offset + place.size
         self.size += place.size
         return place
+
+    def has(self, place: Place) -> bool:
+        return place.offset + place.size <= self.sizes.get(place.pack, 0)
 
     async def read(self, index: bytes, place: Place) -> bytes | None:
         """None if it has rotted, or is gone."""

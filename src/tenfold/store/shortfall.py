@@ -18,7 +18,8 @@ logger = logging.getLogger("tenfold.store")
 
 async def note_shortfall(parts: Parts, cut: set[int]) -> bool:
     """Whether some file's state has changed. Nothing is freed, and repair finds the chunks sound if they return."""
-    short = cut | {pack.number for pack in parts.packs.all.values() if pack.live > pack.size or not pack.size}
+    packs, lengths = parts.packs.all, parts.catalog.lengths
+    short = cut | {number for number, pack in packs.items() if pack.size < max(1, pack.live, lengths.get(number, 0))}
     if not short:
         return False
     indexes = await parts.possible_users(short)

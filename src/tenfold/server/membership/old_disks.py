@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership import adoption
-from tenfold.protocol.membership.rollback import Age, SignedPoint
+from tenfold.protocol.membership.rollback import Age, Memory, SignedPoint
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.server.membership import doubts
 from tenfold.server.membership.carrier import Carrier
@@ -79,6 +79,7 @@ class DiskCheck:
         elif self._age is not Age.CURRENT:
             for seat in self._seats():
                 self._follow_substitutes(seat)
+        self._allow_for_a_torn_log()
         await self._carrier.take_in()
         if self._age is Age.RETURNED:
             await self._learn_from_substitute()
@@ -87,6 +88,15 @@ class DiskCheck:
     async def _begin_again(self) -> None:
         self._forget()
         await self._local.guard.overtake()
+
+    def _allow_for_a_torn_log(self) -> None:
+        """What the store has dropped may have been acknowledged, and the key folder may lag too far to show that."""
+        store = self._local.store
+        if store.may_have_forgotten():
+            log.warning("the last write to the data folder is torn or has rotted; catching up from the others")
+            for seat in self._seats():
+                seat.limit_memory(Memory.UNPROVEN if store.may_have_forgotten(meta=True) else Memory.VIEW)
+            store.end_doubt()
 
     def _forget(self) -> None:
         """The shares stay, since they prove themselves. Only the folder's word that it has no others is void."""
