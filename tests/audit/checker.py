@@ -8,7 +8,7 @@ import math
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from tests.audit import staying, turns
+from tests.audit import past, staying, turns
 from tests.audit.contents import CELLS, FIRST
 from tests.audit.record import kind_of
 from tests.audit.recording import is_as_whole_as_it_can_be, is_whole
@@ -29,6 +29,8 @@ RULES = {
     "taken-back": "follow and watch give only what stays",
     "fleeting": "with seven witnesses in reach, a read gives only what stays",
     "less": "a second reader never sees less than such a read",
+    "forgotten": "history has every save of a whole file, and each of its versions can be read",
+    "false-past": "history shows only versions that were saved, as they were and in their order",
     "stuck": "6: faults cost only time",
     "miscounted": "check counts distinct shares, one for each server",
     "ending": "only the documented errors, in one line; no crash, and no cap in a log",
@@ -79,7 +81,23 @@ class _File:
     def violations(self):
         content = {"ledger": self._ledger, "folder": self._folder}.get(self.kind, self._cells)
         rules = self._calm, content, self._turns, self._versions, self._watches, self._servers, self._stays, self._less
-        return [violation for rule in rules for violation in rule()]
+        return [violation for rule in (*rules, self._false_past, self._forgotten) for violation in rule()]
+
+    def _false_past(self):
+        listings = self._done("history")
+        may_be_saved = {FIRST, *(name for name, write in self.writes.items() if write.outcome not in NOT_APPLIED)}
+        ledger = self.final.names if self.final and self.kind == "ledger" else None
+        false = [*past.unsaved(listings, may_be_saved, ledger), *past.changed(listings, self.reads)]
+        if self.kind == "page":
+            false += past.disorder(listings, self.writes, self.skew_s)
+        return (Violation("false-past", *each) for each in false)
+
+    def _forgotten(self):
+        if self.kind == "page":
+            omissions = past.omissions(self._done("history"), self.writes, self.skew_s)
+            yield from (Violation("forgotten", *each) for each in omissions)
+        if (tries := [each for each in self.all if each.calm == "recalled"]) and tries[-1].outcome != "done":
+            yield Violation("forgotten", tries[-1].name, f"{self.name}: {tries[-1].note}")
 
     def _stays(self):
         winners = {save.sequence: save.version for save in self.saves if save.version}

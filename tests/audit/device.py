@@ -18,6 +18,8 @@ QUIET = ("ledger-3", "ledger-4", "ledger-5", "sheet-2", "sheet-3")
 SHARED = ("ledger-0", "sheet-0", "sheet-1", "page-0")
 """All sharers keep these open."""
 TASKS = 4
+RECALLED = 6
+"""How many of a file's newest versions are read amid the faults. All are read at the end."""
 LIFE_S = 3600
 _TOO_OLD = "this directory has format 3; it needs a newer release"
 
@@ -30,7 +32,7 @@ class Device:
 
     async def do(self, action, file, cell=None, patience_s=None, calm=""):
         name = self.log.begin(action, file=file, way=self.label, cell=cell, calm=calm)
-        arguments = {"write": (name, cell), "read": (cell,)}.get(action, ())
+        arguments = {"write": (name, cell), "read": (cell,), "history": (None if calm else RECALLED,)}.get(action, ())
         try:
             async with asyncio.timeout(patience_s) as patience:
                 fields = {"outcome": "done", "settled": True, **await getattr(self.way, action)(file, *arguments)}
@@ -93,6 +95,12 @@ class Device:
                 self.log.end(name, **ways.ending_of(error))
                 await asyncio.sleep(0.2)
 
+    async def recall(self):
+        files = [file for file in self.files if kind_of(file) != "folder"]
+        while outside.HAS_HISTORY:
+            await self.do("history", self.random.choice(["page-0", self.random.choice(files)]))
+            await asyncio.sleep(self.random.expovariate(1))
+
     async def observe(self):
         while True:
             await self.do("repair" if self.random.random() < 0.05 else "check", self.random.choice(self.files))
@@ -130,6 +138,7 @@ async def main(folder, home, label, random):
                 *(device.work(0.08) for _ in range(TASKS)),
                 device.follow(grid, ledger, caps[ledger]),
                 device.watch(grid, watched, caps[watched]),
+                device.recall(),
             )
     elif label == "far":
         async with tenfold.connect(home) as grid:

@@ -213,6 +213,46 @@ def count_two_shares_on_one_server(operations):
         server["id"] = "one"
 
 
+@breaks("forgotten")
+def drop_the_first_page_from_history(operations):
+    listing = last(operations, "page-0", "recalled")
+    listing.versions = [listed for listed in listing.versions if listed[1] != [FIRST]]
+
+
+@breaks("forgotten")
+def drop_a_confirmed_page_from_history(operations):
+    listing, save = last(operations, "page-0", "recalled"), last(operations, "page-0", "writable")
+    listing.versions = [listed for listed in listing.versions if listed[1] != [save.name]]
+
+
+@breaks("forgotten")
+def leave_a_version_unreadable(operations):
+    last(operations, "sheet-0", "recalled").outcome = "unavailable"
+
+
+@breaks("false-past")
+def garble_an_earlier_page(operations):
+    last(operations, "page-0", "recalled").versions.append(["other", [CORRUPT]])
+
+
+@breaks("false-past")
+def list_a_ledger_that_never_was(operations):
+    last(operations, "ledger-0", "recalled").versions.append(["other", last(operations, "ledger-0", "final").names * 2])
+
+
+@breaks("false-past")
+def give_an_earlier_version_the_last_content(operations):
+    versions = last(operations, "page-0", "recalled").versions
+    versions.append([versions[-1][0], versions[0][1]])
+
+
+@breaks("false-past")
+def list_a_later_page_as_older(operations):
+    save = last(operations, "page-0", "writable")
+    operations.append(dataclasses.replace(save, name="later", calm="", start=save.end + 1000, end=save.end + 1001))
+    last(operations, "page-0", "recalled").versions.insert(1, ["other", ["later"]])
+
+
 @breaks("stuck")
 def fail_the_last_save(operations):
     last(operations, "page-0", "writable").outcome = "unknown"

@@ -42,7 +42,7 @@ class Liar:
     favour: says that it knows only the higher of two versions with one number
     replay: gives one of its earlier answers, and grants any claim
     freeze: gives its first answer about each file for ever, and no records
-    garble: flips a bit in records, hashes or lists of files
+    garble: flips a bit in records, hashes, earlier headers, or lists of files or versions
     deaf: drops notices, as if their writers had died first. That alone is no lie
     """
 
@@ -66,6 +66,7 @@ class Liar:
         return handle
 
     def falsify(self, request, reply):
+        kind = type(reply).__name__  # The previous release runs this too, and lacks some messages.
         match reply:
             case Report() if isinstance(request, messages.Look) and self.tells("shed"):
                 return Refused(Reason.OVERLOADED)
@@ -79,6 +80,12 @@ class Liar:
                 return Refused(Reason.DAMAGED)
             case History() if self.tells("deny", "freeze"):
                 return replace(reply, past=Past.NEVER)
+            case _ if kind == "KeptVersions" and self.tells("deny", "freeze"):
+                return replace(reply, versions=[])
+            case _ if kind == "KeptVersions" and self.tells("garble"):
+                return replace(reply, versions=[replace(one, id=self.flip(one.id)) for one in reply.versions])
+            case _ if kind == "KeptHeaders" and self.tells("garble"):
+                return replace(reply, headers=list(map(self.flip, reply.headers)))
             case States() if self.tells("deny", "freeze"):
                 return replace(reply, states=[pack_state(FileState())] * len(reply.states))
             case Records() if self.tells("garble"):

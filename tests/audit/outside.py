@@ -17,6 +17,7 @@ TENFOLD = str(Path(sys.executable).with_name("tenfold"))
 OLDER_PYTHON = os.environ.get("TENFOLD_AUDIT_OLDER") or sys.executable
 """That of an earlier release. It makes the grid, and runs every other server and device."""
 IS_OLDER = os.path.abspath(os.environ.get("TENFOLD_AUDIT_OLDER", "")) == sys.executable
+HAS_HISTORY = not os.environ.get("TENFOLD_AUDIT_OLDER")
 REPOSITORY = Path(__file__).parents[2]
 HUNG_S = 240
 SECTOR_BYTES = 512

@@ -19,7 +19,7 @@ _SHARED_DIGITS = 32
 class Operation:
     name: str
     action: str
-    """write, read, follow, watch, check, repair; a finding; or a fault.
+    """write, read, follow, watch, history, check, repair; a finding; or a fault.
 
     Faults are forget (an old or empty disk), rot, lie, tamper (with a device folder) and fault. A narrow is a spell in
     which more than three servers may be harmed.
@@ -38,6 +38,9 @@ class Operation:
     names: list = field(default_factory=list)
     sequence: int | None = None
     version: str | None = None
+    versions: list = field(default_factory=list)
+    is_complete: bool = False
+    """Whether `versions` goes back to the oldest that history listed."""
     health: dict | None = None
     server: str = ""
     note: str = ""
@@ -99,5 +102,7 @@ def load(folder):
             for stamp in fields, *([health, *health["servers"]] if (health := fields.get("health")) else ()):
                 if stamp.get("version"):
                     stamp["version"] = stamp["version"][:_SHARED_DIGITS]
+            for listed in fields.get("versions", ()):
+                listed[0] = listed[0][:_SHARED_DIGITS]
             vars(operation).update(fields)
     return sorted(operations.values(), key=lambda operation: operation.start)

@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 from random import Random
 
+import tenfold
 from tests.audit import contents, network, outside, warm, ways
 from tests.audit.device import QUIET, ROOT, Device
 from tests.audit.record import FAR_WAYS, FILES, Log, files_of, kind_of
@@ -87,6 +88,11 @@ def finish(folder, home):
 
     async def settle_all(device):
         await asyncio.gather(*(settle(device, file) for file in device.files))
+        if outside.HAS_HISTORY:
+            async with tenfold.connect(unused) as grid:
+                device = Device(folder, "api", ways.Api(grid, files_of(folder), Random(0)), Random(0))
+                files = [file for file in device.files if kind_of(file) != "folder"]
+                await asyncio.gather(*(until(device, is_done, "history", file, calm="recalled") for file in files))
 
     with _copy_of(home) as unused:
         asyncio.run(settle_all(Device(folder, "command", ways.Command(unused, files_of(folder), Random(0)), Random(0))))

@@ -3,6 +3,7 @@
     python -m tests.audit.upgrading OLD/bin/python
 
 No call may fail, and the ledger that they share must end with each confirmed append exactly once.
+History is then switched on, and what both releases had saved must come back after it is overwritten.
 """
 
 import json
@@ -14,6 +15,7 @@ import sys
 import tempfile
 import time
 from contextlib import ExitStack
+from datetime import UTC, datetime
 from pathlib import Path
 
 from tests.live_grid import LiveGrid, is_alive, wait_for
@@ -33,6 +35,29 @@ with tenfold.connect_blocking(home) as grid:
         (top / "draft").rename(top / "inner/text")
 print(json.dumps([count, longest_s]))
 """
+
+
+def check_history(grid, ledger, trees):
+    def read(*options):
+        return [grid.cli("get", path, *options).text for path in paths]
+
+    paths = [ledger, *(f"{tree}/inner/text" for tree in trees)]
+    before = read()
+    grid.cli("coop", "enable", "history", "--dir", grid.folder / "cooperative")
+    grid.cli("publish", grid.folder / "cooperative" / "roster")
+    for top in ledger, *trees:
+        grid.cli("history", top, "--on")
+    assert read() == before
+    at = "--at", datetime.now(UTC).isoformat()
+    for path in paths:
+        grid.cli("put", "-", path)
+    assert not any(read())
+    assert read(*at) == before
+    for tree in trees:
+        grid.cli("rm", "-r", f"{tree}/inner")
+    for top in ledger, *trees:
+        grid.cli("restore", top, *at)
+    assert read() == before
 
 
 def main(older):
@@ -74,6 +99,7 @@ def main(older):
         grid.cli("publish", grid.folder / "cooperative" / "roster")
         assert "does not understand this one" in run_older("get", ledger, *at_home, code=4)
         assert grid.cli("get", ledger).text.split() == lines
+        check_history(grid, ledger, trees.values())
         assert not any("Traceback" in grid.log(server.index) for server in grid.servers)
     print("held")
 

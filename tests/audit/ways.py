@@ -64,6 +64,11 @@ class Api:
         async with file.snapshot() as snapshot:
             return {"data": await snapshot.read(), **stamp(snapshot.stat)}
 
+    async def history(self, target, most):
+        listed = await (await self.grid.open(self.caps[target])).history()
+        versions = [(one.version, contents.names_in(kind_of(target), await one.read())) for one in listed[:most]]
+        return {"versions": versions, "is_complete": len(versions) == len(listed)}
+
 
 class _Stream(io.BytesIO):
     def seekable(self):
