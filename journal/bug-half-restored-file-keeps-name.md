@@ -16,9 +16,11 @@ file, its old time passed for a restore's again, and it was fetched without end.
 A half that was closed, as when a restore is killed and run again, still replaced the whole. It looks like a shorter file that the member has made
 anew, which a restore must not overwrite. So both are kept: if a restored file meets a new one on the grid that is only its start, it becomes a conflict copy.
 
-**Still open:** The half keeps the name, for that reason. `test_a_restore_that_was_killed_and_run_again_leaves_no_deleted_file_cut_short` is expected to fail.
+That left the name to the half. But the doubt is only about a colleague's file: one that this folder sent has been overwritten here by the restore anyway.
+So the device notes a hash of every version that the folder sends. If the start is among those, the whole takes the name and the start becomes the copy, unless it is empty.
+The version's author would not do, since that may be the member's other device, rotating a log.
 
-**Cost:** One small write for each save of a new file that is still open. Only the last 1,000 such files are remembered.
+**Cost:** One small write for each save of a new file that is still open. Only the last 1,000 such files are remembered. Every save appends 24 bytes, up to 5 MB.
 
 **Test:** `tests/sync/test_undoing.py`, `test_a_slow_restore_leaves_no_deleted_file_cut_short` and the next, and
-`test_a_restore_that_was_killed_and_run_again_keeps_the_whole_of_a_deleted_file`.
+`test_a_restore_that_was_killed_and_run_again_leaves_no_deleted_file_cut_short`.

@@ -117,3 +117,15 @@ def test_after_upload_may_be_a_plain_function(grid):
     file, calls = grid.create(b""), []
     assert file.replace(b"x" * (2 << 20), after_upload=lambda: calls.append(1)).size == 2 << 20
     assert calls
+
+
+def test_a_path_of_another_connection_is_refused(shared_grid, root):
+    (root / "a").create(b"text")
+    (root / "d").mkdir()
+    with tenfold.connect_blocking(shared_grid.home) as other:
+        theirs = other.path(root.cap())
+        with pytest.raises(tenfold.BadInputError, match="another connection"):
+            (root / "a").rename(theirs / "d/a")
+        with pytest.raises(tenfold.BadInputError, match="another connection"):
+            (root / "d/a").link(theirs / "a")
+    assert [path.name for path, _ in root.walk()] == ["", "a", "d"]

@@ -113,3 +113,15 @@ async def test_what_an_interrupted_emptying_has_left_is_freed(then):
         home.world.quotas["ann"] = 1_100_000
         await home.do(then)
         assert home.world.used_bytes("ann") < (100_000 if then == "empty ." else 1_000_000)
+
+
+async def test_the_trash_can_be_emptied_while_it_gives_way():
+    for steps in itertools.count():
+        home = await Household.make("fill old 500000", "fill other 500000", "rm old", "rm other", seed=steps)
+        leave_room(home, "ann", 0)
+        await home.perform(saver := home.session(), "fill new 300000")
+        async with home.asleep("empty .", steps) as sleeper:
+            await saver.chores.close()
+        assert not sleeper.error and await home.trash() == []
+        if not sleeper.slept:
+            break

@@ -44,6 +44,7 @@ def test_remove_list_restore_and_empty(shared_grid, tmp_path):
     member("trash", "restore", "home:tree")
     assert member("get", "home:tree/sub/big").stdout == data
     member("rm", "home:tree/sub/big")
+    assert b"restore --all" in member("trash", "restore", "home:tree", code=2).stderr
     member("trash", "empty", "home:")
     member("get", cap, code=3)
     assert in_trash(member, "home:") == []
@@ -111,8 +112,8 @@ def test_expiry_frees_the_space_without_a_walk(shared_grid, monkeypatch):
     monkeypatch.setattr("tenfold.client.directory.expiring.KEPT_S", 0)
     with tenfold.connect_blocking(member.home) as grid:
         assert grid.usage().trash_bytes == 0
-    # The aliases, which are empty; and the directory, its trash and the list, with a page each.
-    wait_for(lambda: usage(member)["used_bytes"] <= 4 * 5700 + 3 * 4096)
+    # `home:`, which is empty; and the aliases, the directory, its trash and the list, with a page each.
+    wait_for(lambda: usage(member)["used_bytes"] <= 5 * 5700 + 4 * 4096)
 
 
 def test_the_servers_keep_a_wrong_clock_from_emptying_the_trash(shared_grid, monkeypatch):

@@ -453,28 +453,32 @@ def test_a_colleague_can_rotate_a_log_that_was_added_while_it_was_open_and_empty
 
 
 @pytest.mark.parametrize("half", [b"", b"Mon"])
-def test_a_restore_that_was_killed_and_run_again_keeps_the_whole_of_a_deleted_file(a, on_grid, tmp_path, half):
-    a.write({"other": b"other", "plan": b"Monday's"})
-    a.once()
+def test_a_restore_leaves_the_name_to_a_colleagues_start_of_a_deleted_file(a, root, on_grid, tmp_path, half):
+    a.write({"other": b"other", "plan": half}), a.once()
+    a.write({"plan": b"Monday's"}), a.once()
     shutil.copytree(a.top, tmp_path / "backup")
     (a / "plan").unlink(), a.once()
-    a.write({"plan": half}), a.once()
+    (root / "plan").create(half), a.once()
     restore(tmp_path / "backup", a.top, "by renaming")
     a.once()
     assert a.files() == on_grid() and on_grid()["plan"] == half
     assert [on_grid()[copy] for copy in a.status()["conflicts"]] == [b"Monday's"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a half that was closed looks like the member's new file")
-def test_a_restore_that_was_killed_and_run_again_leaves_no_deleted_file_cut_short(a, on_grid, tmp_path):
+@pytest.mark.parametrize("halves", [[b""], [b"Mon"], [b"Mon", b"Monday"]])
+def test_a_restore_that_was_killed_and_run_again_leaves_no_deleted_file_cut_short(a, root, on_grid, tmp_path, halves):
     a.write({"other": b"other", "plan": b"Monday's"})
     a.once()
     shutil.copytree(a.top, tmp_path / "backup")
     (a / "plan").unlink(), a.once()
-    a.write({"plan": b"Mon"}), a.once()
+    for half in halves:
+        a.write({"plan": half}), a.once()
     restore(tmp_path / "backup", a.top, "by renaming")
+    mtime_ns = (a / "plan").stat().st_mtime_ns
     a.once()
-    assert on_grid()["plan"] == b"Monday's"
+    assert a.files() == on_grid() and on_grid()["plan"] == b"Monday's"
+    assert [on_grid()[copy] for copy in a.status()["conflicts"]] == [half] * bool(half)
+    assert (root / "plan").info().mtime_ns // 1000 == (a / "plan").stat().st_mtime_ns // 1000 == mtime_ns // 1000
 
 
 def test_a_log_that_is_rotated_once_a_restored_folder_is_synced_leaves_no_copy(a, root, on_grid, tmp_path):

@@ -11,6 +11,7 @@ from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.client.api.grid import connect
 from tenfold.client.api.usage import usage_of
+from tenfold.client.directory.leaving import HOME
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import KEYS_FILE, Keys, add_badge, check_unused, keep_roster, read_roster
@@ -66,6 +67,8 @@ async def _join(arguments: argparse.Namespace) -> None:
         try:
             async with connect(arguments.home, timeout_s=FIRST_SAVE_S) as grid:
                 await grid.aliases.make(new_secret=True)
+                with suppress(TenfoldError):  # Whoever misses it is told how to make it.
+                    await grid.aliases.provide(HOME)
         except TenfoldError:  # The list is also made when it is first needed.
             print(_UNCONFIRMED, file=sys.stderr)
     if arguments.rekey:

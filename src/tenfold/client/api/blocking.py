@@ -23,6 +23,7 @@ from tenfold.client.read import snapshot
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write import draft
 from tenfold.client.write.batcher import working_for
+from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 
@@ -43,6 +44,11 @@ class _Twin(Generic[A]):
 
     def __repr__(self) -> str:
         return repr(self.twin)
+
+    def _twin_of(self, other: "_Twin[B]") -> B:
+        if other.thread is not self.thread:
+            raise BadInputError(f"that {type(other).__name__} is another connection's; get it again from this one")
+        return other.twin
 
     def _iterate(self, items: AsyncGenerator[T]) -> Generator[T]:
         try:
@@ -163,7 +169,7 @@ class File(_Twin[file.File]):
         version: str | None = None,
         if_version: str | None = None,
     ) -> Stat:
-        old = revision.twin if revision else None
+        old = self._twin_of(revision) if revision else None
         return self.thread.run(lambda: self.twin.restore(old, at=at, version=version, if_version=if_version))
 
     @property
@@ -197,7 +203,7 @@ class File(_Twin[file.File]):
             return self.thread.run(lambda: self.twin.commit(apply, near, once=once))
 
     def replace_in(self, changes: Draft, data: Data) -> None:
-        self.thread.run(lambda: self.twin.replace_in(changes.twin, data))
+        self.thread.run(lambda: self.twin.replace_in(self._twin_of(changes), data))
 
     @contextmanager
     def _on_helper(
@@ -258,10 +264,10 @@ class GridPath(_Twin[path.GridPath]):
         return ((GridPath(self.thread, place), entry) for place, entry in self._iterate(self.twin.walk()))
 
     def link(self, source: "GridPath") -> Entry:
-        return self.thread.run(lambda: self.twin.link(source.twin))
+        return self.thread.run(lambda: self.twin.link(self._twin_of(source)))
 
     def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = True) -> Entry | None:
-        return self.thread.run(lambda: self.twin.rename(target.twin, replace=replace, keep_cap=keep_cap))
+        return self.thread.run(lambda: self.twin.rename(self._twin_of(target), replace=replace, keep_cap=keep_cap))
 
 
 class Aliases(_Twin[aliases.Aliases]):

@@ -20,11 +20,14 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import Label, is_bound_for_trash
 from tenfold.client.directory.unchanged import discard_judged, judge
 from tenfold.client.directory.walking import Item, Place, Walk
-from tenfold.errors import (
-    ConflictError,
-    NotFoundError,
-)
+from tenfold.errors import NotFoundError, OutcomeUnknownError
 from tenfold.format.caps import WriteCap
+
+_REPEATS = 5
+
+
+class _OvertakenError(Exception):
+    pass
 
 
 async def discard(session: Session, items: list[Item], *, judged_by: Walk | None = None, guarded: bool = False) -> None:
@@ -84,6 +87,14 @@ def half_freed(walk: Walk) -> list[Edge]:
 
 
 async def empty(session: Session, directory: WriteCap) -> None:
+    """An entry that was expiring or giving way may have gone since it was seen, or be back. A new walk tells which."""
+    for number in range(_REPEATS):
+        with suppress(_OvertakenError):
+            return await _empty(session, directory, is_repeat=bool(number))
+    raise OutcomeUnknownError("only some of the trash is emptied, since its entries keep expiring; repeat the command")
+
+
+async def _empty(session: Session, directory: WriteCap, *, is_repeat: bool) -> None:
     walk = await Walk(session).through([Place.of(directory)])
     removed = [item for item in walk.items if item.label and (item.entry.copy_key or not item.place.removed_us)]
     held = await held_back(session, walk, removed)
@@ -92,7 +103,7 @@ async def empty(session: Session, directory: WriteCap) -> None:
         await discard(session, going)
         await each([edge for edge in half_freed(walk) if _was_trash(edge, walk)], partial(_free_for_good, session))
     for refusal in held.values():
-        with finishing(f"the trash is emptied but for {len(held)} of its entries", lambda: bool(going)):
+        with finishing(f"the trash is emptied but for {len(held)} of its entries", lambda: is_repeat or bool(going)):
             raise refusal
 
 
@@ -102,7 +113,7 @@ async def _free_for_good(session: Session, edge: Edge) -> None:
     async def insist(rows: Rows) -> None:
         if (now := await rows.row(row.name)) and now.state is State.DISCARDED:
             return await rows.set(row.name, row)
-        raise ConflictError("an entry has just expired; repeat the command")
+        raise _OvertakenError
 
     if row != edge.entry:
         await holder.table.edit(insist)

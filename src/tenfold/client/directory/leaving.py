@@ -7,7 +7,7 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.nesting import is_on
 
 HOME = "home"
-"""The alias that the guide has a member make for their own files."""
+"""The alias that joining makes for a member's own files."""
 
 
 def share_left(source: Sequence[Entry], target: Sequence[Entry], *, from_home: bool = False) -> int | None:

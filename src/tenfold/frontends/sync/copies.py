@@ -33,7 +33,7 @@ from tenfold.frontends.sync.recent import PAUSE_S, Recent
 from tenfold.frontends.sync.record import Record
 from tenfold.frontends.sync.system import identity_of, write_in_place
 from tenfold.frontends.sync.trees import MOUNTED, TOP, UNKNOWN, Local, Remote, Synced
-from tenfold.frontends.sync.unfinished import Unfinished
+from tenfold.frontends.sync.unfinished import Sent, Unfinished
 
 MISSING_S, OLDER_S = 10.0, 600.0
 """For so long after the last sign of a restore, any file that goes or gets an old time is its doing."""
@@ -105,6 +105,7 @@ class Origin:
         self._added: set[str] = set()
         self.recent = Recent(self._mark.with_suffix(".recent") if self._mark else None)
         self.unfinished = Unfinished(self._mark.with_suffix(".unfinished") if self._mark else None)
+        self.sent = Sent(self._mark.with_suffix(".sent") if self._mark else None)
         self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -math.inf
         self.spare = Spare(self._mark.with_suffix(".left-out"), self._is_copy) if self._mark else None
         self.directory = mark.directory

@@ -184,6 +184,7 @@ class Steps:
                         progress=partial(self.meter.note_sent, step),
                     )
         unfinished.note_saved(step.path, step.remote.identity, step.local.content, is_unfinished=is_part)
+        self._folder.origin.sent.note(step.path, step.remote.identity, step.local.content)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         self._suspicions.note_sent(step.remote.identity, saved.last_change.encode(), is_open=is_open)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
@@ -323,6 +324,7 @@ class Steps:
                     self._remote.note(identity_of(file.cap), saved)
                     version = saved.last_change
         unfinished.note_saved(step.path, node_of(entry).identity, step.local.content, is_unfinished=is_part)
+        self._folder.origin.sent.note(step.path, node_of(entry).identity, step.local.content)
         self._folder.origin.note_added(step.path, node_of(entry).identity)
         await check_holder()
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
@@ -543,13 +545,20 @@ class Steps:
         if mine and was and was.content == theirs.content:
             # The grid has nothing that this device has not had, so the folder's content is a plain edit of it.
             return self._agree(step, replace(mine, content=theirs.content, stamp="", settled=False), remote)
-        if mine and await self._is_own_start(step, place, theirs, remote):
+        is_half = await self._may_be_half_restored(step, place, theirs, remote)
+        is_own = bool(mine) and await self._is_own_start(step, place, theirs, remote)
+        if is_half and not is_own and self._folder.origin.sent.has(step.path, remote.identity, theirs.content):
+            is_own = True
+            if theirs.size:  # It was closed, so the member may have meant it.
+                self._check.unmounted(step.path)
+                await _make_durable(kept := self._folder.set_aside(incoming, place))
+                log.warning("%r is restored; the shorter one before it is now %r", step.path, os.path.basename(kept))
+        if mine and is_own:
             self._folder.origin.note_added(step.path, remote.identity)
             # With no size, since there is nothing in it to keep.
             return self._agree(step, replace(mine, content=theirs.content, size=0, stamp="", settled=False), remote)
-        is_spare = not await self._may_be_half_restored(step, place, theirs, remote)
         self._check.unmounted(step.path)
-        if mine and step.synced and not has_changed(mine, was) and is_spare:
+        if mine and step.synced and not has_changed(mine, was) and not is_half:
             with self._forgetting(step, _agreement(step, mine, step.synced.remote), _agreement(step, theirs, remote)):
                 self._folder.replace(place, mine, incoming, theirs.content)
             await _make_durable(place)

@@ -1,8 +1,10 @@
-"""What this device has sent of new files while a program was still writing them.
+"""What this device has sent that may have been only the start of a file.
 
 A slow restore may finish such a file, and then put back a record that knows nothing of it. The part that was sent would
-pass for a colleague's version. So it is noted in the device's own folder, by hashes of its path, identity and content,
-until the whole has been sent.
+pass for a colleague's version. So it is noted in the device's own folder, by hashes of its path, identity and content.
+
+A new file that a program is still writing is `Unfinished` until the whole has been sent. But a restore that is killed
+leaves its half closed, like any file of the member's. So all that was lately `Sent` is noted too.
 """
 
 import hashlib
@@ -13,7 +15,7 @@ import msgspec
 
 from tenfold.base import system
 
-MOST_FILES = 1000
+MOST_FILES, MOST_SENT = 1000, 100_000
 
 
 class Unfinished:
@@ -44,6 +46,28 @@ class Unfinished:
             with suppress(OSError):  # A device's folder may be read-only.
                 (new := self._file.with_suffix(".new")).write_bytes(msgspec.json.encode(self._sent))
                 system.replace(new, self._file)
+
+
+class Sent:
+    """It is read only after a restore. A note that is lost leaves the name to the half, beside a copy of the whole."""
+
+    def __init__(self, file: Path | None) -> None:
+        self._files = [file, file.with_suffix(".sent-before")] if file else []
+
+    def has(self, path: str, identity: str, digest: bytes) -> bool:
+        for file in self._files:
+            with suppress(OSError):
+                if _key(path, identity, digest).encode() in file.read_bytes():
+                    return True
+        return False
+
+    def note(self, path: str, identity: str, digest: bytes) -> None:
+        if self._files:
+            with suppress(OSError):
+                with open(self._files[0], "ab") as out:
+                    is_full = out.write(_key(path, identity, digest).encode()) * MOST_SENT <= out.tell()
+                if is_full:
+                    system.replace(*self._files)
 
 
 def _key(path: str, identity: str = "", digest: bytes = b"") -> str:
