@@ -598,3 +598,15 @@ def test_a_journal_that_went_to_the_trash_in_another_way_is_not_brought_back(a, 
     a.once()
     assert a.files() == on_grid() == FILES
     assert "d/y-journal" in trashed(root)
+
+
+async def test_a_name_whose_file_the_quota_has_refused_is_no_problem(a, member_with_quota):
+    async with tenfold.connect(member_with_quota.home) as grid:
+        top = grid.directory(await grid.aliases.get("work"))
+        await top.symlink("link", "nowhere")
+        with pytest.raises(tenfold.RefusedError):
+            while True:
+                await grid.create(os.urandom(max(0, await grid.free_bytes() - 100_000)))
+        await top.add_empty("refused")
+    a.home, a.cap = member_with_quota.home, "work:"
+    a.once()

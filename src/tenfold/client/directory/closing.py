@@ -44,11 +44,11 @@ log = logging.getLogger(__name__)
 
 
 async def has_nothing_to_restore(holder: Upkeep, directory: Entry) -> bool:
-    """Whether it is empty, and nothing is in its trash or on the way there."""
+    """Whether it has never had a name in it, which its trash or its earlier versions might keep."""
     with suppress(NotFoundError), vouched():
         if directory.counted:
-            _, entries, hidden = await Table(holder.session, directory.write_cap).listing()
-            return not (entries or hidden or await has_trash(holder.session, directory.write_cap))
+            stat = await holder.session.file(directory.write_cap).stat()
+            return not (stat.size or await has_trash(holder.session, directory.write_cap))
     return True
 
 

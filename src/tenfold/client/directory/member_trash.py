@@ -21,6 +21,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.emptying import discard, finish_freeing, half_freed
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.expiring import due_among, expire, seems_due
+from tenfold.client.directory.fingerprints import take_fingerprint
 from tenfold.client.directory.giving_way import GivingWay
 from tenfold.client.directory.recounting import disown_moved, recount
 from tenfold.client.directory.register import Register
@@ -100,6 +101,9 @@ class MemberTrash:
             self._noted.add(directory)
 
     # ---- Expiring ----
+
+    async def fingerprint(self, entry: Entry) -> int:
+        return await take_fingerprint(self._session, entry)
 
     def expire_soon(self) -> None:
         now_s = self._now_us() / 10**6

@@ -18,6 +18,8 @@ verdict too.
 A file with another name lives on, and a lost one cannot be saved. The name's first pointer then decides in its place.
 The file that lives on is *fenced*, so that no first `once` count is left behind in it: see `write/first_edit.py`.
 
+A symlink or a link can take over neither caps nor earlier versions. So a file that it replaces goes to the trash.
+
 The first file to be replaced is listed in the heir's entry, and later ones are deleted. So a name costs one pointer
 however often it is saved. Pointers are deleted when the name is removed. `model/renames.py` checks these rules.
 """
@@ -38,6 +40,7 @@ from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.register import Register, doubt_name, has_other_names
 from tenfold.client.directory.renaming import Succession
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.trashed import How
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.first_edit import FENCE_BYTES
@@ -63,6 +66,7 @@ GONE = NotFoundError, BygoneError
 """A file that is deleted or lost decides nothing, and its name can still be given to another."""
 _PAUSES_S = 0, 0, 0, 0.01, 0.02, 0.04, 0.08, 0.16
 """Between the looks that a rival gives an undecided rename. Calling it off sooner only makes its session repeat."""
+_CHANGED = "the file that was to be replaced has changed"
 
 InUse = Callable[[Entry], bool]
 
@@ -138,7 +142,7 @@ async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | No
             raise HasCountsError(old.name)
         if header.index == old.write_cap.index:
             if terms.if_version and terms.if_version != stat.last_change:
-                raise ConflictError("the file that was to be replaced has changed")
+                raise ConflictError(_CHANGED)
             if terms.kept and not stat.unchanged_since(terms.kept.sequence):
                 raise NotKeptError(old.name)
 
@@ -154,6 +158,11 @@ async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | No
     if not (_is_file(old) and (terms.keep_cap or terms.kept)):
         return None
     inherits = terms.keep_cap and _is_file(heir)
+    if not heir.counted:
+        with suppress(*GONE):
+            if terms.if_version and terms.if_version != (await session.file(old.write_cap).stat()).last_change:
+                raise ConflictError(_CHANGED)
+        return None
     leads_on = inherits and not old.next_cap  # Caps that are being taken back lead to no heir.
     lives_on = await has_other_names(session, old)
     for entry in old, heir:
@@ -335,6 +344,10 @@ async def succeed(rows: "Rows", old: Entry, heir: Entry, ticket: Ticket | None =
     """
     if heir.is_link_to(old):
         return old  # A link must not take the place of the file that it leads to.
+    if _is_file(old) and not heir.counted:
+        await make_if_new(rows.session, old)
+        await trash(rows, old, await rows.session.trash.fingerprint(old))
+        return heir
     succession = None
     if old.names_same(heir):
         succession = Succession(leads_on=True, ended=False, turn=max(old.turn, heir.turn))
@@ -344,6 +357,13 @@ async def succeed(rows: "Rows", old: Entry, heir: Entry, ticket: Ticket | None =
                 succession = await turn_pointers(rows.session, old, heir, cap, section)
                 break
     return await _inherit(rows, old, heir.but(name=old.name) if succession else heir, succession)
+
+
+async def trash(rows: "Rows", entry: Entry, fingerprint: int, how: How = How.REMOVED) -> None:
+    """For an entry that has lost its name, and whose caps are to go on working."""
+    if entry.register:
+        await Register(rows.session, entry).mark_ending()
+    await rows.trash(entry.but(fingerprint=fingerprint), how=how)
 
 
 async def _fulfil(session: Session, cap: Cap, ticket: Ticket) -> bytes:

@@ -51,12 +51,14 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
         return Kept()
     if moved.names_same(old) or moved.is_link_to(old):
         return Kept()
+    if old.counted and not moved.counted:  # The file itself goes to the trash.
+        return Kept(old)
     start, holder = await each([source, target], GridPath.holder)
     holder.session.trash.spare(start.cap)
     try:
         with preparing():
             if old.counted:  # A hard link too, since its other names may be replaced at the same moment.
-                return Kept(old, await _trash_copy(target, holder, old, inherits=moved.counted))
+                return Kept(old, await _trash_copy(target, holder, old))
             await holder.edit(partial(Rows.trash, entry=old))
             return Kept(old)
     except HasCountsError:
@@ -68,11 +70,11 @@ async def _keep(source: GridPath, target: GridPath) -> Kept:
         raise
 
 
-async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry, *, inherits: bool) -> int:
+async def _trash_copy(target: GridPath, holder: Upkeep, old: Entry) -> int:
     """Returns the number of the version, or 0 if the file is gone."""
 
     async def download(version: Snapshot) -> tuple[Stat, bytes]:
-        if inherits and version.header.section(Tag.ONCE):
+        if version.header.section(Tag.ONCE):
             raise HasCountsError(old.name)
         content.seek(0)
         content.truncate()

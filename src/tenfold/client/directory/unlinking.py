@@ -13,8 +13,8 @@ from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.filing import doubt_names_under
 from tenfold.client.directory.fingerprints import UNKNOWN, fingerprint_of, stamps_under, take_fingerprint
-from tenfold.client.directory.pointers import InUse, unused
-from tenfold.client.directory.register import Register, doubt_name
+from tenfold.client.directory.pointers import InUse, trash, unused
+from tenfold.client.directory.register import doubt_name
 from tenfold.client.directory.rows import Rows, removal_time_us
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import How
@@ -57,9 +57,7 @@ async def remove(
         await rows.set(entry.name, None)
         hold = entry.kind is Kind.FILE and in_use(entry)
         if not final and (sequence := await _version_not_worth_keeping(holder, entry)) is None:
-            if entry.register:
-                await Register(holder.session, entry).mark_ending()
-            await rows.trash(entry.but(fingerprint=await fingerprint(entry), began_us=began_us), how=how)
+            await trash(rows, entry.but(began_us=began_us), await fingerprint(entry), how)
         elif not final and entry.sole_name and entry.kind is Kind.FILE:
             nonce = holder.session.peers.host.random.randbytes(4)
             await rows.renew(young_row(nonce, entry, State.HELD if hold else State.DISCARDED, sequence or 0, how))

@@ -7,10 +7,11 @@ from contextlib import contextmanager, suppress
 
 from tenfold.base import system
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.asking import is_unmade
 from tenfold.client.directory.change_log import KEPT_RECORDS
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
@@ -424,6 +425,10 @@ class RemoteTree:
         old, entries = tree.listings.get(identity), []
         listed, version = await directory.entries_with_version()
         for entry in listed:
+            if entry.cap and entry.kind is Kind.FILE and entry.state is State.NEW:
+                with suppress(TenfoldError):
+                    if await is_unmade(self.grid.file(entry.cap)):  # The quota has had no room for it.
+                        continue
             if old and (same := old.entries.get(fold(entry.name))) == entry:
                 entry = same or entry  # Its index has been worked out already.
             if not (entry.cap and identity_of(entry.cap) in deleted and entry.counted and not entry.next_cap):
