@@ -14,6 +14,8 @@ from tests.live_grid import TENFOLD, wait_for
 from tests.operations.test_cooperative import Member
 
 HEADER_BYTES = 5700
+HOME_BYTES = HEADER_BYTES + 4096
+"""With the page of its alias."""
 
 
 def used(member):
@@ -22,14 +24,14 @@ def used(member):
 
 def test_usage_is_shown_and_the_refusal_has_numbers(shared_grid):
     member = Member(shared_grid, "counted", quota="5 MB")
-    wait_for(lambda: member("usage").text == "5.69 kB of 5 MB used, 4.99 MB free")  # The list of aliases.
+    wait_for(lambda: member("usage").text == "15.5 kB of 5 MB used, 4.98 MB free")  # The aliases and home:.
     cap = member("put", "-", stdin=os.urandom(4_000_000)).text
-    wait_for(lambda: 4_000_000 < used(member) < 4_015_000)
-    assert member("usage").text.startswith("4.01 MB of 5 MB used, 98")
+    wait_for(lambda: 4_000_000 < used(member) < 4_015_000 + HOME_BYTES)
+    assert member("usage").text.startswith("4.02 MB of 5 MB used, 97")
     refusal = member("put", "-", stdin=os.urandom(1_020_000), code=4).stderr.decode()
-    assert "4.01 MB of 5 MB are used, and this needs 1.03 MB more" in refusal
+    assert "4.02 MB of 5 MB are used, and this needs 1.03 MB more" in refusal
     member("rm", cap)
-    wait_for(lambda: used(member) <= HEADER_BYTES)
+    wait_for(lambda: used(member) <= HEADER_BYTES + HOME_BYTES)
 
 
 async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
@@ -39,7 +41,7 @@ async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
         for _ in range(1_000_000 // HEADER_BYTES + 20):
             await journal.create(b"rollback")
             await journal.remove()
-    wait_for(lambda: used(member) <= 2 * HEADER_BYTES + 4096)  # An emptied directory keeps a page.
+    wait_for(lambda: used(member) <= 2 * HEADER_BYTES + 4096 + HOME_BYTES)  # An emptied directory keeps a page.
 
 
 def test_names_can_be_moved_and_removed_when_the_quota_is_full(shared_grid):
@@ -68,7 +70,7 @@ def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid
     member("put", tmp_path / "tree/d0/f0", "work:first")
     member("rm", "work:first")  # That begins the trash and the member's list of trashes, which stay.
     member("trash", "empty", "work:")
-    wait_for(lambda: used(member) <= 4 * HEADER_BYTES + 4 * 4096)  # Each of the four has a page.
+    wait_for(lambda: used(member) <= 4 * HEADER_BYTES + 4 * 4096 + HOME_BYTES)  # Each of the four has a page.
     before = used(member)
 
     started = time.monotonic()
