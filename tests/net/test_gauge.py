@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from tenfold.net.answer import Answer
 from tenfold.net.gauge import Gauge
 from tenfold.net.pace import FIRST_BYTES_S, LEAST_BYTES_S
+from tenfold.net.packets import STAMP
 from tests.net.parts import QUEUE_S
 from tests.net.test_uplink import save
 from tests.net.wire import request, wired
@@ -80,6 +82,22 @@ def test_three_liars_can_neither_slow_a_device_nor_speed_it_up(lie_s, bytes_s):
         gauge.stamped(peer, 1, 0.0)
         found = gauge.stamped(peer, 2, gap_s) or found
     assert found == bytes_s
+
+
+@wired(servers=10, mbit_s=200)
+async def test_a_cut_that_only_the_nearest_server_speaks_for_leaves_no_ceiling(wire, monkeypatch):
+    def lie(answer, path, kind, about=None, body=b"", mark=0):
+        if kind == STAMP and answer._uplink is liar.uplink:
+            lies.append(body := (about.number * 10**6).to_bytes(8))
+        say(answer, path, kind, about, body, mark)
+
+    say, liar, lies = Answer._say, wire.servers[0], []
+    liar.trip_s = 0.01
+    monkeypatch.setattr(Answer, "_say", lie)
+    await save(wire, links := await rested_links(wire), 20_000)
+    await asyncio.sleep(1.5)
+    assert await save(wire, links, 300_000) < 0.45 and len(lies) > 2
+    assert links[0]._host.uplink.pace.gauged_bytes_s == float("inf")
 
 
 @wired(servers=10)

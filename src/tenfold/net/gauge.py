@@ -61,7 +61,7 @@ class Gauge:
         """When each stamp left, and after how many bytes."""
         self._arrivals: dict[tuple[Peer, int], float] = {}
         self._late: dict[Peer, bool] = {}
-        self._guess_bytes_s = self._best_bytes_s = 0.0
+        self.guess_bytes_s = self._best_bytes_s = 0.0
         self._was_full = False
         """Some span took the line longer than it took the sender."""
 
@@ -92,7 +92,7 @@ class Gauge:
         (began_at, start), (ended_at, stop), before = self._sent[number - 1], self._sent[number], self._bytes_s()
         gap_s = min(max(arrived_at - earlier_at, 1e-6), _PATIENCE_S)
         self._best_bytes_s = max(self._best_bytes_s, (stop - start) / gap_s)
-        self._was_full |= _THINNER * (gap_s - _NOISE_S) > max(ended_at - began_at, (stop - start) / self._guess_bytes_s)
+        self._was_full |= _THINNER * (gap_s - _NOISE_S) > max(ended_at - began_at, (stop - start) / self.guess_bytes_s)
         self.burst_bytes = SLIGHT_BYTES
         self.carried_bytes_s = max(self._best_bytes_s, 0.0 if self._was_full else self.carried_bytes_s)
         return None if (after := self._bytes_s()) == before else after
@@ -105,14 +105,14 @@ class Gauge:
         return self._late[peer] and sum(self._late.values()) == _LEAST_PEERS
 
     def _bytes_s(self) -> float:
-        guess = self._guess_bytes_s
+        guess = self.guess_bytes_s
         return min(max(self._best_bytes_s, guess / _DEEPEST_CUT), guess) if self._was_full else guess
 
     def _begin(self, now: float, guess_bytes_s: float) -> None:
         self._tries -= 1
         if len(peers := self.nearest()) >= _LEAST_PEERS:
             self.peers, self.began_at, self.sent_bytes, self._sent, self._arrivals = peers, now, 0.0, {}, {}
-            self._guess_bytes_s, self._best_bytes_s, self._was_full, self._late = guess_bytes_s, 0.0, False, {}
+            self.guess_bytes_s, self._best_bytes_s, self._was_full, self._late = guess_bytes_s, 0.0, False, {}
             self._stamp(now)
 
     def _stamp(self, now: float) -> None:
