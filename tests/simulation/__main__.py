@@ -14,42 +14,46 @@ from tests.history.record import EDITS, Violation
 from tests.simulation import commuting, copies, crowds, schedule
 from tests.simulation.planted import BUGS
 
-
-def run_schedule(seed):
-    """A seed that ends in 3 has combined appends, and in 7 copied devices. In 99, volunteers come and go, slowly."""
-    return (commuting if seed % 100 == 99 else {3: crowds, 7: copies}.get(seed % 10, schedule)).run_schedule(seed)
+KINDS = {"plain": schedule, "crowds": crowds, "copies": copies, "commuting": commuting}
 
 
-def summarise(seed):
+def kinds_of(seed):
+    """A seed that ends in 7 has copied devices. In 99, volunteers come and go, slowly. In 3, it is also a crowd."""
+    return ("commuting",) if seed % 100 == 99 else {3: ("plain", "crowds"), 7: ("copies",)}.get(seed % 10, ("plain",))
+
+
+def summarise(run):
+    seed, kind = run
     counts, started = collections.Counter(), time.process_time()
     try:
-        world, violations = run_schedule(seed)
+        world, violations = KINDS[kind].run_schedule(seed)
     except Exception:
-        return seed, [Violation("the schedule raised", traceback.format_exc())], counts
+        return run, [Violation("the schedule raised", traceback.format_exc())], counts
     counts.update(f"{'edits' if call.kind in EDITS else 'reads'} {call.outcome.value}" for call in world.history.calls)
     counts.update({"frames": world.network.frames, "simulated seconds": round(world.scheduler.now)})
     counts["milliseconds of CPU"] = round(1000 * (time.process_time() - started))
-    return seed, violations, counts
+    return run, violations, counts
 
 
 def run_many(seeds, jobs):
     totals, failures, started = collections.Counter(), collections.defaultdict(list), time.monotonic()
+    runs = [(seed, kind) for seed in seeds for kind in kinds_of(seed)]
     gc.freeze()
     with multiprocessing.get_context("fork").Pool(jobs) as pool:
-        for done, (seed, violations, counts) in enumerate(pool.imap_unordered(summarise, seeds, chunksize=8), 1):
+        for done, ((seed, kind), violations, counts) in enumerate(pool.imap_unordered(summarise, runs, chunksize=8), 1):
             totals += counts
             if not done % 5000:
                 print(f"{done:,} after {time.monotonic() - started:.0f} s", flush=True)
             if violations:
                 failures[violations[0].check].append(seed)
                 lines = violations[0].detail.strip().splitlines()
-                print(f"seed {seed}: {violations[0].check}: {lines[-1][:200]}", flush=True)
+                print(f"--seed {seed} --kind {kind}: {violations[0].check}: {lines[-1][:200]}", flush=True)
     for name, count in sorted(totals.items()):
         print(f"{count:12,} {name}")
     for check, failed in failures.items():
         print(f"{len(failed):12,} FAILED {check}: seeds {sorted(failed)[:10]}")
     failed = sum(map(len, failures.values()))
-    print(f"{len(seeds):,} schedules in {time.monotonic() - started:.0f} s on {jobs} processes; {failed} failed")
+    print(f"{len(runs):,} schedules in {time.monotonic() - started:.0f} s on {jobs} processes; {failed} failed")
     return failed
 
 
@@ -60,12 +64,13 @@ def main():
     parser.add_argument("--step", type=int, default=1, help="between seeds")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seed", type=int)
+    parser.add_argument("--kind", choices=KINDS, help="of the schedule that is replayed")
     parser.add_argument("--plant", choices=BUGS, help="run with this bug in the product")
     args = parser.parse_args()
     with BUGS[args.plant]() if args.plant else contextlib.nullcontext():
         if args.seed is None:
             return bool(run_many(range(args.first, args.first + args.count * args.step, args.step), args.jobs))
-        world, violations = run_schedule(args.seed)
+        world, violations = KINDS[args.kind or kinds_of(args.seed)[0]].run_schedule(args.seed)
     print(world.story(), f"trace {world.network.trace.hexdigest()}", *violations, sep="\n")
     return bool(violations)
 

@@ -15,6 +15,7 @@ from tenfold.net.packets import OPENING, SESSION_ID
 from tests.history.record import Violation
 from tests.net.parts import RETRANSMIT_S, Pipe, Queue
 from tests.simulation.network import Network, SimHost
+from tests.simulation.taps import through_taps
 
 SYNS_S = (0.0, tcp.ATTEMPT_GAP_S, 1.0, 1.0 + tcp.ATTEMPT_GAP_S, 3.0, 3.0 + tcp.ATTEMPT_GAP_S)
 REST_S = 300.0
@@ -267,9 +268,8 @@ class _End:
 
     def send(self, number, body):
         network = self._host.network
-        for tap in network.taps:
-            if (body := tap(self, number, body)) is None:
-                return
+        if (body := through_taps(network.taps, self, number, body)) is None:
+            return
         network.frames += 1
         network.trace.update(body[:256])
         self._deliver(number, body)

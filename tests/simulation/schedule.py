@@ -31,9 +31,14 @@ AT_HOME_TRIP_S = 0.1
 """Schedules of this pace have hard disks and home lines: limited bandwidth, and round trips of 20 to 250 ms."""
 
 
+def has_history(seed):
+    """A fifth have none, like a grid that has been upgraded and has not yet switched it on."""
+    return seed // 100 % 10 not in (4, 8)
+
+
 def run_schedule(seed, only=None):
     """Returns the world and the violations. `only` names the one kind of fault to use. Else odd seeds have packets."""
-    world = World(seed, packets=not only and seed % 2 == 1, history=True)
+    world = World(seed, packets=not only and seed % 2 == 1, history=has_history(seed))
     return world, world.run(lambda world: Schedule(world, only).play())
 
 

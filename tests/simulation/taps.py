@@ -31,6 +31,19 @@ def decode(end, body):
     return (messages.decode_request if end.dialed else messages.decode_reply)(body)
 
 
+def through_taps(taps, end, number, body):
+    """What is sent on, or None. The product gets a report as short as its server made it."""
+    end.filled = b""
+    for tap in taps:
+        if (body := tap(end, number, body)) is None:
+            return None
+    if end.filled and kind_of(body) == Report.__name__:
+        report = messages.decode_reply(body)
+        report.copies = [(b"" if raw == end.filled else raw, share) for raw, share in report.copies]
+        return messages.encode(report)
+    return body
+
+
 class Rule:
     """Holds back messages of some kinds between some machines, until `release` or for ever.
 
@@ -111,17 +124,17 @@ class Observer:
             elif kind == Records.__name__ and server.rotted:
                 self._served(server, messages.decode_request(asked), messages.decode_reply(body))
             elif kind == Report.__name__ and self._world.network.taps[1:]:
-                return self._in_full(messages.decode_request(asked), body)
+                return self._in_full(end, messages.decode_request(asked), body)
         return body
 
-    def _in_full(self, look, body):
-        """The other taps get a report with the header that its asker already has."""
-        if not look.knows:
-            return body
+    def _in_full(self, end, look, body):
+        """The other taps get a report with the header that its asker already has. `through_taps` removes it again."""
         report = messages.decode_reply(body)
+        if all(own for own, _ in report.copies):
+            return body
         known = (one.raw for name, one in reversed(self._world.headers.items()) if name.startswith(look.knows))
-        raw = next(known, b"")
-        report.copies = [(own or raw, share) for own, share in report.copies]
+        end.filled = next(known, b"")
+        report.copies = [(own or end.filled, share) for own, share in report.copies]
         return messages.encode(report)
 
     def _stored(self, server, request):

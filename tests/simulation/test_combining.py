@@ -374,6 +374,6 @@ def test_random_schedules_with_combined_appends_keep_the_promises(first):
     combined = 0
     for seed in range(first, first + 100, 10):
         world, violations = crowds.run_schedule(seed)
-        assert not violations, f"python -m tests.simulation --seed {seed}\n{violations[0]}"
+        assert not violations, f"python -m tests.simulation --seed {seed} --kind crowds\n{violations[0]}"
         combined += len(combined_versions(world))
     assert combined >= 10

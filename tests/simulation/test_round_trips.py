@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Announce, Fetch, GetHashes, Noticed, Propose, Report, Stored, Write
@@ -148,6 +150,16 @@ async def test_a_save_carries_a_claim_only_after_a_pause(world):
     await created.write(50_005, b"rival")
     await file.write(50_000, b"meets")
     assert [await carries_claim(pause_s) for pause_s in (0.5, 0)] == [True, False]
+
+
+@pytest.mark.parametrize("pause_s", [0.11, 0.5, 2])
+@simulated()
+async def test_the_first_rival_that_a_device_meets_in_a_pause_costs_it_no_round_for_a_claim(world, pause_s):
+    created, _, file = await elsewhere(world)
+    await file.write(50_000, b"first")
+    await asyncio.gather(asyncio.sleep(pause_s), created.write(50_005, b"rival"))
+    assert await waited_for(world, file, lambda: file.write(50_010, b"again")) == [Write]
+    assert await created.read(50_000, 15) == b"firstrivalagain"
 
 
 @simulated()

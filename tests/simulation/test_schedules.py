@@ -13,14 +13,14 @@ from tests.simulation.schedule import run_schedule
 BATCH = 10
 
 
-@pytest.mark.parametrize("first", range(0, 200, BATCH))
+@pytest.mark.parametrize("first", [*range(0, 200, BATCH), *range(400, 440, BATCH)])
 def test_random_schedules_keep_the_promises(first):
     for seed in range(first, first + BATCH):
         _, violations = run_schedule(seed)
-        assert not violations, f"python -m tests.simulation --seed {seed}\n{violations[0]}"
+        assert not violations, f"python -m tests.simulation --seed {seed} --kind plain\n{violations[0]}"
 
 
-@pytest.mark.parametrize("first", range(7, 300, 10 * BATCH))
+@pytest.mark.parametrize("first", [*range(7, 300, 10 * BATCH), 407])
 def test_random_schedules_with_copied_devices_keep_the_promises(first):
     for seed in range(first, first + 10 * BATCH, 10):
         _, violations = copies.run_schedule(seed)

@@ -21,7 +21,7 @@ from tests.versions.test_keeping import publish
 SIZE = 220_000
 
 
-async def two_days_old(world, grid, names, size=SIZE):
+async def two_days_old(world, grid, names, size=SIZE, pause_s=5):
     """A home with those files under a quota of 1 MB, what they hold, and a time at which they did."""
     await publish(world, grid, quotas={grid.peers.key: 1_000_000})
     grid = Grid(grid.peers, None, b"secret")
@@ -32,7 +32,7 @@ async def two_days_old(world, grid, names, size=SIZE):
         await (root / name).create(text)
     await later(world, 2, reviewed=False)
     before = await moment(grid)
-    await asyncio.sleep(5)  # Holders count in whole seconds.
+    await asyncio.sleep(pause_s)  # Holders count in whole seconds.
     return root, texts, before
 
 
@@ -56,6 +56,16 @@ async def test_yesterdays_files_outlast_ransomware_that_saves_under_new_names(wo
     await settled()
     changes = {(change.action, change.path[-1]) for change in await root.restore_to(before)}
     assert changes == {("create", "a"), ("create", "b"), ("undelete", "c"), ("trash", "d")}
+    assert await read(root, texts) == texts
+
+
+@on_device()
+async def test_ransomware_is_undone_at_once_to_the_moment_before_it_began(world, grid):
+    root, texts, before = await two_days_old(world, grid, "abc", pause_s=0)
+    for name in texts:
+        await (root / f"{name}.locked").create(world.random.randbytes(SIZE))
+        await (root / name).remove()
+    await root.restore_to(before)
     assert await read(root, texts) == texts
 
 
