@@ -197,14 +197,3 @@ async def test_a_version_is_listed_before_the_notice_of_the_one_that_replaces_it
     world.lose_notices()
     await file.replace(b"last")
     assert await contents(file) == [*texts, b"last"]
-
-
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a blob of up to 64 records rots as a whole")
-@on_device()
-async def test_a_version_outlasts_rot_in_a_different_record_on_each_holder(world, grid):
-    file = await grid.create(text := world.random.randbytes(64 * 4096))
-    await file.replace(b"other")
-    await settled()
-    for number, server in enumerate(world.servers):
-        spoil(server, "kept-0", 0.2 + number / 20)
-    assert await contents(file) == [text, b"other"]

@@ -2,13 +2,12 @@
 
 Cards lie packed in memory, and are logged to two mirrors of a table. A frame of the table is written only after the
 blobs that it leads to are synced, and a pack is removed only after a frame has counted it as dead. So a crash goes back
-to the last `sync`. A table that has rotted goes back further, and repair then brings what is missing.
+to the last `sync`. Frames are cells with spares. Beyond those, rot takes the table back further.
 """
 
 import asyncio
 import re
 import struct
-import zlib
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager
@@ -17,6 +16,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from tenfold.store import cells
 from tenfold.store.numbering import gap_after
 from tenfold.store.shelf import Place, Shelf
 from tenfold.store.volume import JOB_BYTES, Volume
@@ -24,10 +24,10 @@ from tenfold.store.volume import JOB_BYTES, Volume
 ANCHOR_BYTES = 4
 _TABLE = re.compile(r"kept-table-(\d{11})-[ab]")
 _CARD = struct.Struct(f"<32sIIIB{ANCHOR_BYTES}s32sQQQIIBQ")
-_FRAME = struct.Struct("<II")
 _BUCKET_BITS = 12
 _FRAME_BYTES = 64 << 10
 _SLACK_BYTES = 16 << 10
+_MOST_SPARES = 4
 
 
 class Card(NamedTuple):
@@ -139,11 +139,11 @@ class Archive:
     def is_changing(self, index: bytes) -> bool:
         return index in self._at_work
 
-    async def append(self, index: bytes, data: bytes) -> Place:
+    async def append(self, index: bytes, data: bytes, *, is_text: bool = False) -> Place:
         if self.shelf.buffered_bytes >= JOB_BYTES:
             async with self._writing:
                 await self.shelf.flush(sync=False)
-        return self.shelf.append(index, data)
+        return (self.shelf.append_text if is_text else self.shelf.append)(index, data)
 
     def put(self, card: Card, gained: Mapping[int, int]) -> None:
         """`gained` has, by pack, how many more bytes the file uses now."""
@@ -198,7 +198,7 @@ class Archive:
     async def open(self) -> None:
         """Takes the newest table that goes with the shelf. A card whose list is gone would only keep repair away."""
         for generation in reversed(self._generations):
-            batches, live, size = await self._read_table(_mirrors(generation))
+            batches, live, size = await self._read_table(generation)
             if any(live[pack] > 0 for pack in self.shelf.sizes):
                 self.live, self._table_bytes = live, size
                 for cards in batches:
@@ -209,13 +209,13 @@ class Archive:
                 break
         self.shelf.filling = max(self.shelf.filling, max(self.live, default=0) + 1)
 
-    async def _read_table(self, names: list[str]) -> tuple[list[bytes], Counter[int], int]:
+    async def _read_table(self, generation: int) -> tuple[list[bytes], Counter[int], int]:
         """Its cards in order, the live bytes of each pack, and its length, as of its last whole `sync`."""
-        mirrors = [await self._volume.read(name, 0, self._volume.size(name)) for name in names]
+        mirrors = [await self._volume.read(name, 0, self._volume.size(name)) for name in _mirrors(generation)]
         at = size = count = 0
         batches, live = [], Counter[int]()
-        while body := next(filter(None, (_body_at(mirror, at) for mirror in mirrors)), None):
-            frame, at = _decode(body), at + _FRAME.size + len(body)
+        while body := _frame_at(mirrors, generation, at):
+            frame, at = _decode(body), at + _stored_bytes(len(body))
             batches.append(frame.cards)
             if frame.live is not None:
                 dict.update(live, frame.live)
@@ -244,7 +244,7 @@ class Archive:
 
     async def _write(self, cards: Iterable[bytes | bytearray], packs: Iterable[int]) -> None:
         volume, at = self._volume, self._table_bytes
-        if not self._is_begun or at > 2 * sum(map(len, self._cards.values())) + 16 * len(self.live) + _SLACK_BYTES:
+        if not self._is_begun or at > 3 * sum(map(len, self._cards.values())) + 16 * len(self.live) + _SLACK_BYTES:
             last = max(self._generations, default=0)
             self._generations.append(last + 1 + (0 if self._is_begun else gap_after(last, volume.disk)))
             cards, packs, at = self._cards.values(), self.live, 0
@@ -255,11 +255,10 @@ class Archive:
         for start in range(0, len(packed) + 1, step):
             frame = _Frame(packed[start : start + step], live if start + step > len(packed) else None)
             body = msgspec.msgpack.encode(frame)
+            stored = cells.encode(_tag(self._generations[-1], at), body, spares=_spares(len(body)))
             for name in names:
-                await volume.try_write(
-                    partial(volume.disk.write, name, at, _FRAME.pack(len(body), _sum(body, at)), body)
-                )
-            at += _FRAME.size + len(body)
+                await volume.try_write(partial(volume.disk.write, name, at, stored))
+            at += len(stored)
         for synced in (*names, *[None] * is_new):
             await volume.try_write(partial(volume.sync, synced))
         self._table_bytes, self._is_begun = at, True
@@ -269,13 +268,23 @@ class Archive:
             del self._generations[0]
 
 
-def _sum(body: bytes, at: int) -> int:
-    return zlib.crc32(body, at % (1 << 32))
+def _tag(generation: int, at: int) -> int:
+    return generation << 28 ^ at // cells.CELL_BYTES
 
 
-def _body_at(table: bytes, at: int) -> bytes | None:
-    if at + _FRAME.size > len(table):
-        return None
-    length, checksum = _FRAME.unpack_from(table, at)
-    body = table[at + _FRAME.size : at + _FRAME.size + length]
-    return body if len(body) == length and _sum(body, at) == checksum else None
+def _spares(length: int) -> int:
+    return min(-(-length // cells.PAYLOAD_BYTES), _MOST_SPARES)
+
+
+def _stored_bytes(length: int) -> int:
+    return cells.encoded_bytes(length, _spares(length))
+
+
+def _frame_at(mirrors: list[bytes], generation: int, at: int) -> bytes | None:
+    tag = _tag(generation, at)
+    found = (cell for mirror in mirrors for cell in cells.scan(mirror[at : at + _FRAME_BYTES]))
+    text = cells.Text(next((cell[2] for cell in found if cell and cell[0] == tag), 0))
+    for mirror in mirrors:
+        if text.take(mirror[at : at + _stored_bytes(text.length)], tag) and text.mend():
+            return text.data()
+    return None

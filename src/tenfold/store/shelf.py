@@ -2,6 +2,8 @@
 
 They are apart from the store's own packs, so that no row, checkpoint or start grows with history. Nothing here is
 needed for a save. So a write that finds no room fails, and never takes the ballast.
+
+Rot in records costs those records. Whatever leads to records is a *text*, and is stored with spares.
 """
 
 import re
@@ -11,6 +13,7 @@ from collections.abc import AsyncIterator, Iterable
 from functools import partial
 from typing import NamedTuple
 
+from tenfold.store import slips
 from tenfold.store.numbering import gap_after
 from tenfold.store.volume import JOB_BYTES, Volume
 
@@ -37,6 +40,10 @@ def _frame(index: bytes, data: bytes) -> bytes:
     return _FRAME.pack(index, len(data), zlib.crc32(data))
 
 
+def _seed(index: bytes, pack: int, offset: int) -> int:
+    return zlib.crc32(index + pack.to_bytes(8) + offset.to_bytes(8))
+
+
 class Shelf:
     """One task at a time may `flush` or `remove`."""
 
@@ -54,12 +61,19 @@ class Shelf:
     def buffered_bytes(self) -> int:
         return sum(map(len, self._buffers.values()))
 
-    def append(self, index: bytes, data: bytes) -> Place:
+    def _end(self) -> tuple[int, int]:
+        """The pack and the offset of the next blob."""
         if not self._is_begun:
             self.filling, self._is_begun = self.filling + gap_after(self.filling - 1, self._volume.disk), True
         if self.sizes.get(self.filling, 0) >= min(max(MIN_PACK_BYTES, self.size // _PACK_PARTS), MAX_PACK_BYTES):
             self.filling += 1
-        place = Place(self.filling, self.sizes.get(self.filling, 0), _FRAME.size + len(data))
+        return self.filling, self.sizes.get(self.filling, 0)
+
+    def append_text(self, index: bytes, data: bytes) -> Place:
+        return self.append(index, slips.encode(data, _seed(index, *self._end())))
+
+    def append(self, index: bytes, data: bytes) -> Place:
+        place = Place(*self._end(), _FRAME.size + len(data))
         self._buffers.setdefault(place.pack, bytearray()).extend(_frame(index, data) + data)
         self.sizes[place.pack] = place.offset + place.size
         self.size += place.size
@@ -68,15 +82,20 @@ class Shelf:
     def has(self, place: Place) -> bool:
         return place.offset + place.size <= self.sizes.get(place.pack, 0)
 
-    async def read(self, index: bytes, place: Place) -> bytes | None:
-        """None if it has rotted, or is gone."""
+    async def read_text(self, index: bytes, place: Place) -> tuple[bytes | None, bool]:
+        """None if it is beyond mending, or is gone. With whether all of it is sound."""
+        stored, is_sound = await self.read(index, place)
+        return slips.decode(stored, _seed(index, place.pack, place.offset)), is_sound
+
+    async def read(self, index: bytes, place: Place) -> tuple[bytes, bool]:
+        """Whatever lies there, and whether that is what was written."""
         buffer = self._buffers.get(place.pack, b"")
         if buffer and (at := place.offset - self.sizes[place.pack] + len(buffer)) >= 0:
             blob = bytes(buffer[at : at + place.size])
         else:
             blob = await self._volume.read(_name(place.pack), place.offset, place.size)
         data = blob[_FRAME.size :]
-        return data if blob.startswith(_frame(index, data)) else None
+        return data, blob.startswith(_frame(index, data))
 
     async def flush(self, *, sync: bool) -> None:
         """Writes what has been appended so far. Raises DiskFullError, and can then be repeated."""

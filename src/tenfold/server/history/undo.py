@@ -19,10 +19,12 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span, span_of
 from tenfold.peers.diff import Side, any_hashes
 from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet
+from tenfold.server.history import blobs
+from tenfold.server.history.blobs import Blob
 from tenfold.store.shelf import Place
 
 TIP_LEVEL = 6
-"""No blob has more records than a node of this level, since each is read, and rots, as a whole."""
+"""No blob has more records than a node of this level, since each is read as a whole."""
 WINDOW_LEVEL = 8
 _LEVELS = 13, WINDOW_LEVEL, 5, 0
 """Those at which two trees are compared. The store has a map for each node of the first, and a block for the third."""
@@ -46,6 +48,11 @@ class Undo(msgspec.Struct, frozen=True, array_like=True):
 
     def covered(self) -> ChunkSet:
         return ChunkSet.of(map(span_of, self.tips))
+
+    def tip_over(self, node: Node) -> Node | None:
+        """The one that counts."""
+        above = ((level, node[1] >> level - node[0]) for level in range(node[0], tree.height(chunks.MAX_CHUNKS) + 1))
+        return next(filter(self.tips.__contains__, above), None)
 
     def places(self) -> list[Place]:
         return [tip.place for tip in self.tips.values() if tip.place]
@@ -118,16 +125,21 @@ async def difference(
                 for first, count in tree.merge((at, 1) for at in leaves):
                     for whole in tree.cover(first, count):
                         for part in _below(whole, min(whole[0], TIP_LEVEL)):
-                            await take(part, _top(leaves.pop(at) for _, at in _below(part, 0)))
+                            await take(part, [leaves.pop(at) for _, at in _below(part, 0)])
         return leaves
 
-    async def take(node: Node, hashed: bytes) -> None:
+    async def take(node: Node, leaves: list[bytes]) -> None:
         try:
             records = await old.records(*span_of(node))
-        except Refusal:
-            undo.tips[node] = Tip(hashed)
+        except Refusal as refusal:
+            if 0 < ChunkSet.of(refusal.missing).total(*span_of(node)) < len(leaves):
+                left, right = _below(node, node[0] - 1)
+                await take(left, leaves[: len(leaves) // 2])
+                await take(right, leaves[len(leaves) // 2 :])
+            else:
+                undo.tips[node] = Tip(_top(leaves))
         else:
-            undo.tips[node] = Tip(hashed, await keep(records))
+            undo.tips[node] = Tip(_top(leaves), await keep(blobs.pack(records, b"".join(leaves))))
 
     most_chunks = max(old.side.header.chunks, base.header.chunks if base else 0)
     top = [(max(WINDOW_LEVEL, tree.height(most_chunks)), 0)]
@@ -136,7 +148,7 @@ async def difference(
 
 
 class View:
-    """Reads one earlier version. `undo` is from the anchor, and `read` gives a blob unless it has rotted."""
+    """Reads one earlier version. `undo` is from the anchor, and `read` gives a tip's blob unless it is lost."""
 
     def __init__(
         self,
@@ -144,7 +156,7 @@ class View:
         share: int,
         undo: Undo,
         anchor: Source | None,
-        read: Callable[[Place], Awaitable[bytes | None]],
+        read: Callable[[Tip], Awaitable[Blob | None]],
     ) -> None:
         self.header = header
         self.side = Side(header, self.hashes)
@@ -162,17 +174,18 @@ class View:
         validate.check_spans([(first, count)], self.header.chunks)
         by_tip: dict[Node | None, list[Span]] = {}
         for at in range(first, first + count):
-            by_tip.setdefault(self._tip_over((0, at)), []).append((at, 1))
+            by_tip.setdefault(self._undo.tip_over((0, at)), []).append((at, 1))
         parts: dict[int, bytes] = {}
+        lacking: list[Span] = []
         for node, spans in by_tip.items():
-            blob = await self._blob(node) if node else b""
-            for start, length in tree.merge(spans):
-                if node or not self._anchor or start >= self._anchor.side.header.chunks:
-                    at = (start - span_of(node)[0]) * RECORD_BYTES if node else 0
-                    part = blob[at : at + length * RECORD_BYTES]
-                else:
-                    part = await self._anchor.records(start, min(length, self._anchor.side.header.chunks - start))
-                parts[start] = part.ljust(length * RECORD_BYTES, b"\0")
+            try:
+                parts |= await self._parts(node, tree.merge(spans))
+            except Refusal as refusal:
+                if not (own := ChunkSet.of(refusal.missing) & ChunkSet.of(spans)):
+                    raise
+                lacking += own
+        if lacking:
+            raise _damaged(*tree.merge(lacking))
         records, around = (
             b"".join(map(parts.__getitem__, sorted(parts))),
             tree.around([(first, count)], self.header.chunks),
@@ -195,33 +208,42 @@ class View:
                 forks.append(node)
                 stack += _below(node, node[0] - 1)
             else:
-                by_tip.setdefault(self._tip_over(node), []).append(node)
+                by_tip.setdefault(self._undo.tip_over(node), []).append(node)
         for top, under in by_tip.items():
             found |= await (self._in_tip(top, under) if top else any_hashes(self._anchor and self._anchor.side, under))
         for node in sorted(forks):
             found[node] = _top(map(found.__getitem__, _below(node, node[0] - 1)))
         return {node: found[node] for node in nodes}
 
-    def _tip_over(self, node: Node) -> Node | None:
-        above = ((level, node[1] >> level - node[0]) for level in range(node[0], tree.height(chunks.MAX_CHUNKS) + 1))
-        return next(filter(self._undo.tips.__contains__, above), None)
+    async def _parts(self, node: Node | None, spans: list[Span]) -> dict[int, bytes]:
+        """Records from one tip, or else from the anchor, by the chunk at which each span starts."""
+        parts, stored, first = {}, b"", span_of(node)[0] if node else 0
+        if node and self._undo.tips[node].hash != EMPTY:
+            stored, _, rotten = await self._blob(node)
+            if lacking := ChunkSet.of((first + at, 1) for at in rotten) & ChunkSet.of(spans):
+                raise _damaged(*lacking)
+        for start, length in spans:
+            if node or not self._anchor or start >= self._anchor.side.header.chunks:
+                part = stored[(start - first) * RECORD_BYTES : (start - first + length) * RECORD_BYTES]
+            else:
+                part = await self._anchor.records(start, min(length, self._anchor.side.header.chunks - start))
+            parts[start] = part.ljust(length * RECORD_BYTES, b"\0")
+        return parts
 
     async def _in_tip(self, top: Node, nodes: list[Node]) -> dict[Node, bytes]:
         if (hashed := self._undo.tips[top].hash) == EMPTY or nodes == [top]:
             return dict.fromkeys(nodes, hashed)
-        leaves, found = chunks.closed_leaves(await self._blob(top), self._share), {}
+        leaves, found = (await self._blob(top)).leaves, {}
         for node in nodes:
             at = (span_of(node)[0] - span_of(top)[0]) * HASH_BYTES
             found[node] = _top([leaves[at : at + (HASH_BYTES << node[0])]])
         return found
 
-    async def _blob(self, node: Node) -> bytes:
-        tip = self._undo.tips[node]
-        blob = await self._read(tip.place) if tip.place else None
-        if not blob and tip.hash != EMPTY:
+    async def _blob(self, node: Node) -> Blob:
+        if not (blob := await self._read(self._undo.tips[node])):
             raise _damaged(span_of(node))
-        return blob or b""
+        return blob
 
 
-def _damaged(span: Span) -> Refusal:
-    return Refusal(Reason.DAMAGED, "this server's copy of that earlier version lacks some of those chunks", [span])
+def _damaged(*spans: Span) -> Refusal:
+    return Refusal(Reason.DAMAGED, "this server's copy of that earlier version lacks some of those chunks", spans)

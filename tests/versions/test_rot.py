@@ -1,0 +1,84 @@
+"""On the shelf, as in the store, rot costs only the records that it hits."""
+
+import asyncio
+import random
+
+import pytest
+
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.store import slips
+from tenfold.store.archive import Card
+from tests.simulation.disk import SECTOR_BYTES
+from tests.store.machine import simulate
+from tests.versions.helpers import contents, on_device, settled, shelved
+from tests.versions.test_mending import edited, spoil
+
+
+def zero_sectors(drive, rate):
+    for name, file in sorted(drive.files.items()):
+        for at in range(0, len(file.data), SECTOR_BYTES) if name.startswith("kept") else ():
+            if drive.random.random() < rate:
+                file.data[at : at + SECTOR_BYTES] = bytes(len(file.data[at : at + SECTOR_BYTES]))
+
+
+@pytest.mark.parametrize("length", [1, 120, 121, 500, 988, 989, 5000])
+def test_a_text_outlasts_a_bad_sector_wherever_that_lies(length):
+    stored = slips.encode(data := random.Random(length).randbytes(length), 7)
+    for at in range(0, len(stored), 50):
+        assert slips.decode((stored[:at] + bytes(SECTOR_BYTES) + stored[at + SECTOR_BYTES :])[: len(stored)], 7) == data
+    assert slips.decode(stored, 1 << 20) is None and slips.decode(bytes(len(stored)), 7) is None
+
+
+def test_a_long_table_outlasts_the_loss_of_a_tenth_of_its_sectors():
+    async def fill(archive, indexes):
+        for at, index in enumerate(indexes):
+            place = await archive.append(index, b"list")
+            archive.put(Card(index, *place), {place.pack: place.size})
+            if at > 1980:
+                await archive.sync()
+
+    async def scenario(machine):
+        indexes = [machine.random.randbytes(32) for _ in range(2000)]
+        await machine.run(fill((await machine.start()).archive, indexes))
+        machine.kill()
+        zero_sectors(machine.drive, 0.1)
+        assert all(map((await machine.start()).archive.card, indexes))
+
+    simulate(scenario)
+
+
+@on_device()
+async def test_a_version_outlasts_rot_in_a_different_record_on_each_holder(world, grid):
+    file = await grid.create(text := world.random.randbytes(64 * CHUNK_BYTES))
+    await file.replace(b"other")
+    await settled()
+    for number, server in enumerate(world.servers):
+        spoil(server, "kept-0", 0.2 + number / 20)
+    assert await contents(file) == [text, b"other"]
+
+
+@on_device()
+async def test_so_does_one_that_had_rotted_before_it_was_put_away(world, grid):
+    file = await grid.create(text := world.random.randbytes(64 * CHUNK_BYTES))
+    await file.replace(b"other")
+    await asyncio.sleep(20)
+    for number, server in enumerate(world.servers):
+        spoil(server, "pack", 0.2 + number / 20)
+    await settled()
+    assert await contents(file) == [text, b"other"]
+
+
+@on_device()
+async def test_versions_outlast_bad_sectors_on_every_shelf_again_and_again(world, grid):
+    file, texts = await edited(world, grid)
+    await file.replace(b"other")
+    texts.append(b"other")
+    await settled()
+    for _ in range(3):
+        for server in world.servers:
+            server.kill()
+            zero_sectors(server.drive, 0.02)
+            server.start()
+        assert await contents(file) == texts
+        await asyncio.sleep(200)
+        assert [await shelved(server, file) for server in world.servers] == [len(texts) - 1] * 10
