@@ -80,6 +80,8 @@ def opener():
     sealed, latch = ref.seal_with_opener(READ_KEY, 5, plaintext, salt, derived)
     leaf, records, closed = ref.code_with_latch(sealed, latch)
     ends = {"open": [one[ref.PIECE :] for one in records], "closed": [one[ref.PIECE :] for one in closed]}
+    short = plaintext[:1000] + bytes(3096)
+    ends["first_1000_bytes_with_a_gap"] = ref.seal_with_opener(READ_KEY, 5, short, salt, derived, 32)[0]
     return {"position": 5, "label": "a", "opener": derived, "sealed": sealed, "leaf": leaf} | ends
 
 

@@ -76,9 +76,11 @@ def xor(a, b):
     return bytes(x ^ y for x, y in zip(a, b, strict=True))
 
 
-def seal_with_opener(read_key, position, plaintext, salt, opener):
+def seal_with_opener(read_key, position, plaintext, salt, opener, steps=0):
     """The sealed chunk and its latch."""
-    bare = salt + seal(read_key, position, plaintext, salt + opener)[SALT + 16 :]
+    bare = salt + seal(read_key, position, plaintext[: 4096 - 96 * steps], salt + opener)[SALT + 16 :]
+    for start in range(1363 - 32 * steps, 3 * PIECE, PIECE):
+        bare = bare[:start] + bytes(32 * steps) + bare[start:]
     tag = xor(bare[-16:], sha256(b"m" + opener + bare[:-16])[:16])
     return bare[:-16] + tag, xor(opener, tag)
 

@@ -62,6 +62,9 @@ def test_a_chunk_with_an_opener():
     opener = chunks.openers(cap.history_key, salt)
     coded, leaf = chunks.code(cap.read_cap().read_key, vector["position"], plaintext, salt, opener)
     assert coded.hex().startswith(vector["sealed"])
+    short = unhex(vector["first_1000_bytes_with_a_gap"])
+    short += b"unlocked" + bytes(a ^ b for a, b in zip(opener, short[-16:], strict=True)) + b"\1"
+    assert chunks.unseal(cap.read_cap().read_key, vector["position"], short) == plaintext[:1000] + bytes(3096)
     assert (opener.hex(), leaf.hex()) == (vector["opener"], vector["leaf"])
     assert [record[-96:].hex() for record in chunks.all_records(coded)] == vector["open"]
     assert [chunks.close(record)[-96:].hex() for record in chunks.all_records(coded)] == vector["closed"]

@@ -13,8 +13,13 @@ def decode_closed(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, byte
 def code(key: bytes, first: int, plaintext: bytes, salts: bytes, openers: bytes = ..., /) -> tuple[bytes, bytes]:
     """Seal and `encode` in one pass: the coded chunks and their leaves."""
 
-def code_new(key: bytes, first: int, plaintext: bytes, salts: bytes, openers: bytes = ..., /) -> tuple[bytes, bytes]:
-    """`code`, after hiding each chunk's checksum in the last 8 bytes of its salt."""
+def code_new(
+    key: bytes, first: int, plaintext: bytes, salts: bytes, openers: bytes = ..., padding: int = ..., /
+) -> tuple[bytes, bytes]:
+    """`code`, after hiding each chunk's checksum in the last 8 bytes of its salt.
+
+    `padding` is how many zeros at the end are no secret. With openers they are left as a gap, also by a later `code`.
+    """
 
 def openers(history_key: bytes, salts: bytes, /) -> bytes:
     """Hiding a checksum in a salt does not change its opener."""
