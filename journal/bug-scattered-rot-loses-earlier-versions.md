@@ -15,4 +15,7 @@ Reading the code showed two more. A frame of the table has up to 128 sectors in 
 
 **Left.** A whole 4 KiB block can still take a short list, as it takes three records. Repair then brings that file's versions back to that server.
 
+**The audit still failed afterwards.** That run also empties or rolls back six disks within 25 s, faster than history is repaired. On its disks, rot had cost single records. But 122 of 1,370 versions were down to
+four holders or fewer, and about 40 had a chunk with under three shares. Started again, the servers took the versions on all ten from 299 to 822 in 200 s, on a loaded machine.
+
 **Tests.** `tests/versions/test_rot.py`.
