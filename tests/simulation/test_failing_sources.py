@@ -2,6 +2,10 @@
 
 import asyncio
 
+import pytest
+
+from tenfold.peers.fetch import Fetcher
+from tenfold.peers.gathering import FetchError
 from tenfold.protocol.wire.messages import Fetch, Pin
 from tests.simulation.world import simulated
 
@@ -30,3 +34,24 @@ async def test_a_source_that_dies_during_the_search_for_another(world):
     for hold in late_pins, late_fetch, stalled:
         hold.release()
     assert await reading == data[400_000:400_010]
+
+
+@simulated()
+async def test_a_fetch_of_a_dropped_version_does_not_wait_out_silent_sources(world):
+    file = await world.device().create(world.random.randbytes(50_000))
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    header = (await holders[0].state(file.cap.index)).head
+    await file.write(0, b"newer")
+    await asyncio.sleep(30)
+    for server in holders[:3]:
+        server.pause()
+    device, sources = world.device(), [(server.key, share) for share, server in enumerate(holders)]
+
+    async def fetch():
+        await Fetcher(device.grid.peers, header, sources).hashes([(0, 1)])
+
+    began = world.clock()
+    with pytest.raises(FetchError):
+        await device.run(fetch())
+    assert world.clock() - began < device.grid.peers.timeout_s

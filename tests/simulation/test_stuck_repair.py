@@ -244,3 +244,20 @@ async def test_a_pull_of_a_version_that_was_here_as_a_spare_is_followed_by_anoth
     await asyncio.sleep(15)
     slow.release()
     await restored(world, file)
+
+
+@simulated(seeds=range(3))
+async def test_a_save_hurries_a_repair_whose_sources_had_already_fallen_silent(world):
+    file = await world.device().create(bytes(10_000))
+    await asyncio.sleep(5)
+    behind, *others = world.holders(file)
+    missed, asked = world.hold(Write, targets=[behind]), {one: world.hold(Supply, targets=[one]) for one in others}
+    await file.write(5000, b"missed")
+    await world.until(lambda: sum(bool(hold.caught) for hold in asked.values()) == LIARS)
+    for source, hold in asked.items():
+        if hold.caught:
+            source.pause()
+        hold.release()
+    # Its first attempt is lost too, so the second builds on a version that has to be fetched.
+    asyncio.get_running_loop().call_later(1, missed.lift)
+    await file.write(5000, b"needs all seven")

@@ -110,6 +110,7 @@ class Gathering(Generic[T]):
             if len(good) + len(self._awaited) < self._needed + self._spare:
                 self._ask(suppliers.by_cost(self._unasked(), self._span))
             overdue = peers.host.now() > deadline + 4 * peers.host.lag.trip_s and not self._are_enough_arriving()
+            overdue = overdue or self._is_dropped()
             coming = {*good, *(share for _, share in self._awaited)}
             if overdue or len(coming) < self._needed:
                 unasked = self._unasked()
@@ -145,6 +146,13 @@ class Gathering(Generic[T]):
                 if await self._take(*self._inbox.popleft()):
                     deadline = peers.host.now() + peers.timeout_s
         return list(good.items())
+
+    def _is_dropped(self) -> bool:
+        """Whether an honest source has dropped the version, and only those that have long been silent are left."""
+        if len(self._disowned) <= LIARS or not self._awaited or self._unasked():
+            return False
+        link = self._peers.link
+        return all(not asked.reply and link(key).silent_s() > LATE_S for (key, _), asked in self._awaited.items())
 
     def _are_enough_arriving(self) -> bool:
         """Replies that come slowly but steadily are not given up. Meanwhile other servers are asked too."""

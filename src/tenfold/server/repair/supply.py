@@ -6,13 +6,14 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
+from tenfold.base.waiting import Signal
 from tenfold.format import chunks, tree, validate
 from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
-from tenfold.peers.timing import LATE_S, cost_s
+from tenfold.peers.timing import LATE_S, MOMENT_S, cost_s
 from tenfold.protocol.file.danger import WAITED_FOR
 from tenfold.protocol.wire.messages import Message, Records, Refused
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Supply
@@ -194,10 +195,9 @@ class Intake:
 
     async def _ask(self, offer: _Offer, span: Span, good: dict[int, Fetched]) -> None:
         (key, share, fetcher), (first, count) = offer, span
-        header, rank = fetcher.header, self._rank()
-        request = Supply(header.index, header.id, share, first, count, rank)
-        hasty = rank == WAITED_FOR and count <= INLINE_CHUNKS and key not in fetcher.let_down
-        reply = await self._peers.ask(key, request, _PRESSING_REPLY_S if hasty else _REPLY_S)
+        header = fetcher.header
+        request = Supply(header.index, header.id, share, first, count, self._rank())
+        reply = await self._reply(key, request, may_hurry=count <= INLINE_CHUNKS and key not in fetcher.let_down)
         if not isinstance(reply, Records):
             self._transfers.charge(-count * RECORD_BYTES)
         if isinstance(reply, Refused) and reply.reason == Reason.BUSY:
@@ -220,6 +220,23 @@ class Intake:
             self._sources_in_doubt = True
         else:
             good[share] = Fetched(Run(first, reply.records, leaves), header, proved, reply.proof)
+
+    async def _reply(self, key: bytes, request: Supply, *, may_hurry: bool) -> Message | None:
+        """A save may come to wait for this share after the request has left, and then the source has less time."""
+        link, replies, signal = self._peers.link(key), list[Message | None](), Signal()
+
+        def receive(reply: Message | None) -> None:
+            replies.append(reply)
+            signal.check()
+
+        def left_s() -> float:
+            limit_s = _PRESSING_REPLY_S if may_hurry and self._rank() == WAITED_FOR else _REPLY_S
+            return link.owed_since(asked) + limit_s - self._peers.host.now()
+
+        asked = link.send(request, receive)
+        while not replies and left_s() > MOMENT_S:
+            await signal.until(lambda: replies, min(left_s(), _RERANK_S))
+        return replies[0] if replies else None
 
     def _recode(self, good: dict[int, Fetched]) -> Fetched:
         sealed = chunks.decode(*((share, fetched.run.records) for share, fetched in good.items()))
