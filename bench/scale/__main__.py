@@ -16,7 +16,7 @@ from bench.scale import followers, workers
 from bench.scale.faults import Faults
 from bench.scale.plan import Plan, found, lay_out_servers, write_plan
 from bench.scale.scenarios import SCENARIOS, Phase, phases_of
-from bench.scale.tally import Tally, combined
+from bench.scale.tally import Tally, combined, in_brief
 from bench.scale.workers import Job, Machine, monotonic_of, run_together
 from tenfold.protocol.membership.roster import Roster
 
@@ -146,7 +146,8 @@ def main() -> None:
     if tally := options.command(options):
         if getattr(options, "out", None):
             options.out.write_bytes(msgspec.msgpack.encode(tally))
-        print(json.dumps(tally.report(_phases(options)), indent=1))
+        print(json.dumps(figures := tally.report(_phases(options)), indent=1))
+        print(in_brief(figures), file=sys.stderr)
         sys.exit(1 if tally.violations else 0)
 
 

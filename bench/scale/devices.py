@@ -22,6 +22,7 @@ from tenfold import File, Grid, TenfoldError
 from tenfold.base.waiting import together
 from tenfold.config.keys import Keys
 from tenfold.format.caps import WriteCap
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.roster import Roster
@@ -150,7 +151,15 @@ class Devices:
             content = await self._read(subject, file, "last", 0, subject.history.size)
             contents[subject.number] = content if settled else None
 
-        for shares in await together((shares_of(grid, subject.cap) for subject in self.subjects), _AT_ONCE):
+        async def count_shares(subject: Subject) -> int:
+            """A new device starts from the first roster, so its first look may go to former holders."""
+            if (shares := await shares_of(grid, subject.cap)) == TOTAL_SHARES:
+                return shares
+            self.tally.count("files_counted_twice")
+            await grid.peers.groups.refresh(subject.cap.index, is_repeat=False)
+            return await shares_of(grid, subject.cap)
+
+        for shares in await together(map(count_shares, self.subjects), _AT_ONCE):
             self.tally.count(f"files_with_{shares:02}_shares")
         for at in range(0, len(self.subjects), 64):
             batch = self.subjects[at : at + 64]

@@ -19,7 +19,7 @@ _START = (Phase("ramp", 10, PEAK / 2, PEAK / 2), Phase("settle", 10), Phase("cal
 
 SCENARIOS = {
     "peak": (*_START[:2], Phase("peak", 60)),
-    "double": (*_START[:2], Phase("peak", 60), Phase("double", 30, 2 * PEAK)),
+    "double": (*_START[:2], Phase("peak", 60), Phase("double", 30, 2 * PEAK, 2 * PEAK)),
     "overload": (
         *_START,
         Phase("double", 30, 2 * PEAK),

@@ -10,6 +10,17 @@ import msgspec
 from bench.figures import rounded_up, summary
 from bench.scale.scenarios import Phase
 
+_BRIEF = {
+    "save": "save",
+    "busiest": "save_rank_to_1",
+    "read": "read",
+    "lag": "start_lag",
+    "servers": "server_cores",
+    "devices": "device_cores",
+    "whole": "sampled_with_10_shares",
+    "unrenewed": "sampled_not_renewed",
+}
+
 
 class Tally(msgspec.Struct):
     waits: dict[str, dict[int, dict[float, int]]] = {}
@@ -52,6 +63,20 @@ class Tally(msgspec.Struct):
                     figures[series] = round(max(values) if series in self.peaks else sum(values) / len(values), 2)
             report[phase.name] = {name: value for name, value in figures.items() if value != {"count": 0}}
         return report | {"totals": dict(sorted(self.totals.items())), "violations": self.violations}
+
+
+def in_brief(report: dict[str, Any]) -> str:
+    """A line for each phase, with each wait as median/p99 in ms. A dash is a percentile among the failures."""
+
+    def cell(figure: Any) -> str:
+        if isinstance(figure, dict):
+            return "/".join("-" if figure[name] is None else f"{figure[name]:.0f}" for name in ("p50_ms", "p99_ms"))
+        return "." if figure is None else f"{figure:.4g}"
+
+    phases = {name: figures for name, figures in report.items() if name not in ("totals", "violations")}
+    rows = [[name, *(cell(figures.get(series)) for series in _BRIEF.values())] for name, figures in phases.items()]
+    lines = [" ".join(row) for row in (["phase", *_BRIEF], *rows)]
+    return "\n".join([*lines, str(report["totals"]), f"{len(report['violations'])} violations"])
 
 
 def combined(tallies: Iterable[Tally]) -> Tally:
