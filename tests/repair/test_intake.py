@@ -12,11 +12,12 @@ from tenfold.server.repair.supply import Intake
 
 async def test_a_source_of_a_shorter_version_is_given_up_past_its_end_too():
     link = Mock(down=False, round_trip_s=0.1, backlog=0, silent_s=lambda: 0)
-    peers = Mock(host=Host(), key=b"own", link=lambda key: link, ask=AsyncMock(return_value=Refused(Reason.NOT_HELD)))
+    link.send.side_effect = lambda request, on_reply: on_reply(Refused(Reason.NOT_HELD))
+    peers = Mock(host=Host(), key=b"own", link=lambda key: link)
     wanted = Mock(peers=peers, sources=[], find_sources=AsyncMock())
     shorter = Mock(header=Mock(chunks=7), sources=[(b"other", 3)], let_down={b"other": None})
     intake = Intake(
         wanted, [(shorter, [])], 3, Budget(peers.host.now, Overload(peers.host, None), None).inward, lambda: 5
     )
     assert await intake.records(7, 1) is None
-    assert peers.ask.await_count == 1
+    assert link.send.call_count == 1
