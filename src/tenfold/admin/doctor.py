@@ -23,6 +23,7 @@ from tenfold.admin.groups import (
     what_is_full,
 )
 from tenfold.admin.overview import STALLED_MS
+from tenfold.admin.suspects import find_suspects
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import KEYS_FILE
@@ -79,6 +80,7 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
                 *witnesses,
                 *_hung(answers),
                 *_unfit(answers),
+                *_suspects(answers),
                 *_room(answers, blockage),
             ):
                 yield finding
@@ -116,6 +118,8 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
                     (other for other in others if statuses[other]), key=lambda one: bool(introducers_of(one))
                 )
                 yield await _reachability(census, callers, server, status)
+                if charges := find_suspects({**statuses, server.entry: status}).get(server.entry):
+                    yield _problem(f"this server {charges.text}; {charges.advice}")
                 if status.unreached:
                     yield _note(
                         f"it cannot call {access.named(status.unreached, book.roster)} directly, though they call it;"
@@ -225,6 +229,12 @@ def _unfit(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
         yield _note(f"some damage was found on the disks of {_names(damaged, NAMED_SERVERS)}")
     if closed := [server for server, status in up.items() if status.unreachable]:
         yield _problem(f"other servers cannot connect to {_names(closed, NAMED_SERVERS)}; have their ports forwarded")
+
+
+def _suspects(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
+    for server, charges in find_suspects(statuses).items():
+        if statuses[server] or not server.retired:
+            yield _problem(f"{_names([server], 1)} {charges.text}; have its volunteer {charges.advice}, or retire it")
 
 
 def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Iterator[Finding]:

@@ -9,6 +9,7 @@ import msgspec
 from tenfold.admin.census import Census
 from tenfold.admin.clocks import show_offset
 from tenfold.admin.groups import Blockage, Losses, count_unrecoverable, is_hung, what_is_full
+from tenfold.admin.suspects import Charges, find_suspects
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
@@ -42,6 +43,8 @@ class ServerLine(msgspec.Struct):
     """If it is closed, the names of the servers through which it is reached."""
     handicaps: tuple[str, ...] = ()
     """As in the roster."""
+    charges: Charges | None = None
+    """What four or more of its fellow holders hold against it."""
 
     @classmethod
     def of(cls, server: ServerEntry, status: Status | None, silent_s: int | None = None) -> Self:
@@ -58,6 +61,8 @@ class ServerLine(msgspec.Struct):
 
     @property
     def standing(self) -> str:
+        if self.charges and self.state != "down":
+            return f"{self.state}, {self.charges.label}"
         if self.clock_ahead_s:
             return f"{self.state}, clock {show_offset(self.clock_ahead_s)}"
         if self.introducers and self.state == "up":
@@ -99,6 +104,8 @@ class Overview(msgspec.Struct):
     """Two copies of the cooperative's folder have signed rosters that are in use."""
     moves: bytes = b""
     """What servers have signed of where they are, for a keeper who stays offline."""
+    audits: int = 0
+    """In the last 30 days."""
 
     @classmethod
     def of(
@@ -110,9 +117,13 @@ class Overview(msgspec.Struct):
         # Whoever heard from a server last knows best when it went.
         silent_s = dict(sorted((pair for status in statuses for pair in status.silent_s), reverse=True))
         listed = [(server, status) for server, status in answers if status or not server.retired]
+        lines = {server: ServerLine.of(server, status, silent_s.get(server.key)) for server, status in listed}
+        for server, charges in find_suspects(dict(listed)).items():
+            lines[server].charges = charges
         return cls(
             roster=serial,
-            servers=[ServerLine.of(server, status, silent_s.get(server.key)) for server, status in listed],
+            servers=list(lines.values()),
+            audits=sum(status.audits for status in statuses),
             servers_up=len(statuses),
             servers_full=sum(bool(what_is_full(status)) for status in statuses),
             used_bytes=sum(status.used_bytes for status in statuses),

@@ -17,6 +17,7 @@ from tenfold.config.device import load_device
 from tenfold.config.text import parse_address
 from tenfold.config.units import show_size
 from tenfold.errors import UnavailableError
+from tenfold.protocol.audit.naming import REMEMBERED_DAYS
 from tenfold.protocol.membership.handicaps import CLOSED
 
 PAGE_ADDRESS = "127.0.0.1:7380"
@@ -69,8 +70,12 @@ def _print(grid: Overview) -> None:
         print(advice)
     if filled := [server.name for server in grid.servers if has_no_room(server.used_bytes, server.disk_bytes)]:
         print(f"{no_room_advice(', '.join(filled))}.")
+    for server in grid.servers:
+        if server.charges:
+            print(f"{server.name} {server.charges.text}.")
     print(f"Files:  {_describe_files(grid.files_by_shares)}")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
+    print(f"Audits: {grid.audits:,} in {REMEMBERED_DAYS} days")
     if unmarked := sum(bool(server.introducers) != (CLOSED in server.handicaps) for server in grid.servers):
         print(f"Ports:  the roster is out of date on {counted(unmarked, 'server')}; 'tenfold coop refresh' mends that")
     having = Counter(feature for server in grid.servers for feature in set(server.features))

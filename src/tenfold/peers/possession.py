@@ -75,12 +75,9 @@ async def gaps(
     """The chunks of a share that a server admits to lacking, or None if it does not prove that it has the rest."""
     pin, pinned_at = Pin(header.index, header.id), peers.host.now()
     ask = partial((busy or Busy()).ask, peers, key)
-    pinned = await ask(pin)
-    if not (isinstance(pinned, Pinned) and share in pinned.shares):
+    if (admitted := admitted_gaps(await ask(pin), header, share)) is None:
         return None
-    missing = tree.merge(dict(zip(pinned.shares, pinned.missing, strict=False)).get(share, ()))
-    if bitmap := dict(zip(pinned.shares, pinned.bitmaps, strict=False)).get(share):
-        missing = list(ChunkSet.unpack(bitmap).spans(0, header.chunks))
+    missing = admitted
 
     async def challenge(span: Span) -> None:
         nonlocal pinned_at, missing
@@ -109,6 +106,15 @@ async def gaps(
     except Refusal:
         return None
     return tree.clip(missing, 0, header.chunks)
+
+
+def admitted_gaps(pinned: Message | None, header: Header, share: int) -> list[Span] | None:
+    """What the answer to a Pin says that a share lacks, or None if it does not claim the share at all."""
+    if not (isinstance(pinned, Pinned) and share in pinned.shares):
+        return None
+    if bitmap := dict(zip(pinned.shares, pinned.bitmaps, strict=False)).get(share):
+        return list(ChunkSet.unpack(bitmap).spans(0, header.chunks))
+    return tree.merge(dict(zip(pinned.shares, pinned.missing, strict=False)).get(share, ()))
 
 
 def _sample(random: Random, spans: Sequence[Span], count: int) -> list[int]:

@@ -26,6 +26,7 @@ from tenfold.protocol.wire.status_messages import (
     Reached,
     Status,
 )
+from tenfold.server.audit.service import Audits
 from tenfold.server.limits.pool import Pool
 from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Membership, Seat
@@ -49,6 +50,7 @@ class Reporter:
         membership: Membership,
         connections: Connections,
         repair: Repair,
+        audits: Audits,
     ) -> None:
         self._peers = peers
         self._store = store
@@ -56,6 +58,7 @@ class Reporter:
         self._membership = membership
         self._connections = connections
         self._repair = repair
+        self._audits = audits
         self._knocks = Pool(MAX_KNOCKS)
         self._started = peers.host.now()
         self._release = _version("tenfold")  # Now, since an upgrade replaces the files before the restart.
@@ -69,6 +72,7 @@ class Reporter:
         if membership.departing:
             groups.update(councils, surplus.owed_groups())
         owed_files, access = surplus.owed_files(), membership.access
+        audits, complaints = self._audits.findings()
         status = Status(
             ready=membership.ready,
             leaving=membership.leaving,
@@ -109,6 +113,8 @@ class Reporter:
             owed_files=len(owed_files),
             unreached=tuple(membership.unreached()[:TOTAL_SHARES]),
             owed_examples=tuple(owed_files[:MAX_EXAMPLES]),
+            audits=audits,
+            complaints=complaints,
         )
         return access.described(status) if access else status
 

@@ -31,7 +31,7 @@ def render(overview: Overview, taken: datetime) -> str:
         headline=headline,
         advice=overview.losses.advice,
         share_tones=[_share_tone(shares) for shares in range(TOTAL_SHARES + 1)],
-        servers=sorted(overview.servers, key=lambda server: server.state == "up"),
+        servers=sorted(overview.servers, key=lambda server: server.state == "up" and not server.charges),
         refresh_s=REFRESH_S,
     )
 
@@ -71,17 +71,27 @@ def verdict(overview: Overview) -> tuple[str, str]:
     for state, trouble in ("disk failing", "a failing disk"), ("unreachable", "a closed port"):
         if unfit := sum(server.state == state for server in overview.servers):
             return "weak", f"{counted(unfit, 'server')} with {trouble}"
+    charged = [server.charges for server in overview.servers if server.charges]
+    if failing := sum(bool(charges.failed_for) for charges in charged):
+        return "weak", f"{counted(failing, 'server')} failed audits"
     if full:
         return "short", f"{counted(full, 'server')} full"
+    unreliable = f"{counted(len(charged), 'server')} often away or late" if charged else ""
     if down:
-        return "short", f"{counted(down, 'server')} down"
+        return "short", f"{counted(down, 'server')} down{unreliable and f'; {unreliable}'}"
+    if charged:
+        return "short", unreliable
     if short := sum(files[:TOTAL_SHARES]):
         return "short", f"{counted(short, 'file')} short of a share"
     if busy := sum(server.state in ("catching up", "disk stalled") for server in overview.servers):
         return "short", f"{counted(busy, 'server')} not ready"
     if wrong := [server.name for server in overview.servers if server.clock_ahead_s]:
-        return "short", f"The date is wrong on {wrong[0]}{f' and {len(wrong) - 1:,} more' if wrong[1:] else ''}"
+        return "short", f"The date is wrong on {_some(wrong)}"
     return "good", "All is well"
+
+
+def _some(names: list[str]) -> str:
+    return f"{names[0]} and {len(names) - 1:,} more" if names[1:] else names[0]
 
 
 def _share_tone(shares: int) -> str:

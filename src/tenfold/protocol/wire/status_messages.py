@@ -13,6 +13,7 @@ from tenfold.protocol.wire.message import Message
 
 MAX_USAGE_MEMBERS = 8192
 MAX_EXAMPLES = 3
+MAX_COMPLAINTS = 256
 ROUTER_OFF, ROUTER_SILENT = "off", "silent"
 
 Count = Number
@@ -53,6 +54,30 @@ class Reached(Message):
     by_udp: bool
     by_tcp: bool
     through: Key | None = None
+
+
+class Conduct(Record, frozen=True):
+    """What one server has seen of a fellow holder, over some time."""
+
+    watched_s: Count = 0
+    away_s: Count = 0
+    late_s: Count = 0
+    lapses: Count = 0
+    """Separate absences and late answers."""
+    audits: Count = 0
+    failed: Count = 0
+
+    @property
+    def missed(self) -> float:
+        """The part of the time in which it was away or late."""
+        return min(1.0, (self.away_s + self.late_s) / max(self.watched_s, 1))
+
+
+class Complaint(Record, frozen=True):
+    key: Key
+    fault: Word
+    """A `naming.Fault`, or one from a later release."""
+    conduct: Conduct
 
 
 class Status(Message):
@@ -125,6 +150,9 @@ class Status(Message):
     """Its port at its own address, if that is private, and at the one that its peers see."""
     unreached: Annotated[tuple[Key, ...], msgspec.Meta(max_length=TOTAL_SHARES)] = ()
     """Some fellows that call it, and that it cannot call directly."""
+    audits: Count = 0
+    """How many it has made of its fellows in 30 days."""
+    complaints: Annotated[tuple[Complaint, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
 
 
 class GroupStatus(Record, frozen=True):

@@ -1,0 +1,150 @@
+"""Every few minutes, one fellow holder must prove a few chunks of one file. Both are chosen by chance.
+
+Each server is audited about as often as it audits, 3,360 times a week. If it has lost 1% of its files, that makes some
+30 failures, spread over its fellows. A holder that fails is told to read the whole share and mend it.
+
+A holder that does not prove the chunks, and does not fail either, owes them. It is asked again every hour, and reminded
+to fetch that share ahead of its other repairs. A day's reminders in vain count as a failure. An hour counts only if the
+holder was present and most others proved the same chunks, so that it had shares to rebuild from and this server was
+not cut off. Debts are kept only in memory, and end when the file or the slot changes.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+
+from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, NEEDED_SHARES
+from tenfold.format.statements import Header
+from tenfold.format.tree import Span
+from tenfold.net.cap import LEAST_BYTES_S
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.file.summary import is_current
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.repair_messages import Mend
+from tenfold.protocol.wire.status_messages import Conduct
+from tenfold.protocol.wire.sync_messages import Range
+from tenfold.server.audit.challenge import TIMEOUT_S, Outcome, challenge, shows_newer
+from tenfold.server.membership import Membership
+from tenfold.store.store import DamagedError, Store, StoreError, Urgency
+
+log = logging.getLogger(__name__)
+
+GAP_S = 180.0
+CHUNKS = 4
+"""In a row, so that they cost one seek."""
+REMINDER_S = 3600.0
+REMINDERS = 24
+"""And one more for each hour that rebuilding the share takes at the lowest bandwidth."""
+_NEXT_BEAT_S = 40.0
+_MAX_DEBTS = 16
+_MAX_DEBTS_EACH = 2
+_OTHER_PROOFS = LIARS + NEEDED_SHARES - 1
+"""With this server's own share, three honest holders then have the chunks."""
+_NEIGHBOURS = 64
+"""The choice is among so many files after a random index. The very next would favour files that follow a wide gap."""
+
+
+@dataclass(slots=True, eq=False)
+class _Audit:
+    key: bytes
+    header: Header
+    share: int
+    span: Span
+    due_at: float = 0.0
+    reminders: int = 0
+
+
+class Auditor:
+    def __init__(
+        self, peers: Peers, store: Store, membership: Membership, note: Callable[[bytes, Conduct], None]
+    ) -> None:
+        self._peers, self._host = peers, peers.host
+        self._store = store
+        self._membership = membership
+        self._note = note
+        self._debts: list[_Audit] = []
+
+    async def run(self) -> None:
+        self._store.work_for(Urgency.AUDIT)
+        while True:
+            await asyncio.sleep(GAP_S)
+            with suppress(StoreError, DamagedError):
+                await self.audit_one()
+                if self._debts and self._debts[0].due_at <= self._host.now():
+                    await self._press(self._debts.pop(0))
+
+    async def audit_one(self) -> None:
+        if not (audit := await self._choose()):
+            return
+        outcome = await challenge(self._peers, audit.key, audit.header, audit.share, audit.span)
+        if outcome is not Outcome.OWED:
+            return await self._conclude(audit, outcome)
+        owed = [debt.header for debt in self._debts if debt.key == audit.key]
+        if audit.header not in owed and len(owed) < _MAX_DEBTS_EACH and len(self._debts) < _MAX_DEBTS:
+            audit.due_at = self._host.now() + REMINDER_S
+            self._debts.append(audit)
+
+    async def _choose(self) -> _Audit | None:
+        random, totals = self._host.random, self._store.totals
+        held = self._membership.held()
+        if not (seats := [seat for seat in held if seat.witness and totals(seat.group.lo, seat.group.hi).current]):
+            return None
+        seat = random.choice(seats)
+        header, present = await self._any_version(seat.group), self._membership.present(seat.holders)
+        if not (header and header.chunks and present):
+            return None
+        share, first = random.choice(list(present)), random.randrange(0, header.chunks, CHUNKS)
+        return _Audit(present[share], header, share, (first, min(CHUNKS, header.chunks - first)))
+
+    async def _any_version(self, group: Group) -> Header | None:
+        random, (lo, hi) = self._host.random, Range(group.bits, group.prefix).edges()
+        start = random.randrange(group.lo, group.hi).to_bytes(2) + random.randbytes(HASH_BYTES - 2)
+        heads = self._store.heads(start, hi, _NEIGHBOURS)
+        heads += self._store.heads(lo, start, _NEIGHBOURS - len(heads))
+        current = [index for index, summary in heads if is_current(summary)]
+        return await self._settled(random.choice(current)) if current else None
+
+    async def _settled(self, index: bytes) -> Header | None:
+        """The file's version, if that is saved and this server knows of nothing newer."""
+        state = await self._store.peek(index)
+        header = state.newest()
+        return header if header and header.version == state.floor() and not (header.deleted or state.votes) else None
+
+    async def _still_stands(self, audit: _Audit) -> bool:
+        seat = self._membership.seat(audit.header.index)
+        is_holder = seat.witness and seat.holders[audit.share] == audit.key
+        return is_holder and await self._settled(audit.header.index) == audit.header
+
+    async def _press(self, debt: _Audit) -> None:
+        peers, membership, header = self._peers, self._membership, debt.header
+        if not await self._still_stands(debt) or await shows_newer(peers, debt.key, header):
+            return
+        present = membership.present(membership.seat(header.index).holders)
+        if present.get(debt.share) == debt.key:
+            began_at = self._host.now()
+            asked = (challenge(peers, key, header, share, debt.span) for share, key in present.items())
+            outcomes = dict(zip(present, await asyncio.gather(*asked), strict=True))
+            if outcomes[debt.share] is not Outcome.OWED:
+                return await self._conclude(debt, outcomes[debt.share])
+            ended_at = self._host.now()
+            await asyncio.sleep(_NEXT_BEAT_S)
+            was_steady = membership.attendance.was_steady(debt.key, began_at, ended_at)
+            if was_steady and [*outcomes.values()].count(Outcome.PROVED) >= _OTHER_PROOFS:
+                if debt.reminders >= REMINDERS + header.chunks * CHUNK_BYTES // (3600 * LEAST_BYTES_S):
+                    return await self._conclude(debt, Outcome.FAILED)
+                debt.reminders += 1
+                await peers.ask(debt.key, Mend(header.index, debt.share, awaited=False), TIMEOUT_S)
+        debt.due_at = self._host.now() + REMINDER_S
+        self._debts.append(debt)
+
+    async def _conclude(self, audit: _Audit, outcome: Outcome) -> None:
+        index = audit.header.index
+        if outcome is Outcome.PROVED:
+            self._note(audit.key, Conduct(audits=1))
+        elif await self._still_stands(audit):
+            log.warning("a fellow holder failed an audit", extra={"server": audit.key, "file": index.hex()[:16]})
+            self._note(audit.key, Conduct(audits=1, failed=1))
+            await self._peers.ask(audit.key, Mend(index, audit.share), TIMEOUT_S)
