@@ -1,19 +1,28 @@
 """What `tenfold status` and the alert rules tell the keeper."""
 
+import http.client
 import json
 import re
 import shutil
 import subprocess
+import time
 from collections import Counter
+from contextlib import closing
 from datetime import UTC, datetime, timedelta
 from importlib.metadata import version
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
+from prometheus_client import generate_latest
 
-from tenfold.protocol.wire.status_messages import Status
-from tenfold.server.metrics import families
+from tenfold.admin.metrics import GridCollector
+from tenfold.admin.overview import Overview
+from tenfold.grid import ports
+from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.wire.status_messages import Complaint, Conduct, Status
 from tests.live_grid import tenfold, wait_for
+from tests.operations.test_status_page import HOSTILE_NAME, status_page
 
 RULES = Path(__file__).parents[2] / "docs" / "alerts.yml"
 
@@ -60,10 +69,94 @@ def test_status_counts_as_check_does_from_the_moment_that_servers_die(make_grid,
     assert by_status == by_check != {10: 62}
 
 
-def test_alert_rules_name_only_metrics_that_servers_have():
-    any_status = Status(*[1] * 9, [0] * 11, *[1] * 5)
-    names = {sample.name for family in families(any_status) for sample in family.samples}
+def series_of(metrics):
+    """As if the figures stayed the same, and were taken afresh every minute."""
+    series = dict(line.rsplit(" ", 1) for line in metrics.decode().splitlines() if not line.startswith("#"))
+    series = {name: f"{float(value):f}" for name, value in series.items()}
+    return series | {"tenfold_grid_asked_timestamp_seconds": "0+60"}
+
+
+def made_up_grid(*changes):
+    """Of twelve servers, the first ones differ in these ways from a healthy one. None is one that is down."""
+    well = Status(True, False, 1, 99, 0, 10**9, 0, 1, 9, [0] * 11, 0, 0, 0, 0, 0)
+    told = [change and replace(well, **change) for change in changes] + [well] * (12 - len(changes))
+    statuses = {ServerEntry(bytes([n]) * 32, "a:1", 10**9, "", f"s{n}"): one for n, one in enumerate(told)}
+    return series_of(generate_latest(GridCollector(Overview.of(1, list(statuses.items())), statuses, 0)))
+
+
+def scrape(port):
+    with closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+        connection.request("GET", "/metrics")
+        return connection.getresponse().read()
+
+
+def test_servers_that_are_seldom_awake_are_named_by_status_doctor_and_an_alert(make_grid, tmp_path):
+    def are_named():
+        grid.pause(0, 1, 2, 3)
+        time.sleep(6)
+        grid.resume(0, 1, 2, 3)
+        time.sleep(0.3)
+        series = series_of(scrape(port))
+        return sum(float(series[name]) > 0 for name in series if re.search('missed_ratio.*"server-[0-3]"', name)) == 4
+
+    grid = make_grid(12)
+    with status_page(grid) as port:
+        wait_for(are_named, 600)
+        wait_for(lambda: b"tenfold_grid_trouble 1.0" in scrape(port) and status(grid)["servers_up"] == 12)
+        missed = {name: value for name, value in series_of(scrape(port)).items() if '"server-0"' in name}
+    assert_firing(tmp_path, {name: missed[name] for name in missed if "_server_" in name}, {"ServerUnreliable": 1})
+    text = grid.cli("status").text
+    assert "often away or late." in text and re.search(r"server-3 was away or late \d+% of the time, say", text)
+    assert re.search("PROBLEM +server-3 .* was away or late", grid.cli("doctor", code=1).text)
+
+
+def test_one_address_has_the_metrics_of_the_whole_grid(make_grid, tmp_path):
+    grid = make_grid()
+    grid.cli("put", "-", stdin=b"text")
+    cooperative = grid.folder / "cooperative"
+    with status_page(grid) as port:
+        wait_for(lambda: b'tenfold_files{shares="10"} 1.0' in scrape(port))
+        address = f"127.0.0.1:{ports.reserve_new(grid.folder, 1)[0]}"
+        tenfold("coop", "admit", HOSTILE_NAME, "--address", address, "--disk", "1 TB", "--dir", cooperative)
+        grid.cli("publish", cooperative / "roster")
+        wait_for(
+            lambda: Counter(re.findall(rb"^tenfold_server_up.* (.)\.0", scrape(port), re.M)) == {b"0": 1, b"1": 10}
+        )
+        metrics = scrape(port)
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
+    series = series_of(metrics)
+    assert sum(name.startswith("tenfold_used_bytes{") for name in series) == 10
+    assert_firing(tmp_path, {name: series[name] for name in series if "_server_" in name}, {"ServerDown": 1})
+
+
+def test_alert_rules_name_only_metrics_that_exist():
+    names = {name.partition("{")[0] for name in made_up_grid()}
     assert set() < set(re.findall(r"tenfold_\w+", RULES.read_text())) <= names
+
+
+def complaining(fault):
+    return {"complaints": (Complaint(bytes([11]) * 32, fault, Conduct(100, 60, 0, 5, 9, 1)),)}
+
+
+@pytest.mark.parametrize(
+    ("changes", "alerts"),
+    [
+        ([], {}),
+        ([complaining("proofs")] * 3, {}),
+        ([complaining("proofs")] * 4, {"FailedAudits": 1}),
+        ([complaining("answers")] * 4, {"ServerUnreliable": 1}),
+        ([None] * 2, {"ServerDown": 2}),
+        ([None] * 6, {"ServerDown": 6, "GridUnavailable": 1}),
+        ([None] * 12, {"GridUnavailable": 1}),
+        ([{"files_by_shares": [0] * 5 + [1] + [0] * 5}], {"FilesInDanger": 1}),
+        ([{"unrecoverable": ((0, 1),)}] * 4, {"FilesUnreadable": 1, "GridUnavailable": 1}),
+        ([{"failing_disk": True}, {"unreachable": True}], {"DiskFailing": 1, "PortClosed": 1}),
+        ([{"used_bytes": 76 * 10**7}, {"roster": 0}], {"DiskNearlyFull": 1, "RosterNotSpreading": 1}),
+        ([{"repairs_waiting": 1}, {"ready": False}], {"RepairStuck": 1, "ServerNotCatchingUp": 1}),
+    ],
+)
+def test_the_grids_metrics_raise_these_alerts_and_no_others(tmp_path, changes, alerts):
+    assert_firing(tmp_path, made_up_grid(*changes), alerts)
 
 
 @pytest.mark.parametrize(
@@ -75,6 +168,8 @@ def test_alert_rules_name_only_metrics_that_servers_have():
         ("DisksLost", "tenfold_old_files", "1"),
         ("RosterNotSpreading", 'tenfold_roster_serial{instance="b"}', "1"),
         ("ServerDown", 'up{job="tenfold"}', "0"),
+        ("GridNotWatched", 'up{job="tenfold-grid"}', "0"),
+        ("GridNotWatched", "tenfold_grid_asked_timestamp_seconds", "60"),
         ("ServerNotCatchingUp", "tenfold_ready", "0"),
         ("DiskNearlyFull", "tenfold_used_bytes", "76"),
         ("DiskStalled", "tenfold_disk_stalled_seconds", "11"),

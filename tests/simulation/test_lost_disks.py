@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from tenfold.admin.groups import Losses
+from tenfold.admin.metrics import families
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Look
-from tenfold.server.metrics import families
 from tenfold.server.serving import gate
 from tests.simulation.by_hand import Hand
 from tests.simulation.test_eras import empty, new_file

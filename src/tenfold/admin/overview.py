@@ -2,7 +2,7 @@
 
 import contextlib
 from datetime import UTC, datetime, timedelta
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 
@@ -174,7 +174,17 @@ def state_of(status: Status | None, retired: bool = False) -> str:
     return "up" if status.ready else "catching up"
 
 
+class Stocktake(NamedTuple):
+    overview: Overview
+    statuses: dict[ServerEntry, Status | None]
+    """What it was made from."""
+
+
 async def take_overview(census: Census, book: AddressBook) -> Overview:
+    return (await take_stock(census, book)).overview
+
+
+async def take_stock(census: Census, book: AddressBook) -> Stocktake:
     with contextlib.suppress(UnavailableError):
         await census.exchange_news(book)
     statuses = await census.all_statuses(book)
@@ -188,4 +198,4 @@ async def take_overview(census: Census, book: AddressBook) -> Overview:
     overview.moves = msgspec.msgpack.encode(list(book.moves.values()))
     overview.features_on = book.roster.features
     overview.rival_rosters = await census.find_rival(book.roster, statuses) is not None
-    return overview
+    return Stocktake(overview, statuses)

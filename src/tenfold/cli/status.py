@@ -8,7 +8,7 @@ import msgspec
 
 from tenfold.admin.census import Census
 from tenfold.admin.groups import counted, has_no_room, no_room_advice
-from tenfold.admin.overview import Overview, take_overview
+from tenfold.admin.overview import Overview, Stocktake, take_stock
 from tenfold.admin.status_page.render import verdict
 from tenfold.admin.status_page.serve import serve
 from tenfold.cli.options import add_home, checked
@@ -32,7 +32,7 @@ def add_status(parser: argparse.ArgumentParser) -> None:
         const=PAGE_ADDRESS,
         type=checked(parse_address),
         metavar="HOST:PORT",
-        help=f"serve a page that stays current (default: {PAGE_ADDRESS})",
+        help=f"serve a page that stays current, and /metrics for Prometheus (default: {PAGE_ADDRESS})",
     )
     add_home(parser)
     parser.set_defaults(run=_status)
@@ -43,15 +43,15 @@ async def _status(arguments: argparse.Namespace) -> int:
     with closing(Census(device.identity)) as census:
         book = device.book()
 
-        async def look() -> Overview:
-            overview = await take_overview(census, book)
+        async def look() -> Stocktake:
+            found = await take_stock(census, book)
             device.keep(book)
-            return overview
+            return found
 
         if arguments.serve:
             await serve(arguments.serve, look, lambda: print(f"Open http://{arguments.serve}/", flush=True))
             return 0
-        grid = await look()
+        grid, _ = await look()
     if arguments.json:
         print(msgspec.json.format(msgspec.json.encode(grid).decode()))
     else:

@@ -1,21 +1,21 @@
-"""Serves the page. Requests get the latest rendering and cause no traffic on the grid."""
+"""Serves the page and the grid's metrics. Requests get the latest figures and cause no traffic on the grid."""
 
 import asyncio
 import re
+import sys
 import threading
 from collections.abc import Awaitable, Callable
 from datetime import datetime
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler
 
-from tenfold.admin.overview import Overview
+from tenfold.admin.overview import Stocktake
 from tenfold.admin.status_page.render import REFRESH_S, render
 from tenfold.admin.web import WebServer
 from tenfold.config.text import cannot_listen, is_loopback
-from tenfold.errors import TenfoldError
+from tenfold.errors import TenfoldError, UnavailableError
 
 HEADERS = {
-    "Content-Type": "text/html; charset=utf-8",
     "Content-Security-Policy": "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'",
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-store",
@@ -23,12 +23,25 @@ HEADERS = {
 
 
 class PageServer(WebServer):
+    latest: tuple[Stocktake, datetime]
+
     def __init__(self, address: str) -> None:
-        self.page = b""
         try:
             super().__init__(address, _Handler)
         except OSError as error:
             raise TenfoldError(cannot_listen(address, error)) from None
+
+    def page(self) -> bytes:
+        found, taken = self.latest
+        return render(found.overview, taken).encode()
+
+    def metrics(self) -> bytes:
+        from prometheus_client import generate_latest
+
+        from tenfold.admin.metrics import GridCollector
+
+        found, taken = self.latest
+        return generate_latest(GridCollector(*found, taken.timestamp()))
 
     def answers_to(self, host_header: str) -> bool:
         """On loopback, another site must not read the page by pointing its own name at this machine."""
@@ -43,26 +56,31 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         if not self.server.answers_to(self.headers.get("Host", "")):
             self.send_error(HTTPStatus.MISDIRECTED_REQUEST)
-        elif self.path.partition("?")[0] != "/":
-            self.send_error(HTTPStatus.NOT_FOUND)
+        elif (path := self.path.partition("?")[0]) == "/":
+            self._send(self.server.page(), "text/html")
+        elif path == "/metrics":
+            self._send(self.server.metrics(), "text/plain; version=0.0.4")
         else:
-            page = self.server.page
-            self.send_response(HTTPStatus.OK)
-            for name, value in (HEADERS | {"Content-Length": str(len(page))}).items():
-                self.send_header(name, value)
-            self.end_headers()
-            self.wfile.write(page)
+            self.send_error(HTTPStatus.NOT_FOUND)
+
+    def _send(self, body: bytes, kind: str) -> None:
+        self.send_response(HTTPStatus.OK)
+        own = {"Content-Type": f"{kind}; charset=utf-8", "Content-Length": str(len(body))}
+        for name, value in (HEADERS | own).items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
 
     def log_message(self, format: str, *args: object) -> None:
         """A page that reloads itself would fill the terminal."""
 
 
-async def serve(address: str, look: Callable[[], Awaitable[Overview]], on_ready: Callable[[], None]) -> None:
-    """Runs until cancelled."""
+async def serve(address: str, look: Callable[[], Awaitable[Stocktake]], on_ready: Callable[[], None]) -> None:
+    """Runs until cancelled. While the servers cannot be asked, the last figures stay, with their time."""
     with PageServer(address) as server:
 
         async def refresh() -> None:
-            server.page = render(await look(), datetime.now().astimezone()).encode()
+            server.latest = await look(), datetime.now().astimezone()
 
         await refresh()
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -70,6 +88,9 @@ async def serve(address: str, look: Callable[[], Awaitable[Overview]], on_ready:
             on_ready()
             while True:
                 await asyncio.sleep(REFRESH_S)
-                await refresh()
+                try:
+                    await refresh()
+                except UnavailableError as error:
+                    print(f"tenfold: {error}", file=sys.stderr)
         finally:
             server.shutdown()
