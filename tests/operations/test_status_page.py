@@ -12,7 +12,14 @@ from tenfold.grid import ports
 from tests.live_grid import TENFOLD, tenfold
 
 HOSTILE_NAME = '<img src=x onerror=alert(1)>"&amp;</table>'
-QUIET_BROWSER = ["--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"]
+QUIET_BROWSER = [
+    "--disable-quic",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--no-proxy-server",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+]
 
 
 @contextlib.contextmanager
