@@ -100,6 +100,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Other servers cannot connect to {{ or $labels.server $labels.instance }}. Forward its port for UDP and TCP."
+      - alert: TrafficWillRunOut
+        expr: tenfold_traffic_needed_bytes > (tenfold_traffic_limit_bytes > 0)
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ or $labels.server $labels.instance }} needs {{ $value | humanize }}B a month, which is over its limit, and will have to rest. Have the limit raised, or lower its size in the roster."
       - alert: RepairStuck
         expr: tenfold_repairs_waiting > 0 and increase(tenfold_repair_bytes_total[1h]) == 0
         for: 1h

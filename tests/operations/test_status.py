@@ -20,7 +20,7 @@ from tenfold.admin.metrics import GridCollector
 from tenfold.admin.overview import Overview
 from tenfold.grid import ports
 from tenfold.protocol.membership.roster import ServerEntry
-from tenfold.protocol.wire.status_messages import Complaint, Conduct, Status
+from tenfold.protocol.wire.status_messages import Complaint, Conduct, Status, Traffic
 from tests.live_grid import tenfold, wait_for
 from tests.operations.test_status_page import HOSTILE_NAME, status_page
 
@@ -78,7 +78,7 @@ def series_of(metrics):
 
 def made_up_grid(*changes):
     """Of twelve servers, the first ones differ in these ways from a healthy one. None is one that is down."""
-    well = Status(True, False, 1, 99, 0, 10**9, 0, 1, 9, [0] * 11, 0, 0, 0, 0, 0)
+    well = Status(True, False, 1, 99, 0, 10**9, 0, 1, 9, [0] * 11, 0, 0, 0, 0, 0, traffic=Traffic(5, 0, 10))
     told = [change and replace(well, **change) for change in changes] + [well] * (12 - len(changes))
     statuses = {ServerEntry(bytes([n]) * 32, "a:1", 10**9, "", f"s{n}"): one for n, one in enumerate(told)}
     return series_of(generate_latest(GridCollector(Overview.of(1, list(statuses.items())), statuses, 0)))
@@ -145,6 +145,7 @@ def complaining(fault):
         ([complaining("proofs")] * 3, {}),
         ([complaining("proofs")] * 4, {"FailedAudits": 1}),
         ([complaining("answers")] * 4, {"ServerUnreliable": 1}),
+        ([{"traffic": Traffic(5, 9, 10)}, {"traffic": Traffic(5, 11, 10)}], {"TrafficWillRunOut": 1}),
         ([None] * 2, {"ServerDown": 2}),
         ([None] * 6, {"ServerDown": 6, "GridUnavailable": 1}),
         ([None] * 12, {"GridUnavailable": 1}),

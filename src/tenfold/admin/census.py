@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from tenfold.admin.clocks import WrongClocks
 from tenfold.admin.groups import Blockage, find_blockage, is_hung, short_groups, unpolled_groups
+from tenfold.admin.traffic import is_resting
 from tenfold.base.tasks import stop
 from tenfold.config.running import running_pid
 from tenfold.config.server import ServerFolder
@@ -60,6 +61,8 @@ class Census:
         self._answered_at, self._began_at = 0.0, self._host.now()
         self.nameless: set[bytes] = set()
         """The servers that could not be asked, for want of a name server. They may well be up."""
+        self.resting: set[bytes] = set()
+        """Those whose last answer was that they have used up the month's traffic."""
         self._heard: set[bytes] = set()
         """The servers that have answered anything, however late."""
         self._slow: set[bytes] = set()
@@ -73,7 +76,7 @@ class Census:
 
         def on_reply(reply: Message | None) -> None:
             answer.set_result(reply)
-            if reply is not None:
+            if reply is not None and not is_resting(reply):
                 self._answered_at = now()
                 self._heard.add(server.key)
 
@@ -102,7 +105,9 @@ class Census:
                 link.reset()  # Or the rest of it would go on filling the line.
             elif not for_roster and now() - began_at > TIMEOUT_S / 2:
                 self._slow.add(server.key)
-        return answer.result() if answer.done() else None
+        reply = answer.result() if answer.done() else None
+        (self.resting.add if is_resting(reply) else self.resting.discard)(server.key)
+        return reply
 
     async def knock(self, server: ServerEntry) -> Ports:
         async with self._turns:

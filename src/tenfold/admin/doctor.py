@@ -8,7 +8,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from tenfold.admin import access
+from tenfold.admin import access, traffic
 from tenfold.admin.census import Census, NamelessError, listed_servers
 from tenfold.admin.clocks import WrongClocks, show_offset
 from tenfold.admin.groups import (
@@ -39,7 +39,7 @@ from tenfold.protocol.membership.addresses import AddressBook, introducers_of
 from tenfold.protocol.membership.handicaps import HANDICAPPED_SHARES
 from tenfold.protocol.membership.placement import COUNCIL_SIZE
 from tenfold.protocol.membership.roster import ServerEntry
-from tenfold.protocol.wire.status_messages import GetStatus, Reach, Reached, Status
+from tenfold.protocol.wire.status_messages import OUT_OF_TRAFFIC, GetStatus, Reach, Reached, Status
 
 NAMED_SERVERS = 5
 CALLERS = 3
@@ -84,6 +84,11 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
                 *_room(answers, blockage),
             ):
                 yield finding
+            if resting := [server for server in servers if server.key in census.resting]:
+                yield _note(
+                    f"this month's traffic is used up on {_names(resting, NAMED_SERVERS)}. The shares there are kept:"
+                    " wait for the next month, or have the volunteers raise 'traffic', and do not use --gone"
+                )
             if nameless := [server for server in servers if server.key in census.nameless]:
                 yield _note(f"no name server answers for {_names(nameless, NAMED_SERVERS)}, which may well be up")
             async for finding in _ports(census, [server for server in servers if answers[server]]):
@@ -105,6 +110,8 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
             if isinstance(status, Status):
                 for finding in _running(status, server):
                     yield finding
+            elif traffic.is_resting(status):
+                yield _problem(f"{OUT_OF_TRAFFIC}; to go on now, {traffic.RAISE_ADVICE}")
             else:
                 yield await _not_answering(server)
             book = await census.book_of(server) if isinstance(status, Status) else server.book()
@@ -347,6 +354,8 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
             )
         else:
             yield _problem(f"the disk has not finished a write for {stalled_s} s")
+    if status.traffic and (shortage := traffic.shortage(status.traffic)):
+        yield _problem(shortage)
     if status.twin_address:
         yield _problem(f"another machine runs with this server's key, at {status.twin_address}; stop one of the two")
     if status.failing_disk:

@@ -61,6 +61,7 @@ def _seen_by_others(line: ServerLine) -> Iterator[Metric]:
     failed_for, missed = (line.charges.failed_for, line.charges.missed) if line.charges else (0, 0.0)
     return _gauges(
         ("server_up", "1 if the server answers.", line.state != "down"),
+        ("server_resting", "1 while it is down for lack of traffic.", line.resting),
         ("server_failed_audits", "Fellows whose audits it has failed in 30 days, if four or more.", failed_for),
         ("server_missed_ratio", "How much of the time it is away or late, if four fellows complain.", missed),
     )
@@ -85,6 +86,12 @@ def _own(status: Status) -> Iterator[Metric]:
         ("connections", "Devices and servers connected to it.", status.connections),
         ("repairs_waiting", "Files that it has yet to repair.", status.repairs_waiting),
     )
+    if traffic := status.traffic:
+        yield from _gauges(
+            ("traffic_used_bytes", "Traffic in this month, both ways.", traffic.used_bytes),
+            ("traffic_limit_bytes", "Its volunteer's limit for a month, or 0.", traffic.limit_bytes),
+            ("traffic_needed_bytes", "A month of the traffic that cannot be slowed.", traffic.needed_bytes),
+        )
     for name, meaning, value in (
         ("repairs", "Shares that it has rebuilt or brought up to date.", status.repairs_done),
         ("repair_bytes", "Bytes fetched for repair.", status.repair_bytes),

@@ -45,6 +45,8 @@ class ServerLine(msgspec.Struct):
     """As in the roster."""
     charges: Charges | None = None
     """What four or more of its fellow holders hold against it."""
+    resting: bool = False
+    """It is down until its month of traffic ends."""
 
     @classmethod
     def of(cls, server: ServerEntry, status: Status | None, silent_s: int | None = None) -> Self:
@@ -61,6 +63,8 @@ class ServerLine(msgspec.Struct):
 
     @property
     def standing(self) -> str:
+        if self.resting:
+            return "down, out of traffic"
         if self.charges and self.state != "down":
             return f"{self.state}, {self.charges.label}"
         if self.clock_ahead_s:
@@ -195,6 +199,7 @@ async def take_stock(census: Census, book: AddressBook) -> Stocktake:
     ahead_s = {server.key.hex(): off for server, off in (await census.wrong_clocks(statuses)).servers_s.items()}
     for line in overview.servers:
         line.clock_ahead_s = ahead_s.get(line.id, 0)
+        line.resting = line.state == "down" and bytes.fromhex(line.id) in census.resting
     overview.moves = msgspec.msgpack.encode(list(book.moves.values()))
     overview.features_on = book.roster.features
     overview.rival_rosters = await census.find_rival(book.roster, statuses) is not None

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import json
+import math
 import sys
 import time
 from contextlib import closing
@@ -12,7 +13,7 @@ from typing import cast
 
 import msgspec
 
-from tenfold.admin import access
+from tenfold.admin import access, traffic
 from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import Losses
 from tenfold.admin.overview import state_of
@@ -29,12 +30,17 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.messages import Message, Refused
-from tenfold.protocol.wire.status_messages import GetStatus, Leave, Status
+from tenfold.protocol.wire.status_messages import OUT_OF_TRAFFIC, GetStatus, Leave, Status
+from tenfold.server.limits.traffic import TrafficAccount
 from tenfold.server.run import run_server
 
 POLL_S = 0.25
 START_S = 60
-CHOSEN_ON_JOINING = ("disk", "bandwidth", "listen", "address", "router", "metrics")
+CHOSEN_ON_JOINING = ("disk", "bandwidth", "traffic", "renewal", "listen", "address", "router", "metrics")
+
+
+class _RestingError(UnavailableError):
+    pass
 
 
 def add_server(parser: argparse.ArgumentParser) -> None:
@@ -73,6 +79,8 @@ async def _ask(server: ServerFolder, request: Message) -> Message:
         raise UnavailableError(f"the server in {server.path} is not running; start it with 'tenfold server run'")
     with closing(Census(server.identity)) as census:
         reply = await census.ask(server.local_entry, request)
+    if traffic.is_resting(reply):
+        raise _RestingError(f"{OUT_OF_TRAFFIC}; to go on now, {traffic.RAISE_ADVICE}")
     if isinstance(reply, Refused):
         raise RefusedError(reply.detail or reply.reason)
     if not reply:
@@ -91,22 +99,30 @@ async def _when_ready(server: ServerFolder) -> Status:
         try:
             if (status := await _ask_status(server)).ready:
                 return status
-        except UnavailableError:
-            if time.monotonic() > deadline:
+        except UnavailableError as error:
+            if isinstance(error, _RestingError) or time.monotonic() > deadline:
                 raise
         await asyncio.sleep(POLL_S)
 
 
 async def _status(arguments: argparse.Namespace) -> None:
     server = load_server(arguments.dir)
-    status = await (_when_ready if arguments.wait else _ask_status)(server)
+    try:
+        status = await (_when_ready if arguments.wait else _ask_status)(server)
+    except _RestingError:
+        figures = TrafficAccount(server.path, server.settings).figures()
+        if arguments.json:
+            _print_json(server, "resting", {"traffic": figures})
+        else:
+            print_table([("Server", server.entry.name), ("State", "resting"), ("Traffic", traffic.described(figures))])
+        raise
     state = state_of(status, server.entry.retired)
     if arguments.json:
-        facts = {"name": server.entry.name, "id": server.entry.key.hex(), "state": state}
-        print(json.dumps(facts | msgspec.structs.asdict(status), indent=2, default=bytes.hex))
-        return
+        return _print_json(server, state, msgspec.structs.asdict(status))
     rate = server.settings.bandwidth_bytes_s
     limit = f"at most {show_size(rate)}/s each way, for repair and large transfers" if rate else "no limit"
+    if status.traffic and 0 < (slowed_to := status.traffic.slowed_to_bytes_s) < (rate or math.inf):
+        limit = f"repair and large transfers are slowed to {show_size(slowed_to)}/s, so that the month's traffic lasts"
     repaired = f"{status.repairs_done:,} done, {show_size(status.repair_bytes)} fetched"
     advice = "It should be open for both UDP and TCP; 'tenfold doctor' has other servers try it"
     if status.closed or status.unreachable:
@@ -123,11 +139,22 @@ async def _status(arguments: argparse.Namespace) -> None:
             ("Connections", status.connections),
             ("Repair", f"{status.repairs_waiting:,} waiting, {repaired}"),
             ("Bandwidth", limit),
+            ("Traffic", traffic.described(status.traffic) if status.traffic else "not counted by this release"),
             ("Scrubbing", f"{show_size(status.scrubbed_bytes)} checked, {status.damage_found:,} damaged"),
         ]
     )
+    if status.traffic and (shortage := traffic.shortage(status.traffic)):
+        print(f"\nIn this grid, {shortage}.")
     if (losses := Losses.of([status])).warning:
         print(f"\nOn this server, {losses.warning}" if losses.headline else f"\n{losses.warning}")
+
+
+def _print_json(server: ServerFolder, state: str, figures: dict[str, object]) -> None:
+    def plain(value: bytes | msgspec.Struct) -> object:
+        return value.hex() if isinstance(value, bytes) else msgspec.structs.asdict(value)
+
+    facts = {"name": server.entry.name, "id": server.entry.key.hex(), "state": state}
+    print(json.dumps(facts | figures, indent=2, default=plain))
 
 
 async def _leave(arguments: argparse.Namespace) -> None:

@@ -9,12 +9,15 @@ from typing import Any, NamedTuple
 import msgspec
 
 from tenfold.config.text import is_loopback, parse_address, read_text
-from tenfold.config.units import parse_rate, parse_size
+from tenfold.config.units import parse_rate, parse_size, show_size
 from tenfold.errors import BadInputError
 
 SETTINGS_FILE = "server.conf"
 SMALLEST_DISK_BYTES = 10**6
 SMALLEST_BANDWIDTH_BYTES_S = 10**4
+SMALLEST_TRAFFIC_BYTES = 30 * 10**9
+"""Upkeep alone takes nearly half of that."""
+LAST_RENEWAL_DAY = 28
 
 
 class Settings(msgspec.Struct, frozen=True):
@@ -26,6 +29,8 @@ class Settings(msgspec.Struct, frozen=True):
     mount: Path | None = None
     metrics: str | None = None
     asks_router: bool = True
+    traffic_bytes: int | None = None
+    renewal_day: int = 1
 
 
 class Setting(NamedTuple):
@@ -53,6 +58,23 @@ def _parse_bandwidth(text: str) -> int | None:
     return rate
 
 
+def _parse_traffic(text: str) -> int | None:
+    if text.lower() == "unlimited":
+        return None
+    if (size := parse_size(re.sub(r"(?i)(/ ?| a | per )month$", "", text))) < SMALLEST_TRAFFIC_BYTES:
+        raise BadInputError(
+            f"{text!r} is too little: a server needs {show_size(SMALLEST_TRAFFIC_BYTES)} a month in the quietest grid;"
+            " write 'unlimited' for no limit"
+        )
+    return size
+
+
+def _parse_day(text: str) -> int:
+    if not (re.fullmatch("[0-9]{1,2}", text) and 1 <= int(text) <= LAST_RENEWAL_DAY):
+        raise BadInputError(f"{text!r} is not a day that every month has; give a number from 1 to {LAST_RENEWAL_DAY}")
+    return int(text)
+
+
 def _parse_router(text: str) -> bool:
     if text.lower() not in ("ask", "off"):
         raise BadInputError(f"{text!r} is neither 'ask' nor 'off'")
@@ -72,6 +94,8 @@ SETTINGS = {
     "bandwidth": Setting(
         "bandwidth_bytes_s", _parse_bandwidth, "the limit for bulk traffic each way, such as 10 Mbit/s"
     ),
+    "traffic": Setting("traffic_bytes", _parse_traffic, "the limit for a month, both ways together, such as 500 GB"),
+    "renewal": Setting("renewal_day", _parse_day, "the day on which a month of traffic begins, in UTC (default: 1)"),
     "listen": Setting("listen", parse_address, "HOST:PORT to listen on"),
     "address": Setting("address", parse_address, "HOST:PORT at which others reach it (default: as in the roster)"),
     "router": Setting(

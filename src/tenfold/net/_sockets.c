@@ -20,6 +20,20 @@ typedef union {
     char bytes[CONTROL];
 } Control;
 
+static unsigned long long counted_bytes, counted_datagrams;
+
+static void count_datagrams(Py_ssize_t length, Py_ssize_t each) {
+    counted_bytes += length;
+    counted_datagrams += length ? (length + each - 1) / each : 1;
+}
+
+/* take_counts(): the bytes and the datagrams that have been sent and received since the last call. */
+static PyObject *take_counts(PyObject *module, PyObject *unused) {
+    unsigned long long bytes = counted_bytes, datagrams = counted_datagrams;
+    counted_bytes = counted_datagrams = 0;
+    return Py_BuildValue("KK", bytes, datagrams);
+}
+
 static void add_control(struct msghdr *message, int level, int type, const void *data, size_t length) {
     struct cmsghdr *header = (struct cmsghdr *)((char *)message->msg_control + message->msg_controllen);
     *header = (struct cmsghdr){.cmsg_len = CMSG_LEN(length), .cmsg_level = level, .cmsg_type = type};
@@ -36,6 +50,7 @@ static PyObject *send_datagrams(PyObject *module, PyObject *const *args, Py_ssiz
     if (PyErr_Occurred() || PyBytes_AsStringAndSize(args[1], &address, &address_length) ||
         PyBytes_AsStringAndSize(args[2], &source, &source_length) || PyBytes_AsStringAndSize(args[3], &data, &length))
         return NULL;
+    count_datagrams(length, DATAGRAM);
     Control control = {0};
     struct iovec part = {data, length};
     struct msghdr message = {address, address_length, &part, 1, &control};
@@ -83,6 +98,7 @@ static int take(PyObject *found, struct msghdr *message, Py_ssize_t length, cons
             called = (char *)&((struct in6_pktinfo *)value)->ipi6_addr, called_length = sizeof(struct in6_addr);
         }
     }
+    count_datagrams(length, each < DATAGRAM ? each : DATAGRAM);
     for (Py_ssize_t at = 0; at < length; at += each) {
         PyObject *item = Py_BuildValue("y#y#y#d", data + at, length - at < each ? length - at : each, message->msg_name,
                                        (Py_ssize_t)message->msg_namelen, called, called_length, waited_s);
@@ -132,6 +148,7 @@ static PyMethodDef methods[] = {
 #ifdef __linux__
     {"send", (PyCFunction)(void *)send_datagrams, METH_FASTCALL, NULL},
     {"receive", (PyCFunction)(void *)receive, METH_FASTCALL, NULL},
+    {"take_counts", take_counts, METH_NOARGS, NULL},
 #endif
     {NULL},
 };

@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any, cast
 
 from tenfold.base import system
+from tenfold.net.meter import meter
 from tenfold.net.names import Endpoint, resolve
 
 ATTEMPT_GAP_S = 0.25
@@ -76,6 +77,8 @@ class Stream(asyncio.Protocol):
         if self._transport:
             if not self._corked:
                 asyncio.get_running_loop().call_soon(self._flush)
+                meter.stream_pieces += 1
+            meter.stream_bytes += _PREFIX_BYTES + len(data)
             self._corked += len(data).to_bytes(_PREFIX_BYTES), data
 
     def unsent_bytes(self) -> int:
@@ -111,6 +114,8 @@ class Stream(asyncio.Protocol):
         self.resume_reading()
 
     def data_received(self, data: bytes) -> None:
+        meter.stream_bytes += len(data)
+        meter.stream_pieces += 1
         whole: bytes | bytearray = data
         if was_begun := bool(self._begun):
             self._begun += data

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import uvloop
 
+from tenfold.base.tasks import until_one_ends
 from tenfold.config.keys import keep_roster
 from tenfold.config.moves import read_moves
 from tenfold.config.running import lock_for_this_process
@@ -20,6 +21,7 @@ from tenfold.config.text import cannot_listen
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.net.host import Host
 from tenfold.net.listener import MAX_STREAMS
+from tenfold.server.limits.traffic import TrafficAccount, turn_away
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.membership import found
 from tenfold.server.server import Server
@@ -50,16 +52,36 @@ async def _run(folder: ServerFolder, on_listening: Callable[[], None]) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    traffic = TrafficAccount(folder.path, folder.settings)
     while not stop.is_set():
         try:
-            await _serve(folder, stop, on_listening)
+            if traffic.plan().is_spent or await _serve(folder, traffic, stop, on_listening):
+                await _rest(folder, traffic, stop, on_listening)
+                folder = folder if stop.is_set() else load_server(folder.path)
         except ForgottenError as error:
             log.error("the store is damaged; reopening it to fetch what was lost", extra={"cause": str(error)})
             folder = load_server(folder.path)
+        finally:
+            await traffic.keep()
     log.info("stopped")
 
 
-async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callable[[], None]) -> None:
+async def _rest(
+    folder: ServerFolder, traffic: TrafficAccount, stop: asyncio.Event, on_listening: Callable[[], None]
+) -> None:
+    await traffic.keep()
+    with _listening(folder.settings.listen):
+        listener = await Host().listen(folder.settings.listen, folder.identity, turn_away)
+    with closing(listener):
+        log.warning("this month's traffic is used up; resting until the next")
+        on_listening()
+        await until_one_ends(stop.wait(), traffic.until_renewed())
+
+
+async def _serve(
+    folder: ServerFolder, traffic: TrafficAccount, stop: asyncio.Event, on_listening: Callable[[], None]
+) -> bool:
+    """Returns whether it stopped because the month's traffic is spent."""
     settings = folder.settings
     folder.check_mounted()
     stalls = Stalls()
@@ -83,6 +105,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
             folder.settings.bandwidth_bytes_s,
         )
         stack.push_async_callback(server.close)
+        server.reporter.traffic = traffic.figures
         server.membership.book.take_moves(move for move in read_moves(folder.path) if move.key != folder.entry.key)
         if folder.never_started:
             await found(store)
@@ -111,13 +134,17 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
         log.info("listening", extra={"listen": settings.listen, "id": folder.entry.key, "pid": os.getpid()})
         on_listening()
         failure, stopped = asyncio.create_task(store.failed()), asyncio.create_task(stop.wait())
-        await asyncio.wait((failure, stopped), return_when=asyncio.FIRST_COMPLETED)
+        spent = asyncio.create_task(traffic.until_spent(server.slow_to))
+        await asyncio.wait((failure, stopped, spent), return_when=asyncio.FIRST_COMPLETED)
         stopped.cancel()
+        if not spent.cancel():
+            spent.result()
         if not failure.cancel():
             if isinstance(failure.result(), ForgottenError) and _identity_of(settings.data) != opened:
                 # Its disk may be gone, and reopening would fill the one underneath.
                 raise StoreError(f"the data folder {settings.data} has been removed or replaced")
             raise failure.result()
+    return not stop.is_set()
 
 
 def _check_owner(store: Store, folder: ServerFolder) -> None:

@@ -1,6 +1,6 @@
 """What a server says of itself, to `tenfold server status`, the status page and Prometheus."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import cache
 from importlib.metadata import version
 
@@ -25,6 +25,7 @@ from tenfold.protocol.wire.status_messages import (
     Reach,
     Reached,
     Status,
+    Traffic,
 )
 from tenfold.server.audit.service import Audits
 from tenfold.server.limits.pool import Pool
@@ -59,6 +60,7 @@ class Reporter:
         self._connections = connections
         self._repair = repair
         self._audits = audits
+        self.traffic: Callable[[], Traffic | None] = lambda: None
         self._knocks = Pool(MAX_KNOCKS)
         self._started = peers.host.now()
         self._release = _version("tenfold")  # Now, since an upgrade replaces the files before the restart.
@@ -115,6 +117,7 @@ class Reporter:
             owed_examples=tuple(owed_files[:MAX_EXAMPLES]),
             audits=audits,
             complaints=complaints,
+            traffic=self.traffic(),
         )
         return access.described(status) if access else status
 

@@ -14,6 +14,8 @@ from tenfold.protocol.wire.message import Message
 MAX_USAGE_MEMBERS = 8192
 MAX_EXAMPLES = 3
 MAX_COMPLAINTS = 256
+OUT_OF_TRAFFIC = "the server has used up this month's traffic, and rests until the next"
+"""The detail with which it then turns every session away."""
 ROUTER_OFF, ROUTER_SILENT = "off", "silent"
 
 Count = Number
@@ -78,6 +80,19 @@ class Complaint(Record, frozen=True):
     fault: Word
     """A `naming.Fault`, or one from a later release."""
     conduct: Conduct
+
+
+class Traffic(Record, frozen=True):
+    """In the present month, both ways together."""
+
+    used_bytes: Count = 0
+    limit_bytes: Count = 0
+    needed_bytes: Count = 0
+    """A whole month of what cannot be slowed."""
+    renews_s: Annotated[int, msgspec.Meta(ge=0, lt=1 << 37)] = 0
+    """Since 1970."""
+    slowed_to_bytes_s: Count = 0
+    """The rate to which large transfers are held so that the limit lasts, if they are."""
 
 
 class Status(Message):
@@ -153,6 +168,7 @@ class Status(Message):
     audits: Count = 0
     """How many it has made of its fellows in 30 days."""
     complaints: Annotated[tuple[Complaint, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
+    traffic: Traffic | None = None
 
 
 class GroupStatus(Record, frozen=True):

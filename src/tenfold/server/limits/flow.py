@@ -39,6 +39,11 @@ class Flow:
         self._paid_at = now
         """When the limit will have allowed for all that has been moved."""
 
+    def limit(self, bytes_s: int | None, now: float) -> None:
+        """What is still unpaid for is paid at the new rate."""
+        unpaid_bytes = max(0.0, self._paid_at - now) * (self._limit_bytes_s or 0)
+        self._limit_bytes_s, self._paid_at = bytes_s, now + (unpaid_bytes / bytes_s if bytes_s else 0)
+
     def window_bytes(self, *, shared: bool) -> int:
         return min(int(self._spare_bytes), self._window_bytes) if shared else self._window_bytes
 

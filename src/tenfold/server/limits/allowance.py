@@ -1,0 +1,78 @@
+"""Making a volunteer's monthly traffic last the month. Pure: the caller gives every time, in seconds since 1970.
+
+Small saves, small reads and upkeep go by datagrams, and cannot be slowed without making members wait. The server
+*needs* what those come to. The rest of the limit is for streams: repair, large transfers and relaying.
+
+Those run freely while each day that remains would still get three quarters of an even part. Otherwise they are held to
+the rate at which the rest lasts. If the limit is spent all the same, the server rests.
+"""
+
+from datetime import UTC, datetime
+from typing import NamedTuple, Self
+
+import msgspec
+
+from tenfold.net.cap import LEAST_BYTES_S
+from tenfold.protocol.wire.status_messages import Count
+
+IDLE_BYTES_S = 5000
+"""What upkeep alone takes."""
+_CALLED_BYTES_S, _CALLED_PART = 2000, 0.25
+_MARGIN = 0.01
+"""Of the limit, for what the meter misses: repeated segments, the last second, and what a crash forgets."""
+_HEAD_START = 0.25
+_LEAST_SAMPLE_S = 86400
+"""One busy hour says little of a month."""
+
+
+class Month(NamedTuple):
+    start_s: int
+    end_s: int
+
+    @classmethod
+    def around(cls, time_s: float, first_day: int) -> Self:
+        date = datetime.fromtimestamp(time_s, UTC)
+        number = date.year * 12 + date.month - 1 - (date.day < first_day)
+        return cls(
+            *(int(datetime(n // 12, n % 12 + 1, first_day, tzinfo=UTC).timestamp()) for n in (number, number + 1))
+        )
+
+
+class Used(msgspec.Struct):
+    """In one month."""
+
+    counted_s: float = 0
+    """When it was last added to."""
+    running_s: float = 0
+    datagram_bytes: Count = 0
+    stream_bytes: Count = 0
+
+    @property
+    def total_bytes(self) -> int:
+        return self.datagram_bytes + self.stream_bytes
+
+    @property
+    def needed_bytes_s(self) -> float:
+        return max(IDLE_BYTES_S, self.datagram_bytes / max(self.running_s, _LEAST_SAMPLE_S))
+
+    @property
+    def resting_bytes_s(self) -> float:
+        """Fellows go on calling a server that rests, and so do devices. This is held back for the rest of the month."""
+        return _CALLED_BYTES_S + _CALLED_PART * self.needed_bytes_s
+
+
+class Plan(NamedTuple):
+    is_spent: bool = False
+    bulk_bytes_s: int | None = None
+    """The limit for streams, each way. None while there is traffic to spare."""
+
+
+def plan(limit_bytes: int, used: Used, month: Month, now_s: float) -> Plan:
+    usable_bytes, month_s, left_s = limit_bytes * (1 - _MARGIN), month.end_s - month.start_s, month.end_s - now_s
+    left_bytes = usable_bytes - used.total_bytes
+    even_bytes_s, lasting_bytes_s = (
+        rate - used.needed_bytes_s for rate in (usable_bytes / month_s, left_bytes / left_s)
+    )
+    if lasting_bytes_s > max(0, (1 - _HEAD_START) * even_bytes_s):
+        return Plan()
+    return Plan(left_bytes <= used.resting_bytes_s * left_s, max(LEAST_BYTES_S, int(lasting_bytes_s / 2)))
