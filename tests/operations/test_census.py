@@ -146,3 +146,13 @@ async def test_servers_with_an_old_date_are_named_though_they_are_most_of_those_
 
 def test_a_machine_that_no_server_agrees_with_blames_its_own_clock():
     assert WrongClocks.of({"a": 7200, "b": 7201, "c": 7203, "d": DAY_S}) == (-7201, {"d": DAY_S - 7201})
+
+
+@simulated(history=True)
+async def test_the_overview_has_the_room_that_earlier_versions_take(world):
+    file = await world.device().create(world.random.randbytes(300_000))
+    assert not (await with_census(world.device(), take_overview)).kept_bytes
+    await file.replace(world.random.randbytes(300_000))
+    await world.until(lambda: all(server.server.store.archive.size for server in world.servers), 200)
+    overview = await with_census(world.device(), take_overview)
+    assert 10**6 < overview.kept_bytes < overview.used_bytes

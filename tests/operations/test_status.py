@@ -69,6 +69,22 @@ def test_status_counts_as_check_does_from_the_moment_that_servers_die(make_grid,
     assert by_status == by_check != {10: 62}
 
 
+def test_check_tells_of_earlier_versions(make_grid):
+    def earlier():
+        return json.loads(grid.cli("check", verify_cap, "--json").stdout).get("earlier")
+
+    grid = make_grid()
+    cap = grid.cli("put", "-", stdin=b"first").text
+    verify_cap = grid.cli("cap", "verify", cap).text
+    assert earlier() is None
+    for text in b"second", b"third":
+        wait_for(lambda: json.loads(grid.cli("check", cap, "--json").stdout)["shares"] == 10)
+        grid.cli("put", "-", cap, stdin=text)
+    wait_for(lambda: earlier() == {"versions": 2, "shares": 10})
+    grid.kill(0, 1)
+    assert grid.cli("check", cap).text == "8 of 10 shares; servers list 2 earlier versions, with at least 8 shares"
+
+
 def series_of(metrics):
     """As if the figures stayed the same, and were taken afresh every minute."""
     series = dict(line.rsplit(" ", 1) for line in metrics.decode().splitlines() if not line.startswith("#"))

@@ -76,6 +76,7 @@ def _own(status: Status) -> Iterator[Metric]:
         ("failing_disk", "1 once its disk has lost several shares that it had fetched again.", status.failing_disk),
         ("roster_serial", "The number of the newest roster that it has.", status.roster),
         ("used_bytes", "Disk in use.", status.used_bytes),
+        ("kept_bytes", "The part of that which earlier versions take.", status.kept_bytes),
         ("disk_bytes", "Disk that it may use in all.", status.disk_bytes),
         ("disk_stalled_seconds", "How long the oldest unfinished write has waited.", status.disk_stalled_ms / 1000),
         ("groups", "Groups of files that it holds a share of, or that need it while it leaves.", status.groups),

@@ -110,6 +110,8 @@ class Overview(msgspec.Struct):
     """What servers have signed of where they are, for a keeper who stays offline."""
     audits: int = 0
     """In the last 30 days."""
+    kept_bytes: int = 0
+    """The part of `used_bytes` that earlier versions take."""
 
     @classmethod
     def of(
@@ -127,6 +129,7 @@ class Overview(msgspec.Struct):
         return cls(
             roster=serial,
             servers=list(lines.values()),
+            kept_bytes=sum(status.kept_bytes for status in statuses),
             audits=sum(status.audits for status in statuses),
             servers_up=len(statuses),
             servers_full=sum(bool(what_is_full(status)) for status in statuses),

@@ -42,6 +42,9 @@ def _add(parser: argparse.ArgumentParser, action: Action) -> None:
 
 
 async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> None:
+    async def with_earlier(peers: Peers, index: bytes) -> health.Health:
+        return await health.with_earlier(peers, index, await action(peers, index))
+
     try:
         entry = await grid.path(arguments.cap).entry()
     except UnavailableError as error:
@@ -50,7 +53,7 @@ async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> Non
         raise
     if not entry.cap:
         raise PathError(f"{entry.name!r} is a symlink")
-    found = await _act(grid, entry, action)
+    found = await _act(grid, entry, with_earlier)
     _print_json(found) if arguments.json else print(found.summary())
     if found.shares < NEEDED_SHARES:
         raise UnavailableError("too few shares are reachable to read the file")

@@ -74,6 +74,8 @@ def _print(grid: Overview) -> None:
         if server.charges:
             print(f"{server.name} {server.charges.text}.")
     print(f"Files:  {_describe_files(grid.files_by_shares)}")
+    if grid.kept_bytes:
+        print(f"Disks:  earlier versions take {show_size(grid.kept_bytes)} of the {show_size(grid.used_bytes)} in use")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
     print(f"Audits: {grid.audits:,} in {REMEMBERED_DAYS} days")
     if unmarked := sum(bool(server.introducers) != (CLOSED in server.handicaps) for server in grid.servers):

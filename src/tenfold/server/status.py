@@ -118,6 +118,7 @@ class Reporter:
             audits=audits,
             complaints=complaints,
             traffic=self.traffic(),
+            kept_bytes=store.archive.size,
         )
         return access.described(status) if access else status
 

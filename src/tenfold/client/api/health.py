@@ -18,6 +18,7 @@ from tenfold.format.statements import NO_VERSION, Header
 from tenfold.format.tree import Span
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
+from tenfold.peers.kept import Lists
 from tenfold.peers.peers import Peers
 from tenfold.peers.possession import WHOLE_CHUNKS, Busy, gaps
 from tenfold.peers.timing import LATE_S
@@ -25,6 +26,7 @@ from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.messages import Message, Pin, Pinned, Refused, Report
 from tenfold.protocol.wire.repair_messages import Hurry, Mend, Mending
 
@@ -44,6 +46,14 @@ class Holding(msgspec.Struct, frozen=True):
     version: str
 
 
+class Earlier(msgspec.Struct, frozen=True):
+    """The earlier versions that four or more servers list. It is their word: nothing of these is fetched."""
+
+    versions: int
+    shares: int
+    """Distinct shares of the one that has fewest."""
+
+
 class Health(msgspec.Struct, frozen=True):
     shares: int
     """Distinct shares of the chunk of `version` that has fewest, at most one for each server. Reading takes three."""
@@ -58,6 +68,7 @@ class Health(msgspec.Struct, frozen=True):
     """The version is from before its group lost most of its disks, so the file cannot be read until it is revived."""
     successor: str | msgspec.UnsetType = msgspec.UNSET
     """If the version is a pointer, the storage index that it leads to."""
+    earlier: Earlier | msgspec.UnsetType = msgspec.UNSET
 
     def summary(self) -> str:
         if not self.version:
@@ -71,6 +82,10 @@ class Health(msgspec.Struct, frozen=True):
             text += f": a save needs {WRITE_QUORUM} servers"
         if self.damaged:
             text += f"; {len(self.damaged)} could not prove all of their data"
+        if earlier := self.earlier:
+            versions = "1 earlier version" if earlier.versions == 1 else f"{earlier.versions:,} earlier versions"
+            least = "at least " if earlier.shares < TOTAL_SHARES else ""
+            text += f"; servers list {versions}, with {least}{earlier.shares} shares"
         return f"deleted; {text}" if self.deleted else text
 
 
@@ -173,6 +188,19 @@ class _Inspection:
 async def check(peers: Peers, index: bytes) -> Health:
     """Bad news is a result, not an error."""
     return await _Inspection(peers, index).run()
+
+
+async def with_earlier(peers: Peers, index: bytes, health: Health) -> Health:
+    """Adds what the servers that answered keep of the file's history, if anything."""
+    if HISTORY not in peers.groups.roster.features:
+        return health
+    keys = {bytes.fromhex(key) for key in (*(one.id for one in health.servers), *health.damaged)}
+    lists = Lists(peers, index)
+    await lists.ask(sorted(keys))
+    await lists.signal.until(lambda: not lists.pending, LATE_S)
+    kept = [offer.by_server.values() for offer in lists.offers.values() if offer.is_vouched]
+    shares = [len({listed.share for listed in offered}) for offered in kept]
+    return msgspec.structs.replace(health, earlier=Earlier(len(shares), min(shares))) if shares else health
 
 
 async def salvage(peers: Peers, cap: ReadCap) -> Snapshot:

@@ -169,6 +169,8 @@ class Status(Message):
     """How many it has made of its fellows in 30 days."""
     complaints: Annotated[tuple[Complaint, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
     traffic: Traffic | None = None
+    kept_bytes: Count = 0
+    """The part of `used_bytes` that earlier versions take."""
 
 
 class GroupStatus(Record, frozen=True):
