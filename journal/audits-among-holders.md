@@ -1,0 +1,55 @@
+# Audits among fellow holders
+
+## The problem
+
+Nothing checked a server unless a member ran `check`. With four of twelve servers paused nearly all the time, `status` said "All is well"
+whenever it caught them awake. A disk that had lost files went on listing them until a scrub came by, up to two weeks later.
+
+Shutting a server out automatically was ruled out from the start: a volunteer should not lose their place over a loose cable. So the result is
+only a name in `status`, and no promise depends on it.
+
+## What counts as a failure
+
+Three liars complain of everyone, so a single honest complaint names a server. An honest auditor must therefore never be wrong.
+
+| Option | Why not |
+|---|---|
+| Use `possession.proves`, and count any "no" | It is also "no" for a holder that missed a save, is being refilled, or has just dropped the version |
+| Count only what the holder claimed and then could not prove | A server that lists a file, and admits to lacking it whenever asked, is never named |
+| Count admitted gaps once they have gone on for some days | Refilling 3 TB takes 9 TB of fetches, which is 83 days at 10 Mbit/s |
+| **Count contradictions at once, and gaps after a day of reminders about that one file** | Chosen. A reminder puts the file ahead of routine repairs, so the size of the backlog does not matter |
+
+`model/audits.py` has ten rules, and fails without each. The first design had nine, and the model named an honest server with it. Presence
+was checked before the question, so a holder that stopped in the middle of the last audit had its silence counted. The auditor now waits for the next
+heartbeat, and counts the hour only if the holder neither left nor restarted.
+
+## How often
+
+The first plan was eight scattered chunks every ten minutes. That is 1,008 audits a week, and ten failures for a loss of 1%. But four
+*different* fellows must see one. Among nine, each does with a chance of 0.67, and the server escapes for a week 4 times in 100, or 31 if three of
+the nine cover for it. Against the loss of whole files, more files are worth more than more chunks.
+Four chunks in a row every three minutes cost one seek in place of eight, and each fellow's chance is 0.98.
+
+Twenty seeds with ten servers and 2 of 200 files lost took 0.17 to 2.12 days, with a median of 0.92. The simulator ran the audits back to back and
+counted 480 to a day. It did not run a week of heartbeats. The server hid its loss and mended nothing; an honest one mends as it scrubs.
+
+## Absence and delay
+
+Asking nine holders every 15 s would have had its control built in, for about 13 MB a day. Timing the heartbeat costs no message.
+
+- The first threshold was half of the time. A server that was paused for 1.9 s of every 2 scored 42%, and for 2.5 s of every 2.7 only 26%. A beat leaves three ticks after the last
+  answer, which locks onto the pauses. Hence the second threshold, a fifth of the time in ten lapses. Pauses of 0.95 s in every second lock on exactly, and the simulator shows none of them.
+- A lone absent holder is replaced after two minutes and is then nobody's fellow, so a week's absence would have counted as two minutes.
+  Its former fellows now ask after it every three minutes.
+- With 60 servers on home lines and 1% loss, two were cut off and two paused for most of 264 s. Those four were named, and nobody complained of any other.
+  One that was cut off judged 23 s, and the others 273.
+
+## The disk
+
+Scrubbing's rank at the arm goes ahead of a waiting sync after 5 s, and repair's after 0.5 s. Audits have a rank of their own that never does. A read that
+has begun still delays a sync that comes during it: a few seeks in three minutes. That was not timed. A server of 0.5.0 reads at repair's rank.
+
+## Alerts
+
+The rules' tests had always been skipped for lack of `promtool`. Run often, they found that the alert for half of the servers being down failed 4 times in 14:
+Prometheus's `avg` is a running mean in no fixed order, and came out a little over 0.5.

@@ -1,0 +1,31 @@
+# A monthly limit on traffic
+
+## The problem
+
+`bandwidth` limits a rate, and only of large messages. Small saves once brought in 3.5 MB/s against a cap of 50 kB/s. A volunteer on a metered line could
+neither see nor bound a month's total.
+
+## Counting
+
+Bytes are counted at the sockets, with IPv6's headers. Datagrams are counted in C, since a Python call on that path costs microseconds.
+For a save and a read of 60 MB in a network namespace, ten servers' meters said 305 MB and the kernel 283 MB. The kernel counts one header for many segments on loopback.
+An idle server in a grid of ten counted 4.8 kB/s, or 13 GB a month. The smallest limit is 30 GB.
+
+## Planning
+
+| Option | Why not |
+|---|---|
+| An even rate all month | 100 GB would allow 16 kB/s each way, even in a grid that never comes near the limit |
+| No slowing until the limit | One refill spends it in a day, and the server is gone for the other thirty |
+| Slowing small saves too | A holder that answers late is worse than none, and a datagram is paid for before it can be refused |
+| **Free while the remaining days keep three quarters of an even part; then the rate at which the rest lasts** | Chosen. In the planner's test, endless repair uses over 97% of the limit and the server never rests |
+
+## At the limit
+
+Handing the slots over, as a leaver does, would send the whole disk, which is many months of traffic. Refusing only some requests would make a new kind of
+half-present holder for every quorum rule to consider. So the server shuts down as for a reboot, and only tells callers why. All that is proved of absences applies.
+It does not answer `GetStatus` with empty figures either: `server leave` takes a count of no groups to mean that the disk may be wiped.
+
+A wrong guess was that a resting server costs next to nothing. Nine fellows' calls made 1.9 kB/s, and one device that saved twenty times a second raised that to 6.2 and 7.1 kB/s.
+So 2 kB/s and a quarter of the server's usual small traffic are held back for the rest of the month. That quarter is an estimate from the share of polls in a save, and
+has not been measured on a large grid. No server can stop what others send it.
