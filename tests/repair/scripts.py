@@ -4,8 +4,11 @@ import asyncio
 from collections import Counter
 
 from tenfold.client.api import health
+from tenfold.format.deed import Role
 from tenfold.protocol.file import recovery
 from tenfold.protocol.wire.messages import Records
+from tenfold.server.limits.overload import urgency_of
+from tenfold.store.arm import Urgency
 from tests.history.convergence import eventually
 from tests.simulation.taps import decode, kind_of
 
@@ -65,9 +68,10 @@ async def rot(world, server, inside):
 
 
 class Traffic:
-    """Counts what servers send each other."""
+    """Counts what servers send each other for `audits`, or else for everything but those."""
 
-    def __init__(self, world):
+    def __init__(self, world, *, audits=False):
+        self._counts_audits, self._audits = audits, set()
         self.messages = Counter()
         self.received_bytes = Counter()
         """By server, heartbeats aside."""
@@ -80,6 +84,10 @@ class Traffic:
     def __call__(self, end, number, body):
         if number and end.local in self._servers and end.remote in self._servers:
             kind = kind_of(body)
+            if kind in ("Pin", "Fetch") and urgency_of(decode(end, body), Role.SERVER) is Urgency.AUDIT:
+                self._audits |= {(end, number), (end.peer, number)}
+            if ((end, number) in self._audits) != self._counts_audits:
+                return body
             self.messages[kind] += 1
             self.received_bytes[end.remote] += len(body) * (kind != "Beat")
             if kind == Records.__name__:

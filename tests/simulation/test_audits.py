@@ -245,7 +245,7 @@ async def test_a_failure_is_remembered_for_thirty_days_through_restarts_and_lost
 async def test_audits_cost_a_few_megabytes_a_day(world):
     await restored(world, await world.device().create(world.random.randbytes(MIB)))
     await asyncio.sleep(20)
-    traffic = Traffic(world)
+    traffic = Traffic(world, audits=True)
     await audit(world, 40)
     assert 2e6 < sum(traffic.received_bytes.values()) / 10 * A_DAYS_AUDITS / 40 < 4e6
 
@@ -269,7 +269,7 @@ async def test_an_audit_never_takes_the_disk_from_a_waiting_sync(world):
             arm.give_back(loop)
 
     busy.server.store._volume.disk.read_cached = lambda *_: None
-    traffic, syncing = Traffic(world), [busy.run(sync_without_a_pause()) for _ in range(2)]
+    traffic, syncing = Traffic(world, audits=True), [busy.run(sync_without_a_pause()) for _ in range(2)]
     auditing = asyncio.create_task(audit(world, 10))
     await asyncio.sleep(9)
     assert not traffic.records_out[busy]
