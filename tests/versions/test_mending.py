@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.client.api.health import repair
 from tenfold.errors import UnavailableError
 from tenfold.format.history import WHOLE, History
 from tenfold.format.sections import Tag
@@ -197,3 +198,16 @@ async def test_a_version_is_listed_before_the_notice_of_the_one_that_replaces_it
     world.lose_notices()
     await file.replace(b"last")
     assert await contents(file) == [*texts, b"last"]
+
+
+@on_device()
+async def test_repair_returns_only_once_the_earlier_versions_are_back_too(world, grid):
+    file, _ = await edited(world, grid)
+    await settled()
+    for server in (emptied := world.servers[:3]):
+        server.kill()
+        server.wipe()
+        server.start()
+    await world.until(lambda: all(server.server and server.server.membership.ready for server in emptied))
+    await repair(grid.peers, file.cap.index)
+    assert [await shelved(server, file) for server in emptied] == [3] * 3

@@ -1,6 +1,7 @@
 """How many shares a file has, by proof and not by anyone's word, and asking its servers to restore them."""
 
 import asyncio
+import logging
 from functools import partial
 
 import msgspec
@@ -13,6 +14,7 @@ from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format import pointer
 from tenfold.format.caps import ReadCap, VerifyCap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.format.history import NO_NAME
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import NO_VERSION, Header
 from tenfold.format.tree import Span
@@ -27,13 +29,18 @@ from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.features import HISTORY
-from tenfold.protocol.wire.messages import Message, Pin, Pinned, Refused, Report
+from tenfold.protocol.wire.history_messages import MendKept
+from tenfold.protocol.wire.messages import Done, Message, Pin, Pinned, Refused, Report
 from tenfold.protocol.wire.repair_messages import Hurry, Mend, Mending
+
+log = logging.getLogger(__name__)
 
 STALL_S = 25.0
 """A repair gives up after this long without progress."""
 _MEND_TIMEOUT_S = 15.0
 _PAUSE_S = 0.3
+_HISTORY_S = 5.0
+"""Many earlier versions can take far longer than a repair may, so it then only warns."""
 _SLOWEST_BYTES_S = 500_000
 
 
@@ -244,6 +251,7 @@ async def repair(peers: Peers, index: bytes) -> Health:
         if tried and health.version != first.version:
             tasks = [task for task in tasks if task not in current]
         if not tasks:
+            await _mend_history(inspection)
             return health
         ask = partial(peers.ask, timeout_s=_MEND_TIMEOUT_S)
         replies: dict[Source, Message | None] = dict.fromkeys(tasks, Mending())
@@ -259,6 +267,26 @@ async def repair(peers: Peers, index: bytes) -> Health:
         if now() - progressed_at > STALL_S:
             raise _stalled(health, list(replies.values()))
         await asyncio.sleep(_PAUSE_S)
+
+
+async def _mend_history(inspection: _Inspection) -> None:
+    """Whoever waits for a repair before changing the next disk must know if the earlier versions are not back."""
+    peers, header = inspection.peers, inspection.header
+    if not (header and header.history and header.history.kept != NO_NAME):
+        return
+    deadline = peers.host.now() + _HISTORY_S
+
+    async def is_mended(key: bytes) -> bool:
+        while (left_s := deadline - peers.host.now()) > 0:
+            if isinstance(await peers.ask(key, MendKept(header.index), left_s), Done):
+                return True
+            await asyncio.sleep(_PAUSE_S)
+        return False
+
+    holders = peers.groups.holders(header.index).servers
+    keys = [key for key, share in inspection.offers if holders[share] == key]
+    if failed := (await together(map(is_mended, keys), TOTAL_SHARES)).count(False):
+        log.warning("%d servers may still lack some of the file's earlier versions, and go on fetching them", failed)
 
 
 def _whole_since(health: Health, sequence: int) -> set[Source]:
