@@ -42,6 +42,8 @@ def wait_for(condition, pause_s=0.01):
 class Pair:
     """Device 0 makes the changes."""
 
+    questions = ()
+
     def __init__(self, scratch, stack):
         self.scratch, self.processes = scratch, {}
         self.folders, self.homes = ([scratch / f"{what} {side}" for side in (0, 1)] for what in ("folder", "home"))
@@ -89,6 +91,8 @@ class Pair:
 
 
 class Tenfold(Pair):
+    questions = ("usage",), ("trash", "list")
+
     def set_up(self, stack):
         grid = stack.enter_context(fresh_grid(10, self.scratch))
         tenfold("alias", "create", "home", "--home", grid.home)
@@ -162,6 +166,10 @@ def measure(pair, programs, options):
             waits_s.append(pair.wait_for_arrival(edit(1)))
             time.sleep(1)
         report("edit", s=sorted(waits_s), cpu_s=round((pair.cpu_s() - before_s) / EDITS, 3), mb=pair.memory_mb())
+        for command in pair.questions:
+            began_s = time.monotonic()
+            subprocess.run([pair.program, *command, "--home", pair.homes[0]], check=True, stdout=subprocess.DEVNULL)
+            report(" ".join(command), s=round(time.monotonic() - began_s, 2))
     pair.wait_for_arrival(files)
 
 

@@ -1,4 +1,4 @@
-"""A synced folder in two households, with Jupyter, vim and git, beside Syncthing on the same lines.
+"""A synced folder in two households, with Jupyter, vim and git, beside Syncthing 2 on the same lines.
 
 Syncthing's households talk to each other directly, 20 ms apart, and keep one copy. Everything in it that would reach
 out is off. Its delay after a change is set to 1 s, its least; the default is 10.
@@ -132,15 +132,15 @@ class Pair:
         return wait_for(lambda: files_of(self.there / name) == wanted)
 
     def timed(self, name, work, file=None):
-        """Seconds from the program's last write, and what each household moved, in each of the repeats."""
+        """Seconds from the last write, or from the time that `work` returns, and what each household moved."""
         runs = []
         self.made.slow(True)
         watcher = file and self.watch(f"{name}/{file}")
         for number in range(self.options.repeats):
             time.sleep(4)
             before = self.made.traffic()
-            work(number)
-            saved_at = (self.here / name / file).stat().st_mtime if file else time.time()
+            began_at = work(number)
+            saved_at = (self.here / name / file).stat().st_mtime if file else began_at or time.time()
             if file:  # Comparing a large file takes a while, so wait for its size first.
                 there_at = wait_for(lambda: size_of(self.there / name / file) == size_of(self.here / name / file))
             same_at = self.until_same(name)
@@ -181,11 +181,9 @@ class Syncthing(Pair):
         # STMONITORED keeps it to one process.
         quiet = {"env": {"PATH": os.environ["PATH"], "HOME": str(made.scratch), "STMONITORED": "1"}}
         for host, home in homes.items():
-            command = "syncthing", "generate", f"--home={home}", "--no-default-folder", "--skip-port-probing"
-            said = made.start(
-                host, *command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, **quiet
-            ).communicate()[1]
-            ids[host] = said.partition("Device ID: ")[2].split()[0]
+            command = "syncthing", "generate", f"--home={home}", "--no-port-probing"
+            assert not made.start(host, *command, stdout=subprocess.DEVNULL, **quiet).wait()
+            ids[host] = ElementTree.parse(home / "config.xml").find("device").get("id")
         for (host, home), folder in zip(homes.items(), (self.here, self.there), strict=True):
             self._configure(home / "config.xml", host, folder, ids)
             command = "syncthing", "serve", f"--home={home}", "--no-browser", "--no-restart", "--no-upgrade"
@@ -281,7 +279,7 @@ def train(pair):
 
 @row
 def many(pair):
-    """A member adds 2,000 small files. Then 200 are moved to another directory, and deleted one by one."""
+    """A member adds 2,000 small files. Then 200 are moved to another directory, deleted one by one, and restored."""
 
     def add(number):
         for path, content in make_tree(pair.rng, 2000).items():
@@ -289,14 +287,21 @@ def many(pair):
             (staging / path).write_bytes(content)
         staging.rename(folder / f"tree{number}")
 
+    def restore(number):
+        began_at, paths = time.time(), (f"{pair.cap}/many/b{number}/{name}" for name in range(200))
+        pair.made.as_member(pair.hosts[0], "trash", "restore", *paths)
+        wait_for(lambda: len(files_of(folder / f"b{number}")) == 201)
+        return began_at
+
     names = (f"{side}{n}/{name}" for side in "ab" for n in range(pair.options.repeats) for name in range(201))
     files = {name: pair.rng.randbytes(3300) for name in names if name.startswith("a") or name.endswith("/200")}
     folder, staging = pair.prepare("many", files), pair.made.scratch / "staging"
-    return {
+    figures = {
         "add": pair.timed("many", add),
         "move": pair.timed("many", lambda number: sh(f"cd a{number}; mv $(seq 0 199) ../b{number}", folder)),
         "delete": pair.timed("many", lambda number: sh(f"cd b{number}; rm $(seq 0 199)", folder)),
     }
+    return figures | ({"restore": pair.timed("many", restore)} if isinstance(pair, Tenfold) else {})
 
 
 def make_tree(rng, count):

@@ -1,13 +1,17 @@
 """`tenfold trash`: what has been removed in the last 30 days."""
 
 import argparse
+import asyncio
 import json
 import time
 
 from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.cli.several import for_each
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.leaving import HOME
+from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError
 
 
@@ -36,11 +40,20 @@ async def _list(grid: Grid, arguments: argparse.Namespace) -> None:
 
 
 async def _restore(grid: Grid, arguments: argparse.Namespace) -> None:
+    async def restore(path: GridPath) -> None:
+        async with making_way:  # One that brings its directory back too goes alone.
+            if not found.get(path.parent):
+                await path.restore(everything=arguments.all)
+                found[path.parent] = True
+                return
+        await path.restore(everything=arguments.all)
+
     paths = list(dict.fromkeys(map(grid.path, arguments.paths)))
     if not (arguments.all or all(path.names for path in paths)):
         raise BadInputError("the path must end in the name of what is to be restored")
-    for path in paths:
-        await path.restore(everything=arguments.all)
+    parents, making_way = list(dict.fromkeys(path.parent for path in paths[1:])), asyncio.Lock()
+    found = dict(zip(parents, map(bool, await each(parents, GridPath.find)), strict=True))
+    await for_each(paths, restore)
 
 
 async def _empty(grid: Grid, arguments: argparse.Namespace) -> None:

@@ -13,6 +13,7 @@ from tenfold.base.tasks import stop
 from tenfold.client.directory.asides import Asides
 from tenfold.client.directory.births import Births
 from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.looks import Looks
 from tenfold.client.directory.renaming import Succession
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap
@@ -77,10 +78,13 @@ class Chores:
         """This session's unsettled renames, by deciding file and turn. With None, that file must be asked."""
         self.renaming: WeakValueDictionary[tuple[Cap, str], asyncio.Lock] = WeakValueDictionary()
         """By directory and new name. Two renames that shared a save would call each other off."""
+        self.taking: WeakValueDictionary[Cap | None, asyncio.Lock] = WeakValueDictionary()
+        """By the removed tree out of which something is being restored. Each restore renews its fingerprint."""
         self.in_use: Callable[[Entry], bool] = lambda _: False
         """Whether a replaced file is to be held. Any edit may be the one that discards it."""
         self.asides = Asides()
         self.births = Births()
+        self.looks = Looks()
         self.unfiled: dict[Cap, list[Entry]] = {}
         """By directory, the rows that its next chore takes to the trash."""
         self.filed: set[Cap] = set()

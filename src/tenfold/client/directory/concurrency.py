@@ -10,6 +10,8 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 AT_ONCE = 32
+NAMES_AT_ONCE = 256
+"""So many are moved, removed or restored together. They share their directories' saves."""
 
 
 async def each(items: Iterable[T], function: Callable[[T], Awaitable[R]], at_once: int = AT_ONCE) -> list[R]:

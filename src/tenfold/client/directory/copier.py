@@ -1,23 +1,26 @@
 """Uploading many small new files.
 
 A new file takes two saves of its directory, one for its key and one for its name, and each sends as much as a small
-file does. So files that are waiting for the same directory go as one batch, and share those. Only so many are under
-way at once. That keeps the line full, and lets the next batches fill up meanwhile.
+file does. So files that are waiting for the same directory go as one batch, and share those. Many have their keys
+recorded ahead, so that the line stays full. Few are sent at once, so that the directories' saves do not queue for long.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
+from functools import partial
 
 from tenfold.base.waiting import ignore_failure
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import EntryExistsError
+from tenfold.client.local.source import Data
 from tenfold.format.caps import Cap
 
 SMALL_BYTES = 128 << 10
-BATCH_FILES, FILES_UNDER_WAY = 32, 96
+BATCH_FILES, FILES_UNDER_WAY, SENT_AT_ONCE = 64, 192, 48
 CALLS_AT_ONCE = 2 * FILES_UNDER_WAY + BATCH_FILES
 """So many keep it busy, if they come directory by directory."""
 
@@ -34,7 +37,7 @@ class Copier:
     def __init__(self, *, replace: bool) -> None:
         self._replace = replace
         self._waiting: dict[Cap, _Batch] = {}
-        self._under_way = 0
+        self._under_way, self._sending = 0, asyncio.Semaphore(SENT_AT_ONCE)
         self._turn, self._ended = asyncio.Lock(), asyncio.Event()
 
     async def create(self, directory: Directory, upload: Upload, check: Check) -> Entry:
@@ -48,10 +51,15 @@ class Copier:
             batch.sending = asyncio.create_task(self._send(directory, batch, check))
             ignore_failure(batch.sending)
         number = len(batch.uploads)
-        batch.uploads.append(upload)
+        batch.uploads.append(upload._replace(opened=partial(self._in_turn, upload)))
         if isinstance(outcome := (await batch.sending)[number], Exception):
             raise outcome
         return outcome
+
+    @asynccontextmanager
+    async def _in_turn(self, upload: Upload) -> AsyncIterator[Data]:
+        async with self._sending, upload.opened() as data:
+            yield data
 
     async def _send(self, directory: Directory, batch: _Batch, check: Check) -> list[Entry | Exception]:
         counted = 0

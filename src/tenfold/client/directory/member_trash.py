@@ -39,6 +39,7 @@ from tenfold.format.crypto import tagged_hash
 
 EXPIRING_EVERY_S = 3600
 _REFUSAL_ON_ITS_WAY_S = 10.0
+_SEARCHED_FOR_USAGE = 64
 _GUARDED = (
     "Files that you had a day ago are in the trash, and cannot give way yet. If their removal was not meant, stop the"
     " program that does it and run 'tenfold restore PATH --at TIME'. Otherwise wait a day, or erase them for good with"
@@ -60,6 +61,12 @@ class _Reach(Walk):
     """The indexes of the files and directories that have one, unless the list could not be read."""
     elsewhere: list[Entry]
     """The entries of the list that no tree led to."""
+    spare_directories = math.inf
+    """How many more may be entered, apart from removed ones. It is negative if any was passed over."""
+
+    async def _enters(self, item: Item) -> bool:
+        self.spare_directories -= not item.removed_us
+        return bool(item.removed_us or self.spare_directories >= 0) and await super()._enters(item)
 
 
 class MemberTrash:
@@ -125,7 +132,9 @@ class MemberTrash:
 
     async def expire_everywhere(self) -> _Reach:
         """The same for all that the member can reach. Returns what it found."""
-        reach = await self._reach()
+        return await self._expire_within(await self._reach())
+
+    async def _expire_within(self, reach: _Reach) -> _Reach:
         await self._doubt_removed(reach)  # Release 0.4.0 left them marked.
         await expire(self._session, reach)
         await each(reach.elsewhere, self._expire_in, 8)  # Their directories may be gone.
@@ -175,11 +184,16 @@ class MemberTrash:
 
     # ---- The quota ----
 
-    async def charged_bytes(self, member: bytes) -> int:
-        """What could give way to the saves of the member with this key."""
-        reach = await self.expire_everywhere()
+    async def charged_bytes(self, member: bytes) -> tuple[int, bool]:
+        """What could give way to the saves of the member with this key, and whether that is surely all.
+
+        A large tree is not searched for the trashes that only others have added to.
+        """
+        reach = await self._reach(_SEARCHED_FOR_USAGE)
+        is_all = reach.spare_directories >= 0
+        await (self._expire_within(reach) if is_all else self.expire())
         entries = GivingWay(self._session, reach, member, reach.aliases or set()).oldest_first()
-        return sum([size async for _, size in entries])
+        return sum([size async for _, size in entries]), is_all
 
     def spare(self, cap: Cap) -> None:
         """Keeps a file or directory from giving way to any later save of this session."""
@@ -273,11 +287,12 @@ class MemberTrash:
 
     # ---- Internals ----
 
-    async def _reach(self) -> _Reach:
+    async def _reach(self, directories: float = math.inf) -> _Reach:
         session = self._session
         aliases: list[Entry] = []
         listed: list[Entry] = []
         reach = _Reach(session, links=True, skipping=TenfoldError)
+        reach.spare_directories = directories
         with suppress(TenfoldError), reach.noting_outage():
             if self._list:
                 aliases = (await listing(session, self._aliases_cap)).entries

@@ -8,6 +8,7 @@ lies beside them. So a mount or a synced folder notes when it began to remove th
 their removals are taken as far back as the first pause. Either way, every name that stays in the trash is reported.
 """
 
+import asyncio
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
@@ -301,13 +302,17 @@ class Restoring:
             return now.but(fingerprint=fingerprint_of(after)) if now and is_same else now
 
         before: set[Stamp] = set()
-        with suppress(TenfoldError):
-            before = {*await stamps_under(self._session, top.entry)} if top and top.entry.fingerprint else before
-        yield
-        with suppress(TenfoldError):
-            if top and len(before) > 1:
-                after = before.intersection(await stamps_under(self._session, top.entry))
-                await Table(self._session, top.holder).edit(lambda rows: rows.swap(top.entry.name, renewed))
+        if not (top and top.entry.fingerprint):
+            yield
+            return
+        async with self._session.chores.taking.setdefault(top.entry.cap, asyncio.Lock()):
+            with suppress(TenfoldError):
+                before = {*await stamps_under(self._session, top.entry)}
+            yield
+            with suppress(TenfoldError):
+                if len(before) > 1:
+                    after = before.intersection(await stamps_under(self._session, top.entry))
+                    await Table(self._session, top.holder).edit(lambda rows: rows.swap(top.entry.name, renewed))
 
     async def _count_again(self, item: Item) -> bool:
         """Has a hard link's entry keep its file alive again. Returns False if that has ended.

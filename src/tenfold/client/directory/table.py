@@ -84,7 +84,8 @@ class Table:
             self.session.hints.note_read(self.cap, snapshot.header, entries)
             return entries, self._hidden(tree.loaded())
 
-        return await self.file.look(get_each)
+        entries, hidden = await self.session.chores.looks.look(self.file, tuple(keys), get_each)
+        return entries[:], hidden[:]
 
     async def stored(self) -> Listing:
         async def listing(snapshot: Snapshot) -> Listing:
@@ -93,7 +94,8 @@ class Table:
             self.session.hints.note_read(self.cap, snapshot.header, entries)
             return Listing(snapshot.stat.version, entries, self._hidden(items))
 
-        return await self.file.look(listing)
+        version, entries, hidden = await self.session.chores.looks.look(self.file, None, listing)
+        return Listing(version, entries[:], hidden[:])
 
     async def edit(
         self,

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from tenfold.base import system
 from tenfold.base.tasks import stop, until_one_ends
+from tenfold.client.directory.concurrency import NAMES_AT_ONCE
 from tenfold.client.directory.copier import CALLS_AT_ONCE, SMALL_BYTES
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
@@ -18,8 +19,8 @@ LANES = {
     "new": 24,
     "small": CALLS_AT_ONCE,
     "large": 4,
-    "removals": 128,
-    "moves": 128,
+    "removals": NAMES_AT_ONCE,
+    "moves": NAMES_AT_ONCE,
     "changes": 8,
     "open": 16,
     "times": 16,
