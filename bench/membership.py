@@ -8,6 +8,7 @@ from unittest import mock
 
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.spreading import carried_bytes
 from tenfold.protocol.wire.group_messages import News
 from tenfold.server.membership.adopting import Adoption
 from tests.simulation.taps import decode, kind_of
@@ -37,7 +38,7 @@ class Tally:
         kind = kind_of(body)
         self.counts[kind] += end.dialed
         self.counts["bytes of polls"] += len(body) * (kind in ("Poll", "Seen"))
-        self.counts["rosters sent"] += kind == News.__name__ and bool(decode(end, body).roster)
+        self.counts["rosters sent"] += kind == News.__name__ and bool(carried_bytes(decode(end, body)))
         return body
 
     def stop(self):

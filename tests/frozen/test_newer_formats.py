@@ -96,7 +96,11 @@ def test_a_running_process_does_not_replace_a_roster_that_a_later_release_has_wr
 
 def serving(roster):
     async def ask(server, request, **_):
-        return News(9, roster) if isinstance(request, News) else mock.Mock(Status, roster=9, disk_stalled_ms=0)
+        return (
+            News(9, roster)
+            if isinstance(request, News)
+            else mock.Mock(Status, roster=9, disk_stalled_ms=0, features=())
+        )
 
     return ask
 

@@ -33,7 +33,7 @@ def test_what_only_one_copy_has_changed_outlasts_catching_up(keeper, tmp_path, s
     own.catch_up(grid.roster, grid.roster_raw)
     assert own.server("mill").retired
     assert (own.server("mill").key not in own.roster.barred) == swapped, "the other copy may have shut it out again"
-    assert [own.roster.quotas[own.member(name).key] for name in ("Ida", "Kit")] == [2, 3]
+    assert [own.quota_of(own.member(name)) for name in ("Ida", "Kit")] == [2, 3]
     assert (own.server("barn").zone, own.server("barn").contact) == ("north", "Lee")
 
 
@@ -119,8 +119,8 @@ def test_of_two_copies_that_publish_at_once_one_is_refused(make_grid, tmp_path, 
             cooperative.set_quota("ida", quota)
     find_rival, looked, both = Census.find_rival, set(), asyncio.Barrier(2)
 
-    async def look_together(census, *arguments):
-        rival = await find_rival(census, *arguments)
+    async def look_together(census, *arguments, **options):
+        rival = await find_rival(census, *arguments, **options)
         if census not in looked:
             looked.add(census)
             await both.wait()

@@ -86,7 +86,7 @@ def test_descent_is_checked_across_rosters_that_were_missed(keeper, tmp_path):
 
 
 def in_first_format(cooperative, serial):
-    fields = msgspec.msgpack.decode(cooperative.roster_raw[1:-64]) | {"serial": serial}
+    fields = msgspec.msgpack.decode(cooperative.book.roster_raw[1:-64]) | {"serial": serial}
     for name in "mark", "ancestors", "traced_from", "features", "sections":
         fields.pop(name, None)
     signed = b"\1" + msgspec.msgpack.encode(fields)

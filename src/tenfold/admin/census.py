@@ -1,12 +1,13 @@
 """Asks many servers the same thing: how they are, for their roster, or to take a newer one.
 
 A server that does not answer is reported as down, so the asker must not fill its own line. A roster has hundreds of
-kilobytes, and is fetched from one server at a time. The time for an answer runs from the last sign of progress.
+kilobytes, so only its changes are fetched, from one server at a time.
+The time for an answer runs from the last sign of progress.
 """
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from tenfold.admin.clocks import WrongClocks
@@ -22,8 +23,11 @@ from tenfold.net.host import Host
 from tenfold.net.knock import Ports, knock
 from tenfold.net.link import Links
 from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
+from tenfold.protocol.membership.envelope import Envelope
 from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.quotas import QUOTA_LIST
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.wire.group_messages import News, Poll, Seen
 from tenfold.protocol.wire.messages import Message, Refused
@@ -167,9 +171,7 @@ class Census:
         servers = self._open_first(book)
         for start in range(0, len(servers), ENOUGH_FOR_NEWS):
             if statuses := await self._newest_first(servers[start : start + ENOUGH_FOR_NEWS]):
-                async for raw in self._rosters(statuses, lambda status: status.roster > book.roster.serial):
-                    with _ignoring_forgeries():
-                        book.take_roster(raw)
+                await self._catch_up(book, statuses)
                 return await self._take_moves(book, statuses)
             self._check_names()
         raise UnavailableError(f"none of the {len(servers)} servers answered")
@@ -204,29 +206,48 @@ class Census:
         servers = self._host.random.sample(listed := listed_servers(book), len(listed))
         return sorted(servers, key=lambda server: server.retired or bool(introducers_of(server) or server.handicaps))
 
-    async def find_rival(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Rival | None:
+    async def offer(self, book: AddressBook, server: ServerEntry, room_bytes: int = spreading.MOST_BYTES) -> bool:
+        """Sends a server what it lacks of the book, unless that is more than this. Whether it then has it all."""
+        theirs = await self.ask(server, spreading.question(book, 0))
+        for _ in "roster", "quotas":  # One message may have no room for both.
+            if not isinstance(theirs, News):
+                break
+            if not 0 < spreading.carried_bytes(news := spreading.answer(book, theirs, room_bytes)) <= room_bytes:
+                break
+            theirs = await self.ask(server, news, for_roster=spreading.carried_bytes(news) > spreading.FEW_BYTES)
+        return isinstance(theirs, News) and not spreading.carried_bytes(spreading.answer(book, theirs))
+
+    async def find_rival(
+        self, roster: Roster, statuses: Mapping[ServerEntry, Status | None], *, with_quotas: bool = False
+    ) -> Rival | None:
         """Of servers' rosters that neither descend from this one nor lead up to it, the one that most would take."""
-        found = await self._other_rosters(statuses, roster.cooperative, [roster])
-        rivals = [(_takers(statuses, other), other.serial, raw) for other, raw in found if _are_rivals(roster, other)]
+        found = await self._other_rosters(statuses, roster.cooperative, [roster], with_quotas=with_quotas)
+        rivals = [
+            (_takers(statuses, one.roster), one.roster.serial, one.file())
+            for one in found
+            if _are_rivals(roster, one.roster)
+        ]
         if not rivals:
             return None
         count, serial, raw = max(rivals)
         return Rival(serial, raw, is_stray=count < _takers(statuses, roster))
 
-    async def fetch_roster(self, contacts: Sequence[ServerEntry], cooperative_key: bytes) -> AddressBook:
+    async def fetch_roster(
+        self, contacts: Sequence[ServerEntry], cooperative_key: bytes, *, with_quotas: bool = False
+    ) -> AddressBook:
         """The roster that can replace those of the most servers, which is the newest unless some are rivals.
 
         It comes with the changes of address that they know.
         """
         statuses = await self._newest_first(contacts)
-        rosters = await self._other_rosters(statuses, cooperative_key)
+        rosters = await self._other_rosters(statuses, cooperative_key, with_quotas=with_quotas)
         if not rosters:
             self._check_names()
             raise UnavailableError(
                 f"none of the servers in this code answered ({', '.join(server.address for server in contacts)}); "
                 "try again later"
             )
-        book = AddressBook(*max(rosters, key=lambda one: _takers(statuses, one[0])))
+        book = max(rosters, key=lambda one: _takers(statuses, one.roster))
         await self._take_moves(book, statuses)
         return book
 
@@ -241,27 +262,50 @@ class Census:
             raise RefusedError("the cooperative has revoked this key; see 'tenfold rekey' if it sent you a new one")
         return dict(sorted(heard, key=lambda pair: (is_hung(pair[1]), -pair[1].roster)))
 
-    async def _rosters(
-        self, statuses: Mapping[ServerEntry, Status | None], is_wanted: Callable[[Status], bool]
-    ) -> AsyncIterator[bytes]:
-        """From one server after another, so each roster can make the rest unwanted. None is verified yet."""
-        for server, status in statuses.items():
-            reply = await self.ask(server, News(), for_roster=True) if status and is_wanted(status) else None
-            if isinstance(reply, News):
-                yield reply.roster
+    async def _catch_up(self, book: AddressBook, statuses: Mapping[ServerEntry, Status]) -> None:
+        """From one server after another. A few are asked for small patches, before any is asked for large ones."""
+        ahead = [server for server, status in statuses.items() if spreading.wants(book, status.roster)]
+        for room_bytes, servers in (spreading.FEW_BYTES, ahead[: LIARS + 1]), (spreading.MOST_BYTES, ahead):
+            for server in servers:
+                # Release 0.5.0 sends its roster whole, whatever the room.
+                is_large = room_bytes == spreading.MOST_BYTES or QUOTA_LIST not in statuses[server].features
+                if spreading.wants(book, statuses[server].roster):
+                    reply = await self.ask(server, spreading.question(book, room_bytes), for_roster=is_large)
+                    if isinstance(reply, News):
+                        with _ignoring_forgeries():
+                            spreading.take(book, reply)
+
+    async def _copy_from(self, server: ServerEntry, cooperative_key: bytes) -> AddressBook | None:
+        """Its roster, whatever that descends from."""
+        nothing = AddressBook(Roster(cooperative_key, 0, ()))
+        reply = await self.ask(server, spreading.question(nothing, spreading.MOST_BYTES), for_roster=True)
+        if isinstance(reply, News):
+            with _ignoring_forgeries():
+                raw = spreading.roster_in(reply, nothing)
+                book = AddressBook(Roster.verify(raw, cooperative_key), Envelope.open(raw).roster)
+                book.take_moves(reply.moves)
+                return book
+        return None
 
     async def _other_rosters(
-        self, statuses: Mapping[ServerEntry, Status | None], cooperative_key: bytes, known: Sequence[Roster] = ()
-    ) -> list[tuple[Roster, bytes]]:
+        self,
+        statuses: Mapping[ServerEntry, Status | None],
+        cooperative_key: bytes,
+        known: Sequence[Roster] = (),
+        *,
+        with_quotas: bool,
+    ) -> list[AddressBook]:
         """The servers' rosters, but for those that lead up to one that is known or has been fetched."""
-
-        def is_other(status: Status) -> bool:
-            return not any(_would_take(status, one) for one in (*known, *(roster for roster, _ in found)))
-
-        found: list[tuple[Roster, bytes]] = []
-        async for raw in self._rosters(statuses, is_other):
-            with _ignoring_forgeries():
-                found.append((Roster.verify(raw, cooperative_key), raw))
+        found: list[AddressBook] = []
+        for server, status in statuses.items():
+            rosters = (*known, *(book.roster for book in found))
+            is_other = status and not any(_would_take(status, roster) for roster in rosters)
+            if is_other and (book := await self._copy_from(server, cooperative_key)):
+                book.needs_quotas, mark = with_quotas, book.roster.mark
+                await self._catch_up(
+                    book, {one: its for one, its in statuses.items() if its and its.roster_mark == mark}
+                )
+                found.append(book)
         return found
 
     async def book_of(self, server: ServerFolder) -> AddressBook:
@@ -278,7 +322,8 @@ class Census:
     async def _take_moves(self, book: AddressBook, statuses: Mapping[ServerEntry, Status]) -> None:
         """From enough servers that one is honest, and first from those that have caught up."""
         asked = sorted(statuses, key=lambda server: not statuses[server].ready)[: LIARS + 1]
-        await self.take_moves(book, asked)
+        await self.take_moves(book, asked[:1])  # The others then send only what that one lacked.
+        await self.take_moves(book, asked[1:])
 
 
 def listed_servers(book: AddressBook) -> list[ServerEntry]:

@@ -234,6 +234,11 @@ def _unfit(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
         yield _problem(f"damage keeps coming back on the disks of {_names(failing, NAMED_SERVERS)}; have them replaced")
     if damaged := [server for server, status in up.items() if status.damage_found and not status.failing_disk]:
         yield _note(f"some damage was found on the disks of {_names(damaged, NAMED_SERVERS)}")
+    if lacking := [server for server, status in up.items() if status.lacks_quotas]:
+        yield (_problem if len(lacking) == len(up) else _note)(
+            f"the newest quotas have yet to reach {_names(lacking, NAMED_SERVERS)}; if that lasts, publish the"
+            " cooperative's roster file again"
+        )
     if closed := [server for server, status in up.items() if status.unreachable]:
         yield _problem(f"other servers cannot connect to {_names(closed, NAMED_SERVERS)}; have their ports forwarded")
 

@@ -6,6 +6,7 @@ from tenfold.errors import RefusedError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.quotas import QUOTA_LIST
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.features import HISTORY, PROTOCOL_5
 
@@ -14,9 +15,10 @@ NAMED_SERVERS = 10
 
 def check_enough_have(feature: str, roster: Roster, overview: Overview) -> None:
     """Nine in ten must, and enough of every group for a save. A server that is down is taken to lack it."""
-    if feature == HISTORY and PROTOCOL_5 not in roster.features:
+    harm = {HISTORY: "could read no new file", QUOTA_LIST: "would show wrong quotas"}.get(feature)
+    if harm and PROTOCOL_5 not in roster.features:
         raise RefusedError(
-            f"{feature!r} stays off: devices before release 0.6.0 are still let in, and could read no new file; "
+            f"{feature!r} stays off: devices before release 0.6.0 are still let in, and {harm}; "
             f"have the members upgrade, and run 'tenfold coop enable {PROTOCOL_5}' first"
         )
     ids = {server.id for server in overview.servers if feature in server.features}

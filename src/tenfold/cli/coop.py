@@ -4,7 +4,7 @@ import argparse
 import re
 import sys
 import textwrap
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, closing, redirect_stdout
 from pathlib import Path
 
@@ -18,16 +18,18 @@ from tenfold.admin.upgrades import check_enough_have
 from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.table import print_table
-from tenfold.config.cooperative import Cooperative, Offer
+from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, Cooperative, Offer
 from tenfold.config.keys import ROSTER_FILE, read_roster
+from tenfold.config.members import Member
 from tenfold.config.offers import (
-    DEFAULT_QUOTA_BYTES,
     full_names,
     members_table,
     parse_contact,
     parse_zone,
     read_applicants,
+    read_leavers,
     read_offers,
+    read_quotas,
 )
 from tenfold.config.private import make_folder, write_private
 from tenfold.config.settings import parse_disk
@@ -57,33 +59,49 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
         command.add_argument("name", type=checked(parse_name), metavar="NAME")
         return command
 
-    def name_or_table(verb: str, run: Callable[[argparse.Namespace], object], summary: str) -> argparse.ArgumentParser:
+    def name_or_table(
+        verb: str,
+        run: Callable[[argparse.Namespace], object],
+        summary: str,
+        table: str = "MEMBERS.csv",
+        rows: str = "name,mail,quota; printed with codes",
+    ) -> argparse.ArgumentParser:
         command = informed(verb, run, summary)
         either = command.add_mutually_exclusive_group(required=True)
         either.add_argument("name", nargs="?", type=checked(parse_name), metavar="NAME")
-        either.add_argument(
-            "--table", type=Path, metavar="MEMBERS.csv", help="rows of name,mail,quota; printed with codes"
-        )
+        either.add_argument("--table", type=Path, metavar=table, help=f"rows of {rows}")
         return command
 
     size = checked(parse_disk)
     invite = name_or_table("invite", _invite, "admit a member, or a table of them, and print their invitation codes")
-    invite.add_argument("--quota", type=size, metavar="SIZE", help=f"default: {show_size(DEFAULT_QUOTA_BYTES)}")
-    named("quota", _quota, "change a member's quota").add_argument("quota", type=size, metavar="SIZE")
+    invite.add_argument(
+        "--quota",
+        type=size,
+        metavar="SIZE",
+        help=f"default: {show_size(DEFAULT_QUOTA_BYTES)}, or what 'quota --all' has raised it to",
+    )
+    quota = informed("quota", _quota, "change a member's quota, or a table of them, or raise everyone's")
+    quota.usage = "%(prog)s (NAME SIZE | --table QUOTAS.csv | --all SIZE) [--status FILE] [--dir FOLDER]"
+    quota.add_argument("name", type=checked(parse_name), metavar="NAME").required = False
+    quota.add_argument("quota", type=size, metavar="SIZE").required = False
+    quota.add_argument("--table", type=Path, metavar="QUOTAS.csv", help="rows of name,mail,quota")
+    quota.add_argument("--all", type=size, metavar="SIZE", help="for all who have less, and those yet to be invited")
     named("rekey", _rekey, "shut a member's lost device out, and print the new key for their other devices")
     revoke = verbs.add("revoke", _revoke, "shut members out; their files stay")
     revoke.add_argument("names", nargs="*", type=checked(parse_name), metavar="NAME")
     revoke.add_argument("--table", type=Path, metavar="LEAVERS.csv", help="rows of name,mail")
-    for verb, run, summary in (
-        ("admit", _admit, "admit a server and write its invitation"),
-        ("change", _change, "change what the roster says of a server"),
+    named("reinstate", _reinstate, "let a revoked member in again, with their files")
+    for command in (
+        name_or_table(
+            "admit", _admit, "admit servers and write their invitations", "SERVERS.csv", "name,address,disk,zone"
+        ),
+        named("change", _change, "change what the roster says of a server"),
     ):
-        command, required = named(verb, run, summary), verb == "admit"
-        command.add_argument("--address", type=checked(parse_address), required=required, metavar="HOST:PORT")
-        command.add_argument("--disk", type=size, required=required, metavar="SIZE", help="how much it gives")
+        command.add_argument("--address", type=checked(parse_address), metavar="HOST:PORT")
+        command.add_argument("--disk", type=size, metavar="SIZE", help="how much it gives")
         command.add_argument("--zone", type=checked(parse_zone), help="shared by servers that may fail together")
         command.add_argument("--contact", type=checked(parse_contact), help="whom to write to; members can see it")
-    retire = named("retire", _retire, "have a server hand its shares over")
+    retire = name_or_table("retire", _retire, "have servers hand their shares over", "SERVERS.csv", "name,gone")
     retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
     named("recall", _recall, "let a server that was retired with --gone run again, to hand its groups over")
     informed("refresh", _refresh, "sign a roster that only notes which servers are closed, as every roster does")
@@ -91,6 +109,7 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     enable.add_argument("feature", metavar="FEATURE", help="as 'tenfold status' names it")
     catch_up = verbs.add("catch-up", _catch_up, "bring an outdated copy of the folder up to the servers' roster")
     catch_up.add_argument("roster", type=Path, metavar="ROSTER", help="the file that 'tenfold publish' names")
+    catch_up.add_argument("--own-quotas", action="store_true", help="go on with this folder's, if the file has none")
     code = name_or_table("code", _code, "print an invitation again")
     code.add_argument("--server", action="store_true", help="NAME is a server's, not a member's")
 
@@ -126,19 +145,49 @@ def _found(arguments: argparse.Namespace) -> None:
     offers = read_offers(arguments.servers)
     cooperative = Cooperative.found(arguments.dir, offers)
     print(f"Founded in {cooperative.path}. Keep that folder offline, and keep a copy of it.")
+    _write_invitations(cooperative, offers)
+
+
+async def _admit(arguments: argparse.Namespace) -> None:
+    if arguments.table and (arguments.address or arguments.disk or arguments.zone or arguments.contact):
+        raise BadInputError("with --table, the address, disk, zone and contact go in the table's columns")
+    if not (arguments.table or (arguments.address and arguments.disk)):
+        raise BadInputError("say where the server is and how much it gives, with --address and --disk")
+    async with _informed(arguments) as cooperative:
+        if arguments.table:
+            return _admit_new_rows(cooperative, read_offers(arguments.table))
+        zone, contact = arguments.zone or "", arguments.contact or ""
+        cooperative.admit([Offer(arguments.name, arguments.address, arguments.disk, zone, contact)])
+        print(f"Send the volunteer {_write_invitation(cooperative, arguments.name)}, privately.")
+    print("The server brings the new roster to the others when it starts.")
+
+
+def _admit_new_rows(cooperative: Cooperative, offers: list[Offer]) -> None:
+    listed = {server.name.casefold(): server for server in cooperative.roster.servers}
+    new = [offer for offer in offers if offer.name.casefold() not in listed]
+    for offer in offers:
+        if (server := listed.get(offer.name.casefold())) and server.retired:
+            print(f"{server.name} was retired, and stays so. It can come back under a new name.", file=sys.stderr)
+        elif server and server.address != offer.address:
+            raise BadInputError(
+                f"there is already a server named {server.name!r}, at {server.address}; give the one at"
+                f" {offer.address} another name, or if it has moved, run 'tenfold coop change'"
+            )
+    if not new:
+        raise RefusedError("nothing was changed: the roster already lists every server in the table")
+    cooperative.admit(new)
+    _write_invitations(cooperative, new)
+    if old := len(offers) - len(new):
+        print(f"Listed already: {counted(old, 'row')}, left unchanged.")
+    print("The first to start brings the new roster to the others.")
+
+
+def _write_invitations(cooperative: Cooperative, offers: list[Offer]) -> None:
     print("Send each volunteer their invitation, privately:")
     print_table(
         (f"  {offer.name}", show_size(offer.capacity_bytes), offer.zone, _write_invitation(cooperative, offer.name))
         for offer in offers
     )
-
-
-async def _admit(arguments: argparse.Namespace) -> None:
-    async with _informed(arguments) as cooperative:
-        zone, contact = arguments.zone or "", arguments.contact or ""
-        cooperative.admit([Offer(arguments.name, arguments.address, arguments.disk, zone, contact)])
-        print(f"Send the volunteer {_write_invitation(cooperative, arguments.name)}, privately.")
-    print("The server brings the new roster to the others when it starts.")
 
 
 def _write_invitation(cooperative: Cooperative, name: str) -> Path:
@@ -167,8 +216,14 @@ async def _change(arguments: argparse.Namespace) -> None:
 
 async def _retire(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
-        server = cooperative.server(arguments.name)
-        cooperative.change_servers([replace(server, retired=True)], [server.key] if arguments.gone else [])
+        if arguments.table:
+            leavers = read_leavers(arguments.table, cooperative.server, are_gone=arguments.gone)
+        else:
+            leavers = {cooperative.server(arguments.name): arguments.gone}
+        gone = [server.key for server, is_gone in leavers.items() if is_gone]
+        cooperative.change_servers([replace(server, retired=True) for server in leavers], gone)
+    if arguments.table:
+        print(f"Retired {counted(len(leavers), 'server')}, {len(gone):,} of them as gone.")
     _say_signed(cooperative)
 
 
@@ -185,12 +240,12 @@ async def _invite(arguments: argparse.Namespace) -> None:
         if arguments.table:
             _invite_new_rows(cooperative, members_table(arguments.table), arguments.quota)
         else:
-            print(cooperative.invite(arguments.name, arguments.quota or DEFAULT_QUOTA_BYTES).code())
+            print(cooperative.invite(arguments.name, arguments.quota or cooperative.usual_quota_bytes).code())
 
 
 def _invite_new_rows(cooperative: Cooperative, table: Table, quota_bytes: int | None) -> None:
     """A member's code is not printed again, so a mail merge cannot send it to a newcomer of the same name."""
-    applicants = read_applicants(table, quota_bytes)
+    applicants = read_applicants(table, quota_bytes, cooperative.usual_quota_bytes)
     members = cooperative.members.of_rows([applicant.name for applicant in applicants])
     rows = list(zip(applicants, members, strict=True))
     cooperative.invite_all(new := [applicant for applicant, member in rows if not member])
@@ -199,7 +254,7 @@ def _invite_new_rows(cooperative: Cooperative, table: Table, quota_bytes: int | 
         for row, member in rows:
             if member and member.name.casefold() != row.name.casefold():
                 print(f"{row.name} is taken to be the member {member.name}.")
-        if old := len(rows) - len(new):
+        if old := len(rows) - len(new) - len(_revoked(cooperative, members)):
             print(f"{len(new):,} invited. Members already: {counted(old, 'row')}, left out, with quotas unchanged.")
 
 
@@ -207,19 +262,33 @@ async def _code(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
         invitation = cooperative.server_invitation if arguments.server else cooperative.member_invitation
         if not arguments.table:
+            if not arguments.server:
+                cooperative.check_not_revoked(cooperative.member(arguments.name))
             print(invitation(arguments.name).code())
-            return
-        table = members_table(arguments.table)
-        names = (
-            table.parse(lambda cells: parse_name(cells["name"])) if arguments.server else _names_in(cooperative, table)
-        )
-        _print_codes(table, [invitation(name).code() for name in names])
+        elif arguments.server:
+            table = members_table(arguments.table)
+            _print_codes(table, table.parse(lambda cells: invitation(parse_name(cells["name"])).code()))
+        else:
+            members = _members_in(cooperative, table := members_table(arguments.table))
+            revoked = _revoked(cooperative, members)
+            _print_codes(table, [None if one in revoked else invitation(one.name).code() for one in members])
 
 
-def _names_in(cooperative: Cooperative, table: Table) -> list[str]:
-    """Each row's name in the list of members, or its own if it is not there."""
+def _revoked(cooperative: Cooperative, members: Sequence[Member | None]) -> set[Member]:
+    """Those of them that get no code, which it says."""
+    revoked = [member for member in members if member and member.key in cooperative.roster.barred]
+    for member in revoked:
+        print(f"{member.name} was revoked, and is left out; 'tenfold coop reinstate' undoes that.", file=sys.stderr)
+    return set(revoked)
+
+
+def _members_in(cooperative: Cooperative, table: Table) -> list[Member]:
+    """Each row must be one."""
     names = full_names(table)
-    return [one.name if one else name for name, one in zip(names, cooperative.members.of_rows(names), strict=True)]
+    rows = (
+        one or cooperative.member(name) for name, one in zip(names, cooperative.members.of_rows(names), strict=True)
+    )
+    return table.parse(lambda _: next(rows))  # So that an error is given its line.
 
 
 def _print_codes(table: Table, codes: list[str | None]) -> None:
@@ -228,9 +297,31 @@ def _print_codes(table: Table, codes: list[str | None]) -> None:
 
 
 async def _quota(arguments: argparse.Namespace) -> None:
+    ways = [way for way in (arguments.name, arguments.table, arguments.all) if way]
+    if len(ways) != 1 or (arguments.name and not arguments.quota):
+        raise BadInputError("give a member's NAME and a SIZE, or else --table QUOTAS.csv, or else --all SIZE")
     async with _informed(arguments) as cooperative:
-        cooperative.set_quota(arguments.name, arguments.quota)
+        if arguments.table:
+            _set_quotas(cooperative, members_table(arguments.table))
+        elif arguments.all:
+            count = cooperative.raise_quotas(arguments.all)
+            print(f"Raised to {show_size(arguments.all)}: {counted(count, 'member')}. The others keep what they have.")
+            print(f"Those who are invited from now on get {show_size(cooperative.usual_quota_bytes)}.")
+        else:
+            cooperative.set_quota(arguments.name, arguments.quota)
     _say_signed(cooperative)
+
+
+def _set_quotas(cooperative: Cooperative, table: Table) -> None:
+    """A row with no quota leaves the member's as it is."""
+    if not any(sizes := read_quotas(table)):
+        raise BadInputError("no row of the table has a quota; it needs a column named quota")
+    rows = zip(_members_in(cooperative, table), sizes, strict=True)
+    if not (quotas := {member: size for member, size in rows if size and size != cooperative.quota_of(member)}):
+        raise RefusedError("nothing was changed: every member in the table has that quota already")
+    lowered = sum(size < cooperative.quota_of(member) for member, size in quotas.items())
+    cooperative.set_quotas(quotas)
+    print(f"Quotas: {len(quotas) - lowered:,} raised, {lowered:,} lowered, {len(sizes) - len(quotas):,} unchanged.")
 
 
 async def _rekey(arguments: argparse.Namespace) -> None:
@@ -246,9 +337,16 @@ async def _revoke(arguments: argparse.Namespace) -> None:
     if not (arguments.names or arguments.table):
         raise BadInputError("name the members to revoke, or give a table of them with --table")
     async with _informed(arguments) as cooperative:
-        listed = _names_in(cooperative, members_table(arguments.table)) if arguments.table else []
-        cooperative.revoke(*arguments.names, *listed)
+        listed = _members_in(cooperative, members_table(arguments.table)) if arguments.table else []
+        cooperative.revoke(*arguments.names, *(member.name for member in listed))
     _say_signed(cooperative)
+
+
+async def _reinstate(arguments: argparse.Namespace) -> None:
+    async with _informed(arguments) as cooperative:
+        cooperative.reinstate(arguments.name)
+    _say_signed(cooperative)
+    print("All their devices and codes then work again. If one was lost or stolen, run 'tenfold coop rekey' first.")
 
 
 async def _refresh(arguments: argparse.Namespace) -> None:
@@ -273,13 +371,13 @@ async def _enable(arguments: argparse.Namespace) -> None:
 
 def _catch_up(arguments: argparse.Namespace) -> None:
     with Cooperative.open(arguments.dir) as cooperative:
-        own = cooperative.roster
+        own, quotas = cooperative.roster, {one: cooperative.quota_of(one) for one in cooperative.members.all}
         grid, raw = read_roster(arguments.roster, own.cooperative)
-        rekeyed = cooperative.catch_up(grid, raw)
+        rekeyed = cooperative.catch_up(grid, raw, own_quotas=arguments.own_quotas)
     names, roster = {member.key: member.name for member in cooperative.members.all}, cooperative.roster
-    for key, quota_bytes in own.quotas.items():
-        if roster.quotas[key] != quota_bytes:
-            print(f"The quota of {names.get(key, key.hex())} is the servers': {show_size(roster.quotas[key])}.")
+    for member, quota_bytes in quotas.items():
+        if quota_bytes not in (member.quota_bytes, cooperative.quota_of(member)):
+            print(f"The quota of {member.name} is the servers': {show_size(cooperative.quota_of(member))}.")
     for server in own.servers:
         if _server_row(roster, roster.by_key[server.key]) != _server_row(own, server):
             print(
@@ -324,4 +422,4 @@ async def _list(arguments: argparse.Namespace) -> None:
         ]
     )
     print()
-    print_members(members, roster, used)
+    print_members(members, cooperative.book, used)

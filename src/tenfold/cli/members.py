@@ -10,7 +10,7 @@ from tenfold.config.units import show_size
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.addresses import AddressBook
-from tenfold.protocol.membership.roster import Identity, Roster
+from tenfold.protocol.membership.roster import Identity
 
 
 async def ask_usage(identity: Identity, book: AddressBook, members: list[Member]) -> dict[bytes, int]:
@@ -21,9 +21,9 @@ async def ask_usage(identity: Identity, book: AddressBook, members: list[Member]
         return await usage_of(peers, [member.key for member in members])
 
 
-def print_members(members: list[Member], roster: Roster, used: dict[bytes, int] | None) -> None:
+def print_members(members: list[Member], book: AddressBook, used: dict[bytes, int] | None) -> None:
     rows = [["MEMBER", "QUOTA", *(["USED"] if used else []), ""]]
     for member in members:
-        sizes = [roster.quotas.get(member.key, member.quota_bytes), *([used[member.key]] if used else [])]
-        rows.append([member.name, *map(show_size, sizes), "revoked" if member.key in roster.barred else ""])
+        sizes = [book.quota_of(member.key, member.quota_bytes), *([used[member.key]] if used else [])]
+        rows.append([member.name, *map(show_size, sizes), "revoked" if member.key in book.roster.barred else ""])
     print_table(rows)

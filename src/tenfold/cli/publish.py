@@ -1,7 +1,9 @@
 """`tenfold publish`, which takes a roster to the servers. It needs the network, and not the cooperative's key."""
 
 import argparse
+import asyncio
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from tenfold.admin.census import ENOUGH_FOR_NEWS, Census, Rival
@@ -13,9 +15,10 @@ from tenfold.config.private import write_private
 from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.refusal import Refusal
 from tenfold.net.host import Host
+from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.addresses import AddressBook
-from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.wire.group_messages import News
+from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.membership.spreading import FEW_BYTES
 from tenfold.protocol.wire.status_messages import Status
 
 SERVERS_ROSTER_FILE = "servers-roster"
@@ -40,12 +43,14 @@ async def _publish(arguments: argparse.Namespace) -> None:
     with closing(Census(device.identity)) as census:
         await census.exchange_news(book)
         if book.roster is not roster:
-            raise _outdated(device, roster, Rival(book.roster.serial, book.roster_raw, is_stray=False))
+            book.needs_quotas = True
+            await census.exchange_news(book)
+            raise _outdated(device, roster, Rival(book.roster.serial, book.file(), is_stray=False))
         count, rival = await _spread(census, book, force=arguments.force)
     if rival and not (count or rival.is_stray):
         raise _outdated(device, roster, rival)
     if count:
-        keep_roster(device.path, roster, raw)
+        keep_roster(device.path, roster, book.file(with_quotas=False))
         print(f"{count} servers have taken roster {roster.serial}, and pass it on to any others.")
     if rival:
         raise TenfoldError(
@@ -61,14 +66,23 @@ async def _spread(census: Census, book: AddressBook, *, force: bool) -> tuple[in
 
     One server gets it ahead of the rest, the same for everyone. Of two rivals that are published at once, it takes one.
     """
-    roster, news = book.roster, News(book.roster.serial, book.roster_raw)
+    roster, find_rival = book.roster, partial(census.find_rival, book.roster, with_quotas=True)
     statuses = await census.all_statuses(book)
-    rival = await census.find_rival(roster, statuses)
+    rival = await find_rival(statuses)
     if rival and not rival.is_stray:
         return 0, rival
-    lacking = [server for server, status in statuses.items() if status and not _has(status, roster)]
+    lacking = [server for server, status in statuses.items() if status and not _has(status, book)]
     if not lacking:
         raise RefusedError(f"nothing was changed: every server that answers already has roster {roster.serial}")
+    if not (
+        force
+        or book.quotas.belongs_to(roster)
+        or any(_has(one, book) and not one.lacks_quotas for one in statuses.values() if one)
+    ):
+        raise RefusedError(
+            f"nothing was changed: this copy of roster {roster.serial} lacks the members' quotas, as a device's does."
+            " Publish the file from the cooperative's folder, or add --force to leave the servers' quotas as they are"
+        )
     if not force and (missed := await missed_under(roster, census, statuses)):
         raise RefusedError(
             f"nothing was changed: saves would fail under roster {roster.serial}, which counts on these servers that do"
@@ -76,18 +90,29 @@ async def _spread(census: Census, book: AddressBook, *, force: bool) -> tuple[in
             " shut a stolen key out at that price, add --force"
         )
     first = min(lacking, key=lambda server: server.key)
-    await census.ask(first, news)
-    if not _has((await census.statuses([first]))[0], roster):
-        rival = await census.find_rival(roster, await census.all_statuses(book))
+    await census.offer(book, first)
+    if not _has((await census.statuses([first]))[0], book):
+        rival = await find_rival(await census.all_statuses(book))
         if rival and not rival.is_stray:
             return 0, rival
-    await census.ask_all(Host().random.sample(lacking, min(len(lacking), ENOUGH_FOR_NEWS)), news)
+    await _offer_to(Host().random.sample(lacking, min(len(lacking), ENOUGH_FOR_NEWS)), census, book)
     statuses = await census.all_statuses(book)
-    return sum(_has(status, roster) for status in statuses.values()), await census.find_rival(roster, statuses)
+    return sum(_has(status, book) for status in statuses.values()), await find_rival(statuses)
 
 
-def _has(status: Status | None, roster: Roster) -> bool:
-    return status is not None and status.roster_mark == roster.mark
+async def _offer_to(servers: list[ServerEntry], census: Census, book: AddressBook) -> None:
+    """A few changes go to all. More go to one after another, until an honest one must have them to pass on."""
+    have = await asyncio.gather(*(census.offer(book, server, FEW_BYTES) for server in servers))
+    for at, server in enumerate(servers):
+        if not have[at] and sum(have) <= LIARS:
+            have[at] = await census.offer(book, server)
+
+
+def _has(status: Status | None, book: AddressBook) -> bool:
+    """Whether the server has all that the book could give it."""
+    if status is None or status.roster_mark != book.roster.mark:
+        return False
+    return not (status.lacks_quotas and book.quotas.belongs_to(book.roster))
 
 
 def _leave(device: Device, rival: Rival) -> Path:

@@ -205,7 +205,7 @@ async def _usage(arguments: argparse.Namespace) -> None:
     server, members = load_server(arguments.dir), read_members(arguments.members)
     with closing(Census(server.identity)) as census:
         book = await census.book_of(server)
-    print_members(members, server.roster, await ask_usage(server.identity, book, members))
+    print_members(members, book, await ask_usage(server.identity, book, members))
 
 
 def _unit(arguments: argparse.Namespace) -> None:

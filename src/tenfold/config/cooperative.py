@@ -2,10 +2,10 @@
 
 import itertools
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 from msgspec.structs import replace
@@ -21,11 +21,13 @@ from tenfold.format.authors import make_badge
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
+from tenfold.format.refusal import Refusal
 from tenfold.protocol.membership.addresses import AddressBook, Move
 from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.handicaps import CLOSED, marked
 from tenfold.protocol.membership.merging import merged, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
+from tenfold.protocol.membership.quotas import ID_BYTES, QUOTA_LIST, SECTION, QuotaList
 from tenfold.protocol.membership.roster import Identity, Key, Roster, ServerEntry
 from tenfold.protocol.wire.features import FEATURES
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
@@ -38,6 +40,9 @@ EARLIER_ROSTERS = 100
 MAX_ROSTER_BYTES = MAX_FRAME_BYTES * 7 // 8
 """The rest of a message is for changes of address."""
 _KEPT_BYTES = MAX_FRAME_BYTES // 8
+DEFAULT_QUOTA_BYTES = 15 * 10**9
+_USUAL_QUOTA = "usual-quota"
+"""A section of the roster, so that every copy of the folder comes to know it."""
 
 
 class Offer(msgspec.Struct, frozen=True):
@@ -140,6 +145,7 @@ class Cooperative:
         for applicant in applicants:
             name = applicant.name
             member = Member(name, Signer(self._seed(Role.MEMBER, name)).key, applicant.quota_bytes)
+            self.check_not_revoked(self.members.find(name))
             if self.members.find(name) or members.setdefault(name.casefold(), member) is not member:
                 raise BadInputError(
                     f"there is already a member named {name!r}; 'tenfold coop code' shows their code again,"
@@ -167,14 +173,33 @@ class Cooperative:
     def rekey(self, name: str) -> None:
         """Shuts out every device of the member until it is given their new invitation."""
         member = self.member(name)
-        if member.key in self.roster.barred:
-            raise BadInputError(f"{member.name!r} was revoked, so no new key would let them in")
+        self.check_not_revoked(member)
         device_key = Signer(self._device_seed(member.key, self.roster.serial + 1)).key
         self._issue(device_keys=self.roster.device_keys | {member.key: device_key})
 
+    def quota_of(self, member: Member) -> int:
+        return self.book.quota_of(member.key, member.quota_bytes)
+
+    @property
+    def usual_quota_bytes(self) -> int:
+        """What a member gets who is invited without a quota."""
+        return int.from_bytes(self.roster.sections.get(_USUAL_QUOTA, b"")) or DEFAULT_QUOTA_BYTES
+
     def set_quota(self, name: str, quota_bytes: int) -> None:
-        """Files keep the pass that they were made with, so the roster overrides it."""
-        self._issue(quotas=self.roster.quotas | {self.member(name).key: quota_bytes})
+        self.set_quotas({self.member(name): quota_bytes})
+
+    def set_quotas(self, quotas: Mapping[Member, int], **changes: Any) -> None:
+        """Files keep the pass that they were made with, so the roster or its list overrides it."""
+        self._issue(quotas=self.roster.quotas | {member.key: size for member, size in quotas.items()}, **changes)
+
+    def raise_quotas(self, least_bytes: int) -> int:
+        """For everyone who has less, and for those yet to be invited. Returns how many members had less."""
+        quotas = {member: least_bytes for member in self.members.all if self.quota_of(member) < least_bytes}
+        if not quotas and least_bytes <= self.usual_quota_bytes:
+            raise RefusedError("nothing was changed: every member has that much already. To lower quotas, use --table")
+        usual = max(least_bytes, self.usual_quota_bytes).to_bytes(8)
+        self.set_quotas(quotas, sections=self.roster.sections | {_USUAL_QUOTA: usual})
+        return len(quotas)
 
     def revoke(self, *names: str) -> None:
         """All in one roster, or none."""
@@ -182,19 +207,39 @@ class Cooperative:
         if fresh := [key for key in keys if key not in self.roster.barred]:
             self._issue(revoked=(*self.roster.revoked, *fresh))
 
+    def reinstate(self, name: str) -> None:
+        """Undoes a member's revocation."""
+        member = self.member(name)
+        if member.key not in self.roster.barred:
+            raise BadInputError(f"{member.name!r} is not revoked")
+        self._issue(revoked=tuple(key for key in self.roster.revoked if key != member.key))
+
+    def check_not_revoked(self, member: Member | None) -> None:
+        if member and member.key in self.roster.barred:
+            raise BadInputError(f"{member.name!r} was revoked; 'tenfold coop reinstate' lets them in again")
+
     def enable(self, feature: str) -> None:
         self._issue(features=tuple(sorted({*self.roster.features, feature})))
 
-    def catch_up(self, grid: Roster, raw: bytes) -> list[bytes]:
+    def catch_up(self, grid: Roster, raw: bytes, *, own_quotas: bool = False) -> list[bytes]:
         """Takes in a roster that was signed from another copy of the folder. Returns the members who got a new key.
 
         Those are the ones whom both copies have rekeyed since they parted: a thief may have either key.
+        With `own_quotas` it goes on even if that roster's list of quotas is not at hand.
         """
         own = self.roster
         if own.continues(grid):
             raise BadInputError(f"this folder's roster {own.serial} already has all that is in roster {grid.serial}")
-        if grid.continues(own):
-            self._keep_roster(grid, raw)
+        theirs = AddressBook(grid, raw)
+        if not theirs.quotas.belongs_to(grid):
+            theirs.quotas = self.book.quotas
+        if not (own_quotas or theirs.quotas.belongs_to(grid)):
+            raise BadInputError(
+                f"this copy of roster {grid.serial} lacks the members' quotas. Use the file that 'tenfold publish'"
+                " names, or the one in a server's folder. If no server has them, add --own-quotas to keep this folder's"
+            )
+        if grid.continues(own) and theirs.quotas.belongs_to(grid):
+            self._keep_roster(grid, theirs.file())
             return []
         device_keys, rekeyed, parted = {}, [], parted_at(own, grid)
         for member in own.device_keys | grid.device_keys:
@@ -203,7 +248,11 @@ class Cooperative:
                 serial = max(own.serial, grid.serial) + 1
                 rekeyed.append(member)
             device_keys[member] = Signer(self._device_seed(member, serial)).key
-        self._sign(balanced(merged(own, grid, device_keys, os.urandom(KEY_BYTES), self._earlier(parted))))
+        books = self.book, theirs, *self._earlier(parted)
+        is_listed = QUOTA_LIST in own.features + grid.features
+        own, grid, *between = (_with_quotas(book) if is_listed else book.roster for book in books)
+        both = merged(own, grid, device_keys, os.urandom(KEY_BYTES), between)
+        self._sign(balanced(_naming(both, self.book.quotas)))
         return rekeyed
 
     def _with_offers(self, offers: Sequence[Offer]) -> tuple[ServerEntry, ...]:
@@ -245,17 +294,38 @@ class Cooperative:
 
     def _sign(self, roster: Roster) -> None:
         """A roster travels in one message. The last of that room is kept for shutting out stolen keys."""
+        book = self.book.copy()
+        quotas = book.quotas
+        if QUOTA_LIST in roster.features and roster.quotas:
+            quotas = self._listed(roster)
+            roster = _naming(replace(roster, quotas={}), quotas)
         raw = roster.sign(self._signer)
-        is_routine = (
-            len(roster.revoked) - len(self.roster.revoked) > TOTAL_SHARES or roster.quotas != self.roster.quotas
+        is_routine = len(roster.revoked) - len(self.roster.revoked) > TOTAL_SHARES or roster.quotas not in (
+            {},
+            self.roster.quotas,
         )
         limit = MAX_ROSTER_BYTES - _KEPT_BYTES * is_routine
         if len(raw) > limit:
             raise RefusedError(
                 f"nothing was changed: the roster would have {len(raw):,} bytes, and could not be published beyond "
-                f"{limit:,}. Each revoked member takes 34, and each change of quota up to 60"
+                f"{limit:,}. Each revoked member takes 34, and each change of quota up to 60 until you run "
+                f"'tenfold coop enable {QUOTA_LIST}'"
             )
-        self._keep_roster(roster, raw)
+        book.advance(roster, raw)
+        book.quotas = quotas
+        self._keep_roster(roster, book.file())
+
+    def _listed(self, roster: Roster) -> QuotaList:
+        """This folder's list, with the quotas that are in the roster."""
+        if not self.book.quotas.belongs_to(roster):
+            raise BadInputError(
+                f"{self.path / ROSTER_FILE} lacks the members' quotas; publish it, and then copy the file"
+                f" '{ROSTER_FILE}' from a server's folder over it"
+            )
+        try:
+            return self.book.quotas.changed(roster.quotas)
+        except Refusal as refusal:
+            raise RefusedError(f"nothing was changed: {refusal.detail}") from None
 
     def _keep_roster(self, roster: Roster, raw: bytes) -> None:
         if self.roster_raw:
@@ -268,15 +338,26 @@ class Cooperative:
         self.book, moves = AddressBook(roster, raw), self.book.moves
         self.book.take_moves(moves.values())
 
-    def _earlier(self, since_serial: int) -> list[Roster]:
+    def _earlier(self, since_serial: int) -> list[AddressBook]:
         paths = (
             self.path / EARLIER_FOLDER / f"roster-{serial:09}" for serial in range(since_serial, self.roster.serial)
         )
-        return [read_roster(path, self.roster.cooperative)[0] for path in paths if path.exists()]
+        return [AddressBook(*read_roster(path, self.roster.cooperative)) for path in paths if path.exists()]
 
     def _keep_members(self, members: list[Member]) -> None:
         write_members(self.path / MEMBERS_FILE, members)
         self.members = Members(members)
+
+
+def _with_quotas(book: AddressBook) -> Roster:
+    """For merging: its roster with all its quotas inside, by id."""
+    inside = {key[:ID_BYTES]: size for key, size in book.roster.quotas.items()}
+    return replace(book.roster, quotas=book.quotas.by_id | inside)
+
+
+def _naming(roster: Roster, quotas: QuotaList) -> Roster:
+    sections = {name: value for name, value in roster.sections.items() if name != SECTION}
+    return replace(roster, sections=sections | ({SECTION: quotas.root} if quotas.root else {}))
 
 
 def _check_distinct(servers: Sequence[ServerEntry]) -> None:

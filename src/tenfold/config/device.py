@@ -39,7 +39,7 @@ class Device(msgspec.Struct, frozen=True):
         """Otherwise it would find no server once all had moved. A read-only folder only means asking again."""
         with suppress(OSError):
             if book.roster.serial > self.roster.serial:
-                keep_roster(self.path, book.roster, book.roster_raw)
+                keep_roster(self.path, book.roster, book.file(with_quotas=False))
             if book.moves and not {*book.moves.values()} <= {*self.moves()}:
                 with locked(self.path):
                     both = AddressBook(book.roster)

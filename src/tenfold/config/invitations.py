@@ -29,7 +29,7 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     @classmethod
     def for_server(cls, keys: Keys, book: AddressBook) -> "Invitation":
         moves = tuple(book.moves[server.key] for server in _contacts(keys, book) if server.key in book.moves)
-        return cls(keys, roster=book.roster_raw, moves=moves)
+        return cls(keys, roster=book.file(), moves=moves)
 
     @classmethod
     def for_member(cls, keys: Keys, book: AddressBook) -> "Invitation":

@@ -12,6 +12,7 @@ from tenfold.errors import BadInputError
 from tenfold.format.crypto import KEY_BYTES, Signer
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.membership.envelope import Envelope
 from tenfold.protocol.membership.roster import Identity, Key, Roster
 
 KEYS_FILE = "keys.json"
@@ -116,8 +117,9 @@ def keep_roster(folder: Path, roster: Roster, raw: bytes) -> None:
     """Stores a verified roster, if it continues the one in the folder."""
     with locked(folder):
         try:
-            held = Roster.verify(read_bounded(folder / ROSTER_FILE), roster.cooperative)
-            if held.serial >= roster.serial or not roster.continues(held):
+            held = Roster.verify(kept := read_bounded(folder / ROSTER_FILE), roster.cooperative)
+            brings_quotas = Envelope.open(raw).quotas not in (b"", Envelope.open(kept).quotas)
+            if (held.serial >= roster.serial and not brings_quotas) or not roster.continues(held):
                 return
         except FileNotFoundError:
             pass

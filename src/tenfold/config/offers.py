@@ -1,21 +1,22 @@
-"""The cooperative's two tables: its first servers, and members to invite."""
+"""The cooperative's tables: of servers to admit or retire, and of members and their quotas."""
 
 import re
+from collections.abc import Callable
 from pathlib import Path
 
-from tenfold.config.cooperative import Offer
+from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, Offer
 from tenfold.config.members import Applicant, full_name
 from tenfold.config.settings import parse_disk
 from tenfold.config.table import Table
 from tenfold.config.text import parse_address, parse_name
 from tenfold.errors import BadInputError
-
-DEFAULT_QUOTA_BYTES = 15 * 10**9
+from tenfold.protocol.membership.roster import ServerEntry
 
 _NOT_A_NAME = re.compile(
     r"#[\w/]+[!?]|#n/?[a-z]|#getting_data|err:\d+|(grand |sub[ -]?)?(totals?|sum) ?:?", re.IGNORECASE
 )
 """What a spreadsheet writes by itself: a formula's error, or the label of a row that adds the others up."""
+_YES_OR_NO = dict.fromkeys(["yes", "y", "true", "1"], True) | dict.fromkeys(["no", "n", "false", "0"], False)
 _UNIT = re.compile(r"\b[kmgtp]i?b\b")
 _SPEAKS_OF_SIZE = re.compile(r"quota|\b[kmgtp]i?b\W+[\d.,]+\s*$|\s[\d.,]+ ?([kmgtp]i?b|[gt])\s*$", re.IGNORECASE)
 """A heading and a cell, as in `Space (GB) 50` or `Space 50 GB`."""
@@ -48,12 +49,29 @@ def full_names(table: Table) -> list[str]:
     return table.parse(row)
 
 
-def read_applicants(table: Table, quota_bytes: int | None) -> list[Applicant]:
-    """`quota_bytes` is for those whose row names none."""
+def read_applicants(table: Table, quota_bytes: int | None, usual_bytes: int = DEFAULT_QUOTA_BYTES) -> list[Applicant]:
+    """`quota_bytes` is for those whose row names none, if the keeper has said so."""
     if not quota_bytes:
         table.check_not_misnamed("quota", "give everyone's with --quota", _SPEAKS_OF_SIZE.search)
-    quotas = table.parse(lambda cells: _size(cells["quota"], table.note("quota")) if cells["quota"] else quota_bytes)
-    return [Applicant(name, own or DEFAULT_QUOTA_BYTES) for name, own in zip(full_names(table), quotas, strict=True)]
+    rows = zip(full_names(table), read_quotas(table), strict=True)
+    return [Applicant(name, own or quota_bytes or usual_bytes) for name, own in rows]
+
+
+def read_quotas(table: Table) -> list[int | None]:
+    return table.parse(lambda cells: _size(cells["quota"], table.note("quota")) if cells["quota"] else None)
+
+
+def read_leavers(path: Path, server: Callable[[str], ServerEntry], *, are_gone: bool) -> dict[ServerEntry, bool]:
+    """The servers to retire, and whether each is gone. `are_gone` is for the rows that do not say."""
+    names: set[str] = set()
+
+    def row(cells: dict[str, str]) -> tuple[ServerEntry, bool]:
+        is_gone = _YES_OR_NO.get(cells["gone"].casefold()) if cells["gone"] else are_gone
+        if is_gone is None:
+            raise BadInputError(f"under 'gone', write yes or no in place of {cells['gone']!r}")
+        return server(_unrepeated(_name(cells["name"]), names, "server one row")), is_gone
+
+    return dict(Table(path, ["name"], ["gone"]).parse(row))
 
 
 def parse_contact(text: str) -> str:

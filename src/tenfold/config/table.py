@@ -9,13 +9,15 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
-from tenfold.config.text import MAX_LIST_BYTES, read_text
+from tenfold.config.text import MAX_LIST_BYTES, decode_text, read_bounded
 from tenfold.errors import BadInputError
 
 T = TypeVar("T")
 
 SEPARATORS = ",;\t|"
 
+_WORKBOOKS = b"PK\3\4", b"\xd0\xcf\x11\xe0"
+"""How .xlsx and .ods files start, and .xls files."""
 _HEADING = re.compile(r"\W*(?P<column>[a-z]+)[^\w(\[]*(?:[(\[](?P<note>[^()]*)[)\]]\W*)?")
 _MAIL = re.compile(r"\b(e-?)?mail([ _-]?address(es)?)?")
 
@@ -27,7 +29,9 @@ class Table:
         self._path = path
         self._required = required
         self._known = (*required, *optional)
-        self._text = read_text(path, MAX_LIST_BYTES)
+        if (data := read_bounded(path, MAX_LIST_BYTES)).startswith(_WORKBOOKS):
+            raise BadInputError(f"{path} is a workbook; save its sheet as CSV, with the encoding UTF-8")
+        self._text = decode_text(data, str(path))
         self._separator, self._heading_line, self._heading = self._find_heading()
         self._columns = [self._column_of(cell) for cell in self._heading]
         self._rows = [(line, row) for line, row in self._read(self._separator) if line > self._heading_line]

@@ -4,14 +4,17 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Coroutine, Iterable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from typing import Any, TypeVar
+
+from msgspec.structs import replace
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links, OnReply
 from tenfold.peers.canvass import Canvass
+from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.wire.group_messages import News
@@ -26,10 +29,12 @@ NEWS_GAP_S = 1.0
 """The least time between two swaps of news with one server."""
 MAX_SWAPS = 4
 FETCH_S = 2.0
-"""How long one server has to deliver a newer roster, before another is asked for it too."""
+"""How long one server has to deliver a few changes, before another is asked for them too."""
+SLOW_BYTES_S = 60_000
+"""For more, it also has the time that they take at this rate."""
 SPREADING_S = 30.0
-"""A roster is large, so while it is spreading, those who lack it ask for it. Later it is sent to them unasked: they may
-be unable to call the one who has it, which may be a device or a new server."""
+"""While a roster is spreading, those who lack it ask for it, so that each gets it once. Later it is sent to them
+unasked: they may be unable to call the one who has it, which may be a device or a new server."""
 OUTDATED = (
     "the cooperative's new roster needs a newer release of Tenfold; upgrade this machine, "
     "which until then learns of no new or revoked server or member, and may find files unavailable"
@@ -44,6 +49,8 @@ class Contacts:
         self._links = links
         self._on_news = on_news
         self._swaps: dict[bytes, asyncio.Task[None]] = {}
+        self._transfers: dict[bytes, asyncio.Task[None]] = {}
+        """The swaps that turned out to be large."""
         self._swapped_at: dict[bytes, float] = {}
         self._exhausted: dict[bytes, tuple[int, int]] = {}
         """Both digests after a swap with a server of 0.5.0. They may differ by ways, which that cannot pass on."""
@@ -98,17 +105,14 @@ class Contacts:
 
     async def settle_news(self, timeout_s: float) -> None:
         """Wait for one of the swaps under way, if there are any."""
-        if self._swaps:
-            await asyncio.wait(self._swaps.values(), timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
-
-    def news_for(self, serial: int, digests: bytes) -> News:
-        book = self.book
-        newer = book.roster.serial > serial
-        return News(book.roster.serial, book.roster_raw if newer else b"", book.differing(digests), book.digests)
+        until = self.host.now() + timeout_s
+        for tasks in self._swaps, self._transfers:
+            if tasks:
+                await asyncio.wait(tasks.values(), timeout=until - self.host.now(), return_when=asyncio.FIRST_COMPLETED)
 
     def take(self, news: News) -> None:
         try:
-            newer = bool(news.roster) and self.book.take_roster(news.roster)
+            newer = spreading.take(self.book, news)
         except Refusal as refusal:
             if refusal.reason == Reason.UNKNOWN_FORMAT and not self._outdated:
                 self._outdated = True
@@ -136,7 +140,7 @@ class Contacts:
         return list(self._tasks)
 
     def _differs(self, serial: int, addresses: int) -> bool:
-        return serial > self.book.roster.serial or addresses != self.book.digest or self._offers_to(serial)
+        return spreading.wants(self.book, serial) or addresses != self.book.digest or self._offers_to(serial)
 
     def _offers_to(self, serial: int) -> bool:
         return serial < self.book.roster.serial and bool(self.book.roster_raw) and self.host.now() >= self._offers_at
@@ -145,34 +149,70 @@ class Contacts:
         book, held = self.book, {(move.signature, move.is_whole or not theirs.digests) for move in theirs.moves}
         lacking = [move for move in book.differing(theirs.digests) if (move.signature, True) not in held]
         if moves := tuple(move for move in lacking if (move.signature, move.is_whole) not in held):
-            self.send(key, News(book.roster.serial, b"", moves, book.digests), lambda _: None)
+            self.send(key, replace(spreading.question(book, 0), moves=moves), lambda _: None)
         elif not theirs.digests:
             self._exhausted[key] = addresses, book.digest
 
-    async def _swap(self, key: bytes, serial: int, addresses: int) -> None:
-        done = asyncio.Event()
+    def _send_news(self, key: bytes, news: News, addresses: int) -> asyncio.Future[News | None]:
+        answer: asyncio.Future[News | None] = asyncio.get_running_loop().create_future()
 
         def on_reply(reply: Message | None) -> None:
-            done.set()
+            answer.set_result(reply if isinstance(reply, News) else None)
             if isinstance(reply, News) and not self.is_closed:  # However late, it need not be fetched again.
                 with suppress(Refusal):
                     self.take(reply)
                     self._return_moves(key, reply, addresses)
 
-        async def ask(timeout_s: float) -> None:
-            if self._differs(serial, addresses):
-                has_serial = serial if self._offers_to(serial) else self.book.roster.serial
-                self.send(key, self.news_for(has_serial, self.book.digests), on_reply)
-                await asyncio.wait_for(done.wait(), timeout_s)
+        self.send(key, news, on_reply)
+        return answer
 
+    async def _swap(self, key: bytes, serial: int, addresses: int) -> None:
         try:
-            if serial <= self.book.roster.serial:
-                return await ask(NEWS_TIMEOUT_S)
-            with suppress(TimeoutError):
-                async with self._fetching:
-                    return await ask(FETCH_S)
-            await asyncio.wait_for(done.wait(), NEWS_TIMEOUT_S - FETCH_S)
-        except TimeoutError:
-            pass
+            if theirs := await self._ask_for_news(key, serial, addresses):
+                self._follow_up(key, theirs, addresses)
         finally:
             del self._swaps[key]
+
+    async def _ask_for_news(self, key: bytes, serial: int, addresses: int) -> News | None:
+        async with self._fetching if spreading.wants(self.book, serial) else nullcontext():
+            if not self._differs(serial, addresses):
+                return None
+            answer = self._send_news(key, spreading.question(self.book), addresses)
+            await asyncio.wait([answer], timeout=FETCH_S)
+        if not answer.done():
+            await asyncio.wait([answer], timeout=NEWS_TIMEOUT_S - FETCH_S)
+        return answer.result() if answer.done() else None
+
+    def _follow_up(self, key: bytes, theirs: News, addresses: int) -> None:
+        """Sends what the server's answer shows it to lack, or fetches what that had no room for."""
+        if self._offers_to(theirs.serial):
+            news = spreading.answer(self.book, theirs)
+            if (size := spreading.carried_bytes(news)) <= spreading.FEW_BYTES:
+                self._send_news(key, news, addresses)
+                return
+        elif theirs.changes and theirs.changes.more_bytes and spreading.wants(self.book, theirs.serial):
+            size = min(theirs.changes.more_bytes, spreading.MOST_BYTES)
+        else:
+            return
+        if key not in self._transfers and len(self._transfers) < MAX_SWAPS:
+            ahead = list(self._transfers.values())
+            self._transfers[key] = self.spawn(self._transfer(key, theirs, addresses, size, ahead))
+
+    async def _transfer(
+        self, key: bytes, theirs: News, addresses: int, size: int, ahead: list[asyncio.Task[None]]
+    ) -> None:
+        """Those ahead get the time that this one would need, so a liar gains none by announcing more."""
+        turn_s, book = FETCH_S + size / SLOW_BYTES_S, self.book
+        try:
+            if ahead:
+                await asyncio.wait(ahead, timeout=turn_s * len(ahead))
+            async with self._fetching:  # A server that is yet to be asked may have smaller patches.
+                if spreading.wants(book, theirs.serial):
+                    answer = self._send_news(key, spreading.question(book, spreading.MOST_BYTES), addresses)
+                elif self._offers_to(theirs.serial):
+                    answer = self._send_news(key, spreading.answer(book, theirs), addresses)
+                else:
+                    return
+            await asyncio.wait([answer], timeout=turn_s * MAX_SWAPS)
+        finally:
+            del self._transfers[key]

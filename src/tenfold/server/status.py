@@ -79,6 +79,7 @@ class Reporter:
             ready=membership.ready,
             leaving=membership.leaving,
             roster=membership.roster.serial,
+            lacks_quotas=membership.book.lacks_quotas,
             roster_mark=membership.roster.mark,
             uptime_s=int(self._peers.host.now() - self._started),
             used_bytes=store.used_bytes,

@@ -12,6 +12,7 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer, tagged_hash, verify
 from tenfold.format.deed import Pass
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.membership.envelope import Envelope
 from tenfold.protocol.membership.placement import BUCKET_BITS, RINGS, Group, Placement, bits_for, extra_bits
 
 FORMAT = 3
@@ -189,6 +190,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
 
     @classmethod
     def verify(cls, raw: bytes, cooperative_key: bytes) -> Self:
+        raw = Envelope.open(raw).roster
         signed = raw[:-SIGNATURE_BYTES]
         verify(cooperative_key, "roster", signed, raw[-SIGNATURE_BYTES:])
         if signed[:1] not in (bytes([FORMAT]), bytes([FIRST_FORMAT])):

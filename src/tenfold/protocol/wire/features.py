@@ -6,6 +6,7 @@ cooperative sees to once enough servers report it. A new grid has them all from 
 
 from collections.abc import Container
 
+from tenfold.protocol.membership.quotas import QUOTA_LIST
 from tenfold.protocol.wire.messages import OLDEST_PROTOCOL
 
 PROTOCOL_5 = "protocol-5"
@@ -14,7 +15,7 @@ PROTOCOL_5 = "protocol-5"
 HISTORY = "history"
 """New files keep their earlier versions. Servers and devices before release 0.6.0 cannot use such files."""
 
-FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY])
+FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY, QUOTA_LIST])
 
 
 def oldest_device_protocol(switched_on: Container[str]) -> int:

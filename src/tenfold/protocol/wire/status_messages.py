@@ -38,6 +38,17 @@ class GetUsage(Message):
     members: Annotated[list[Key], msgspec.Meta(max_length=MAX_USAGE_MEMBERS)]
 
 
+class GetQuota(Message):
+    """From a member about themselves. Answered by QuotaProof."""
+
+
+class QuotaProof(Message):
+    """See `membership/quotas.py`."""
+
+    shelf: bytes
+    path: bytes
+
+
 class Leave(Message):
     """Hand every share over. Only the server's own key may ask."""
 
@@ -171,6 +182,8 @@ class Status(Message):
     traffic: Traffic | None = None
     kept_bytes: Count = 0
     """The part of `used_bytes` that earlier versions take."""
+    lacks_quotas: bool = False
+    """It has yet to get the list that its roster names, and goes by an earlier one."""
 
 
 class GroupStatus(Record, frozen=True):
@@ -198,5 +211,5 @@ class Usage(Message):
     """What each one's earlier versions take."""
 
 
-StatusRequest = GetStatus | GetGroups | GetUsage | Leave | Reach
-StatusReply = Status | GroupStatuses | Usage | Reached
+StatusRequest = GetStatus | GetGroups | GetUsage | GetQuota | Leave | Reach
+StatusReply = Status | GroupStatuses | Usage | QuotaProof | Reached
