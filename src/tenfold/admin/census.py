@@ -8,10 +8,12 @@ The time for an answer runs from the last sign of progress.
 import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from tenfold.admin.clocks import WrongClocks
-from tenfold.admin.groups import Blockage, find_blockage, is_hung, short_groups, unpolled_groups
+from tenfold.admin.groups import Blockage, find_blockage, holders_to_name, is_hung, short_groups, unpolled_groups
+from tenfold.admin.pacing import FEWEST, Pacing
 from tenfold.admin.traffic import is_resting
 from tenfold.base.tasks import stop
 from tenfold.config.running import running_pid
@@ -31,14 +33,21 @@ from tenfold.protocol.membership.quotas import QUOTA_LIST
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.wire.group_messages import News, Poll, Seen
 from tenfold.protocol.wire.messages import Message, Refused
-from tenfold.protocol.wire.status_messages import GetGroups, GetStatus, GetUsage, GroupStatuses, Status, Usage
+from tenfold.protocol.wire.status_messages import (
+    GetGroups,
+    GetStatus,
+    GetUsage,
+    GroupStatus,
+    GroupStatuses,
+    Status,
+    Usage,
+)
 
 TIMEOUT_S = 3.0
 ROSTER_TIMEOUT_S = 30.0
 """A server on a fast line sends a whole roster as one piece, which shows no progress until it is all there."""
 LONGEST_FETCH_S = 120.0
 """A server that trickles its roster is given up after this."""
-AT_ONCE = 200
 ENOUGH_FOR_NEWS = 32
 _NO_ROSTER = 1 << 62
 """A serial above any roster's, so that none is sent."""
@@ -61,7 +70,7 @@ class Census:
     def __init__(self, identity: Identity, host: Host | None = None) -> None:
         self._identity, self._host = identity, host or Host()
         self._links = Links(self._host, identity)
-        self._turns = asyncio.Semaphore(AT_ONCE)
+        self._pacing, self._knocking = Pacing(), Pacing(FEWEST)
         self._answered_at, self._began_at = 0.0, self._host.now()
         self.nameless: set[bytes] = set()
         """The servers that could not be asked, for want of a name server. They may well be up."""
@@ -77,7 +86,9 @@ class Census:
 
         The wait goes on while other servers' replies are arriving, or the pieces of a roster.
         """
+        return await self._pacing.run(partial(self._ask, server, request, for_roster=for_roster))
 
+    async def _ask(self, server: ServerEntry, request: Message, *, for_roster: bool) -> Message | None:
         def on_reply(reply: Message | None) -> None:
             answer.set_result(reply)
             if reply is not None and not is_resting(reply):
@@ -93,29 +104,28 @@ class Census:
             return last_at + TIMEOUT_S + 2 * self._host.lag.trip_s - now()
 
         answer: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()
-        async with self._turns:
-            link, now = self._links.to(server), self._host.now
-            asked, found_at = link.send(request, on_reply), 0.0
-            if names.is_awaited(server.address):
-                if await names.is_unanswered(server.address):
-                    self.nameless.add(server.key)
-                    return None
-                found_at = now()
-            self.nameless.discard(server.key)
-            began_at = now()
-            while not answer.done() and left_s() > 0.01:
-                await asyncio.wait([answer], timeout=left_s())
-            if for_roster and not answer.done():
-                link.reset()  # Or the rest of it would go on filling the line.
-            elif not for_roster and now() - began_at > TIMEOUT_S / 2:
-                self._slow.add(server.key)
+        link, now = self._links.to(server), self._host.now
+        asked, found_at = link.send(request, on_reply), 0.0
+        if names.is_awaited(server.address):
+            if await names.is_unanswered(server.address):
+                self.nameless.add(server.key)
+                return None
+            found_at = now()
+        self.nameless.discard(server.key)
+        began_at = now()
+        while not answer.done() and left_s() > 0.01:
+            await asyncio.wait([answer], timeout=left_s())
+        if for_roster and not answer.done():
+            link.reset()  # Or the rest of it would go on filling the line.
+        elif not for_roster and now() - began_at > TIMEOUT_S / 2:
+            self._slow.add(server.key)
         reply = answer.result() if answer.done() else None
         (self.resting.add if is_resting(reply) else self.resting.discard)(server.key)
         return reply
 
     async def knock(self, server: ServerEntry) -> Ports:
-        async with self._turns:
-            return await knock(server, self._identity)
+        """Only a few at once, since a knock that the asker's own line drops would be blamed on the server."""
+        return await self._knocking.run(partial(knock, server, self._identity))
 
     async def ask_all(self, servers: Sequence[ServerEntry], request: Message) -> list[Message | None]:
         return await asyncio.gather(*(self.ask(server, request) for server in servers))
@@ -132,14 +142,13 @@ class Census:
 
     async def blockage(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Blockage:
         answering = {server: status for server, status in statuses.items() if status and not is_hung(status)}
-        replies = zip(answering.items(), await self.ask_all(list(answering), GetGroups()), strict=True)
-        answers = {
-            server.key: (status, reply.groups)
-            for (server, status), reply in replies
-            if isinstance(reply, GroupStatuses)
-        }
+        answers = await self._groups(answering, GetGroups(is_brief=True))
         if not (answers and roster.founded):
             return Blockage()
+        again = holders_to_name(roster, answers) | {server.key for server in answering if server.key not in answers}
+        answers |= await self._groups(
+            {one: status for one, status in answering.items() if one.key in again}, GetGroups()
+        )
         servers, short = {server.key: server for server in answering}, short_groups(roster, answers)
         seen = await asyncio.gather(*(self.ask(servers[key], Poll(group)) for group, key in short.items()))
         views = {group: one.view for group, one in zip(short, seen, strict=True) if isinstance(one, Seen) and one.view}
@@ -155,6 +164,16 @@ class Census:
         answered_before = (self._heard | self.nameless) & {*found.servers, *found.councillors} - hung
         most_were_slow = 2 * len(self._slow & self._heard) > len(self._heard)
         return found._replace(doubtful=bool(answered_before) or most_were_slow)
+
+    async def _groups(
+        self, statuses: Mapping[ServerEntry, Status], request: GetGroups
+    ) -> dict[bytes, tuple[Status, list[GroupStatus]]]:
+        replies = zip(statuses.items(), await self.ask_all(list(statuses), request), strict=True)
+        return {
+            server.key: (status, reply.groups)
+            for (server, status), reply in replies
+            if isinstance(reply, GroupStatuses)
+        }
 
     async def wrong_clocks(self, statuses: Mapping[ServerEntry, Status | None]) -> WrongClocks:
         async def compare(server: ServerEntry) -> None:

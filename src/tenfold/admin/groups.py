@@ -172,6 +172,12 @@ def short_groups(roster: Roster, answers: Answers) -> dict[Group, bytes]:
     }
 
 
+def holders_to_name(roster: Roster, answers: Answers) -> set[bytes]:
+    """The servers whose lists of holders `find_blockage` needs. All the lists of a large grid take megabytes."""
+    reports = _reports(roster, answers).values()
+    return {key for told in reports if sum(one.witness for one in told.values()) < READ_QUORUM for key in told}
+
+
 def unpolled_groups(roster: Roster, answers: Answers) -> list[Group]:
     """Those in which a holder's last poll failed. That may be long ago, or a lie, so the council is asked again."""
     return [group for group, told in _reports(roster, answers).items() if not all(one.polled for one in told.values())]

@@ -137,7 +137,10 @@ class Reporter:
     async def get_groups(self, peer: Connection, request: GetGroups) -> GroupStatuses:
         held = self._membership.held()
         return GroupStatuses(
-            [GroupStatus(s.group, s.witness, s.holders, tuple(s.awaited), not s.unpolled) for s in held]
+            [
+                GroupStatus(s.group, s.witness, () if request.is_brief else s.holders, tuple(s.awaited), not s.unpolled)
+                for s in held
+            ]
         )
 
     async def get_status(self, peer: Connection, request: GetStatus) -> Status:

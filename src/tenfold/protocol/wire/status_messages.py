@@ -29,7 +29,8 @@ class GetStatus(Message):
 
 
 class GetGroups(Message):
-    pass
+    is_brief: bool = False
+    """Leave out the holders."""
 
 
 class GetUsage(Message):
