@@ -94,7 +94,7 @@ async def test_and_although_a_holder_answers_at_once_but_never_renews_its_slot(w
     file = await world.device().create(b"minutes")
     idler, gone = world.holders(file)[:2]
     [duty] = idler.server.membership._duties.values()
-    duty._renewal.attend = mock.AsyncMock(return_value=(60.0, False))
+    duty.renewal.attend = mock.AsyncMock(return_value=(60.0, False))
     await revoke(world, [gone])
     await world.until(lambda: is_renewed(world), 180)
     await file.append(b"!")
