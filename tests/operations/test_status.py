@@ -123,7 +123,7 @@ def test_servers_that_are_seldom_awake_are_named_by_status_doctor_and_an_alert(m
     assert_firing(tmp_path, {name: missed[name] for name in missed if "_server_" in name}, {"ServerUnreliable": 1})
     text = grid.cli("status").text
     assert "often away or late." in text and re.search(r"server-3 was away or late \d+% of the time, say", text)
-    assert re.search("PROBLEM +server-3 .* was away or late", grid.cli("doctor", code=1).text)
+    assert re.search("PROBLEM +fellow holders often find .*server-3 .* away or late", grid.cli("doctor", code=1).text)
 
 
 def test_one_address_has_the_metrics_of_the_whole_grid(make_grid, tmp_path):

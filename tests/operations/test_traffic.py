@@ -1,5 +1,6 @@
 """A volunteer's monthly limit on traffic: it is planned for, it is kept, and reaching it loses nothing."""
 
+import asyncio
 import json
 import os
 import random
@@ -95,7 +96,8 @@ async def test_the_count_outlasts_restarts_and_wrong_clocks_and_ends_on_the_day_
     now_s = at(2027, 1, 14, 23, 59)
     assert second.plan().is_spent and second.figures().renews_s == at(2027, 1, 15)
     now_s = at(2027, 1, 15)
-    await second.until_renewed()
+    await second.keep()  # The month may end while the server shuts down.
+    await asyncio.wait_for(second.until_renewed(), 60)
     assert not second.plan().is_spent and account().figures().used_bytes < GB
 
 

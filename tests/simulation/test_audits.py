@@ -1,13 +1,14 @@
 """Fellow holders name a server that loses shares or is seldom there, and no other."""
 
 import asyncio
+from datetime import datetime
 from unittest import mock
 
 import pytest
 
 from tenfold.admin.census import Census
 from tenfold.admin.overview import take_overview
-from tenfold.admin.status_page.render import verdict
+from tenfold.admin.status_page.render import render, verdict
 from tenfold.format.refusal import Reason
 from tenfold.protocol.audit.naming import DAY_S, Fault, named
 from tenfold.protocol.wire import messages
@@ -85,6 +86,7 @@ async def test_a_server_that_has_lost_one_file_in_a_hundred_is_named_within_a_we
         await audit(world, 20)
     assert await charged(world) == {"s4": "failed audits"}
     assert verdict(await overview(world)) == ("weak", "1 server failed audits")
+    assert "<bdi>s4</bdi> failed the audits of" in render(await overview(world), datetime.now())
     assert accused(world) == {world.servers[4]}
     assert world.servers[4] in world.holders(files[0])
 

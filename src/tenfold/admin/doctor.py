@@ -244,9 +244,16 @@ def _unfit(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
 
 
 def _suspects(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
-    for server, charges in find_suspects(statuses).items():
-        if statuses[server] or not server.retired:
-            yield _problem(f"{_names([server], 1)} {charges.text}; have its volunteer {charges.advice}, or retire it")
+    suspects = find_suspects({server: status for server, status in statuses.items() if status or not server.retired})
+    if failing := [server for server, charges in suspects.items() if charges.failed_for]:
+        yield _problem(
+            f"{_names(failing, NAMED_SERVERS)} failed fellow holders' audits; have the disks tested or replaced"
+        )
+    if missing := [server for server, charges in suspects.items() if charges.unreliable_for]:
+        grade = _problem if TOTAL_SHARES * len(missing) > LIARS * len(statuses) else _note
+        yield grade(
+            f"fellow holders often find {_names(missing, NAMED_SERVERS)} away or late; 'tenfold status' says more"
+        )
 
 
 def _room(statuses: dict[ServerEntry, Status | None], blockage: Blockage) -> Iterator[Finding]:

@@ -12,7 +12,6 @@ not cut off. Debts are kept only in memory, and end when the file or the slot ch
 import asyncio
 import logging
 from collections.abc import Callable
-from contextlib import suppress
 from dataclasses import dataclass
 
 from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, NEEDED_SHARES
@@ -28,7 +27,7 @@ from tenfold.protocol.wire.status_messages import Conduct
 from tenfold.protocol.wire.sync_messages import Range
 from tenfold.server.audit.challenge import TIMEOUT_S, Outcome, challenge, shows_newer
 from tenfold.server.membership import Membership
-from tenfold.store.store import DamagedError, Store, StoreError, Urgency
+from tenfold.store.store import Store, StoreError, Urgency
 
 log = logging.getLogger(__name__)
 
@@ -71,10 +70,14 @@ class Auditor:
         self._store.work_for(Urgency.AUDIT)
         while True:
             await asyncio.sleep(GAP_S)
-            with suppress(StoreError, DamagedError):
+            try:
                 await self.audit_one()
                 if self._debts and self._debts[0].due_at <= self._host.now():
                     await self._press(self._debts.pop(0))
+            except StoreError:
+                return
+            except Exception:
+                log.exception("an audit broke off")
 
     async def audit_one(self) -> None:
         if not (audit := await self._choose()):

@@ -44,7 +44,7 @@ class TrafficAccount:
         self._path, self._wall_s = folder / TRAFFIC_FILE, wall_s
         self._limit_bytes, self._first_day = settings.traffic_bytes, settings.renewal_day
         self._started_at = self._kept_at = system.now()
-        self._used = Used()
+        self._used, self._is_spent = Used(), False
         try:
             self._used = msgspec.json.decode(self._path.read_bytes(), type=Used)
         except FileNotFoundError:
@@ -54,8 +54,11 @@ class TrafficAccount:
         self._kept_bytes = self._used.total_bytes
 
     def plan(self) -> Plan:
+        """Once the limit is spent, it stays so until the month ends."""
         month = self._count(now_s := self._wall_s())
-        return plan(self._limit_bytes, self._used, month, now_s) if self._limit_bytes else Plan()
+        planned = plan(self._limit_bytes, self._used, month, now_s) if self._limit_bytes else Plan()
+        self._is_spent |= planned.is_spent
+        return planned._replace(is_spent=self._is_spent)
 
     def figures(self) -> Traffic:
         slowed_to, month = self.plan().bulk_bytes_s, self._count(self._wall_s())
@@ -74,8 +77,7 @@ class TrafficAccount:
             self._used.running_s += system.now() - began_at
 
     async def until_renewed(self) -> None:
-        spent = self._used
-        while self._used is spent:
+        while self._is_spent:
             await self._pause()
 
     async def keep(self) -> None:
@@ -99,9 +101,11 @@ class TrafficAccount:
         """A machine without a clock of its own starts in the past. Its being set right must not begin a new month."""
         month = Month.around(now_s, self._first_day)
         if self._used.counted_s < month.start_s:
-            self._used = Used()
+            self._used, self._is_spent = Used(), False
         used, (datagram_bytes, stream_bytes) = self._used, meter.take()
         used.counted_s = now_s if system.now() > self._started_at + _KEEP_S else max(now_s, used.counted_s)
+        if self._is_spent:  # Calls in vain must not swell the estimate of what a running server needs.
+            datagram_bytes, stream_bytes = 0, datagram_bytes + stream_bytes
         used.datagram_bytes += datagram_bytes
         used.stream_bytes += stream_bytes
         return month
