@@ -95,6 +95,15 @@ def test_raising_everyone_lowers_nobody_and_counts_for_later_members(keeper):
     assert [size // 10**9 for size in quotas(keeper)] == [20, 100, 20, 20, 1]
 
 
+def test_a_raise_for_everyone_outlasts_catching_up(keeper, tmp_path):
+    keeper.raise_quotas(20 * 10**9)
+    other = copy_of(keeper, tmp_path / "other")
+    other.revoke("Kit")
+    keeper.raise_quotas(30 * 10**9)
+    keeper.catch_up(other.roster, other.roster_raw)
+    assert {keeper.usual_quota_bytes, *quotas(keeper)} == {30 * 10**9}
+
+
 def test_quotas_stay_in_the_roster_until_the_feature_is_on_and_then_all_fit(keeper):
     keeper._issue(features=())
     keeper.set_quota("Ida", 5)

@@ -14,7 +14,7 @@ from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.editions import Edition
 from tenfold.protocol.membership.quotas import QUOTA_LIST, SECTION
-from tenfold.protocol.wire.group_messages import Changes, News
+from tenfold.protocol.wire.group_messages import Beat, Changes, News
 from tenfold.protocol.wire.status_messages import GetQuota, QuotaProof
 from tests.operations.test_census import enlarge_roster, with_census
 from tests.simulation.test_meddling_servers import always, answer
@@ -213,3 +213,28 @@ async def test_a_server_that_knows_no_patches_gives_and_gets_the_roster_whole(wo
     revoke(world, THIEF)
     await tell(old if starts_old else new, News(roster=world.roster_raw))
     await world.until(lambda: are_current(world), 45)
+
+
+@simulated()
+async def test_servers_that_lack_a_list_ask_for_it_without_waiting_for_a_beat(world):
+    world.hold(Beat)
+    book = amend(world, {MEMBER: 1000})
+    for server in world.servers:
+        await tell(server, News(roster=book.file() if server in world.servers[:5] else book.roster_raw))
+    await world.until(lambda: are_current(world), 5)
+
+
+@simulated()
+async def test_the_earlier_quotas_outlast_a_restart_with_an_old_key_folder(world):
+    server = world.servers[0]
+    backup = server.roster
+    amend(world, {MEMBER: 1000})
+    await spread(world)
+    await tell(server, News(roster=amend(world, {THIEF: 1}).roster_raw))
+    await asyncio.sleep(5)
+    server.kill()
+    server.roster = backup
+    server.start()
+    await world.until(lambda: server.server)
+    book = server.server.membership.book
+    assert book.lacks_quotas and book.quota_of(MEMBER, 0) == 1000

@@ -252,6 +252,8 @@ class Cooperative:
         is_listed = QUOTA_LIST in own.features + grid.features
         own, grid, *between = (_with_quotas(book) if is_listed else book.roster for book in books)
         both = merged(own, grid, device_keys, os.urandom(KEY_BYTES), between)
+        if usual := max(one.sections.get(_USUAL_QUOTA, b"") for one in (own, grid)):  # It only ever rises.
+            both = replace(both, sections=both.sections | {_USUAL_QUOTA: usual})
         self._sign(balanced(_naming(both, self.book.quotas)))
         return rekeyed
 
