@@ -29,3 +29,8 @@ It does not answer `GetStatus` with empty figures either: `server leave` takes a
 A wrong guess was that a resting server costs next to nothing. Nine fellows' calls made 1.9 kB/s, and one device that saved twenty times a second raised that to 6.2 and 7.1 kB/s.
 So 2 kB/s and a quarter of the server's usual small traffic are held back for the rest of the month. That quarter is an estimate from the share of polls in a save, and
 has not been measured on a large grid. No server can stop what others send it.
+
+## What it costs members
+
+A save need not wait for up to three slowed holders. With six of twelve servers slowed to the floor of 10 kB/s, one run saved 4 kB in 0.3 s and read 1 MB in 4.4 s,
+but took 178 s to save 1 MB. The rate alone accounts for 36 s, and the rest has not been traced.

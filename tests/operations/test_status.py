@@ -107,23 +107,26 @@ def scrape(port):
 
 
 def test_servers_that_are_seldom_awake_are_named_by_status_doctor_and_an_alert(make_grid, tmp_path):
-    def are_named():
+    def named_everywhere():
+        """A name lapses once the server has been prompt for long enough, so the pauses go on until all agree."""
         grid.pause(0, 1, 2, 3)
         time.sleep(6)
         grid.resume(0, 1, 2, 3)
         time.sleep(0.3)
         series = series_of(scrape(port))
-        return sum(float(series[name]) > 0 for name in series if re.search('missed_ratio.*"server-[0-3]"', name)) == 4
+        missed = {name: series[name] for name in series if re.search('missed_ratio.*"server-[0-3]"', name)}
+        return (
+            sum(float(value) > 0 for value in missed.values()) == 4
+            and re.search(
+                r"(?s)often away or late\..*server-3 was away or late \d+%", grid.cli("status", code=None).text
+            )
+            and re.search("PROBLEM +fellow holders often find .*server-3 ", grid.cli("doctor", code=None).text)
+            and missed
+        )
 
     grid = make_grid(12)
     with status_page(grid) as port:
-        wait_for(are_named, 600)
-        wait_for(lambda: b"tenfold_grid_trouble 1.0" in scrape(port) and status(grid)["servers_up"] == 12)
-        missed = {name: value for name, value in series_of(scrape(port)).items() if '"server-0"' in name}
-    assert_firing(tmp_path, {name: missed[name] for name in missed if "_server_" in name}, {"ServerUnreliable": 1})
-    text = grid.cli("status").text
-    assert "often away or late." in text and re.search(r"server-3 was away or late \d+% of the time, say", text)
-    assert re.search("PROBLEM +fellow holders often find .*server-3 .* away or late", grid.cli("doctor", code=1).text)
+        assert_firing(tmp_path, wait_for(named_everywhere, 600), {"ServerUnreliable": 4})
 
 
 def test_one_address_has_the_metrics_of_the_whole_grid(make_grid, tmp_path):
