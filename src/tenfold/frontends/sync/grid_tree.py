@@ -8,6 +8,7 @@ memory go with the part of the tree that is in use.
 from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from functools import cached_property
+from itertools import product
 from stat import S_IXUSR
 
 from tenfold.base import system
@@ -94,11 +95,12 @@ class GridTree:
         """Those that may hold commits. They are watched, though they are never fetched."""
         self.unchecked: set[str] = set()
         """The files that are taken to be as the record has them, until they are read."""
-        self._paths: dict[int, tuple[str, ...]] = {}
+        self._paths: dict[int, str] = {}
+        """Several are joined by zero bytes."""
 
     def paths_of(self, start: str) -> list[str]:
         """Of what has an identity that starts so. A hint is enough."""
-        paths = self._paths.get(_key_of(start), ()) if start else ()
+        paths = self._paths_at(_key_of(start)) if start else ()
         return [path for path in paths if self.nodes[path].identity.startswith(start)]
 
     def cap_of(self, identity: str) -> Cap | None:
@@ -114,6 +116,16 @@ class GridTree:
     def is_closed(self, path: str) -> bool:
         node = self.nodes.get(path)
         return bool(node and node.kind is Kind.DIRECTORY and not node.skip) and path not in self.open
+
+    def closed_in(self, directory: Cap, wanted: Container[str]) -> list[Cap]:
+        """The wanted ones of its directories that are where they were, and have not been read."""
+        listed, found = self.listings.get(identity := identity_of(directory)), []
+        for top, (name, entry) in product(self.paths_of(identity)[:1], listed.directories.items() if listed else ()):
+            if entry.cap and (path := child_of(top, name)) in wanted and self.is_closed(path):
+                known = self.nodes[path].identity
+                if known == identity_of(entry.cap) and known not in self.listings and known not in self.failures:
+                    found.append(entry.cap)
+        return found
 
     def build(self, wanted: Container[str], changed: Iterable[str], *, is_whole: bool) -> list[Cap]:
         """Opens the `wanted` directories, and judges the `changed` files again, or if it `is_whole` all open ones.
@@ -173,11 +185,14 @@ class GridTree:
     def _index(self, path: str, old: Remote | None, new: Remote | None) -> None:
         if old and old.identity:
             key = _key_of(old.identity)
-            if others := tuple(at for at in self._paths.pop(key) if at != path):
-                self._paths[key] = others
+            if others := [at for at in self._paths.pop(key).split("\0") if at != path]:
+                self._paths[key] = "\0".join(others)
         if new and new.identity:
             key = _key_of(new.identity)
-            self._paths[key] = (*self._paths.get(key, ()), path)
+            self._paths[key] = "\0".join([*self._paths_at(key), path])
+
+    def _paths_at(self, key: int) -> list[str]:
+        return self._paths[key].split("\0") if key in self._paths else []
 
 
 def _key_of(identity: str) -> int:

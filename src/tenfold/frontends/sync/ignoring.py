@@ -13,6 +13,7 @@ import functools
 import os
 import re
 import stat
+import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 
@@ -21,6 +22,7 @@ from tenfold.frontends.sync.patterns import SHOWN, Patterns, Rule
 from tenfold.frontends.sync.trees import above, child_of, name_of, parent_of
 
 OWN_FOLDER = ".tenfold-sync"
+MOST_JUDGED = 1 << 19
 IGNORE_FILE = ".tenfoldignore"
 MAX_LIST_BYTES = 250_000
 DEFAULT = "a default rule"
@@ -118,7 +120,16 @@ class Rules:
             for path, why in self.lists.items()
             if isinstance(why, str) and name_of(path) == IGNORE_FILE
         }
-        self.rule_for = functools.lru_cache(1 << 19)(self._rule_for)
+        self._judged: tuple[dict[str, str], dict[str, str]] = {}, {}
+
+    def rule_for(self, path: str, is_directory: bool) -> str:
+        """The rule that leaves it out, as a member is told of it. Empty if none does."""
+        judged = self._judged[is_directory]
+        if (rule := judged.get(path)) is None:
+            if len(judged) >= MOST_JUDGED:
+                judged.clear()
+            rule = judged[sys.intern(path)] = self._rule_for(path, is_directory)
+        return rule
 
     def keeping(self, kept: frozenset[str], withdrawn: Callable[[str, bool], str]) -> "Rules":
         if (kept, withdrawn) == (self.kept, self.withdrawn):
@@ -153,7 +164,6 @@ class Rules:
         return bool(rules) and not any(rule.leaves_out for rule in rules)
 
     def _rule_for(self, path: str, is_directory: bool) -> str:
-        """The rule that leaves it out, as a member is told of it. Empty if none does."""
         if name_of(path).lower() == OWN_FOLDER:
             return f"{DEFAULT}: {OWN_FOLDER}"
         if is_list(path):

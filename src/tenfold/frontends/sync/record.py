@@ -53,6 +53,11 @@ def _decode(raw: bytes) -> Synced:
     return Synced(Local(_KINDS[kind], *local), Remote(_KINDS[remote_kind], *remote))
 
 
+def _decode_times(raw: bytes) -> Times:
+    local, remote = msgspec.json.decode(raw)
+    return Times(local, local if remote == local else remote)  # One object.
+
+
 def _encode_attempt(attempt: Attempt) -> bytes:
     sent = attempt.sent and (attempt.sent.kind.value, *astuple(attempt.sent)[1:])
     agreed = attempt.agreed and _encode(attempt.agreed)
@@ -137,9 +142,7 @@ class Record:
                 self.synced[path] = _decode(raw)
             self.unsettled = {sys.intern(path): bool(one) for path, one in self._run("SELECT * FROM unsettled")}
             """See `bookmark.py`."""
-            self.times = {
-                sys.intern(path): Times(*msgspec.json.decode(raw)) for path, raw in self._run("SELECT * FROM times")
-            }
+            self.times = {sys.intern(path): _decode_times(raw) for path, raw in self._run("SELECT * FROM times")}
             self.notes: dict[str, bytes] = dict(self._run("SELECT * FROM notes"))
             self.attempts: dict[str, list[Attempt]] = {}
             for path, raw in self._run("SELECT * FROM attempts ORDER BY rowid"):

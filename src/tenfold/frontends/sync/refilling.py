@@ -35,7 +35,7 @@ class Refilling:
     def go_on(self, local: Mapping[str, Local], remote: Container[str], busy: set[str]) -> None:
         """Before each plan. A file that comes back by itself is an edit, as a program may have been making it anew."""
         if ended := self._overtaken - busy:
-            self._record.put(dict.fromkeys(ended - local.keys()))
+            self._record.put(dict.fromkeys(path for path in ended if path not in local))
             self._overtaken -= ended
         synced = self._record.synced
         self._unreached = {at: until for at, until in self._unreached.items() if system.now() < until}
@@ -46,5 +46,5 @@ class Refilling:
             self._record.put(dict.fromkeys(gone))
             self._unreached = {at: until for at, until in self._unreached.items() if at not in reached}
         self._forgotten = {at: was for at, was in self._forgotten.items() if at not in synced and at in remote}
-        if back := {path: self._forgotten.pop(path) for path in self._forgotten.keys() & local.keys() - busy}:
+        if back := {path: self._forgotten.pop(path) for path in self._forgotten.keys() - busy if path in local}:
             self._record.put({path: was for path, was in back.items() if not goes_back(local[path], was)})

@@ -340,7 +340,9 @@ class RemoteTree:
                 await self._look_at(ends)
                 continue
             if unread := self.tree.build(self._wanted, self._changed, is_whole=self._is_all_outdated):
-                await each(unread, self._look)
+                while unread:  # Going on down spares building the tree once for each level.
+                    await each(unread, self._look)
+                    unread = [below for cap in unread for below in self.tree.closed_in(cap, self._wanted)]
                 self._outdated = True
             else:
                 self._wanted, self._changed, self._outdated, self._is_all_outdated = set(), set(), False, False

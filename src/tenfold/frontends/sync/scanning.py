@@ -3,7 +3,7 @@
 import os
 import stat
 import time
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -45,6 +45,23 @@ _JUNCTION = 0xA0000003
 _KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: Kind.SYMLINK}
 
 
+class _Names:
+    """Those of one directory, in their form NFC. Few are spelled otherwise on the disk."""
+
+    def __init__(self, spellings: Mapping[str, str]) -> None:
+        self._joined = "/".join(spellings)
+        self._odd = {name: spelling for name, spelling in spellings.items() if name != spelling}
+
+    def __iter__(self) -> Iterator[str]:
+        return filter(None, self._joined.split("/"))
+
+    def spelling(self, name: str) -> str:
+        return self._odd.get(name, name)
+
+
+_NO_NAMES = _Names({})
+
+
 class LocalTree:
     """`private` is the device's own folder, whose keys must never be synced.
 
@@ -84,8 +101,8 @@ class LocalTree:
         """The mtime and ctime of each directory, when it was last listed."""
         self._trusts_record = trusts_record
         self._written: Container[str] = ()
-        self._names: dict[str, dict[str, str]] = {}
-        """For each directory that was entered, its names as the disk spells them, by their form NFC."""
+        self._names: dict[str, _Names] = {}
+        """For each directory that was entered."""
         self._device = 0
 
     @property
@@ -104,7 +121,7 @@ class LocalTree:
 
     def on_disk(self, path: str) -> str:
         steps = [(parent_of(at), name_of(at)) for at in (path, *above(path)) if at]
-        return os.path.join(self.top, *(self._names.get(parent, {}).get(name, name) for parent, name in steps[::-1]))
+        return os.path.join(self.top, *(self._names.get(at, _NO_NAMES).spelling(name) for at, name in steps[::-1]))
 
     def kind_now(self, path: str) -> Kind | None:
         """What has exactly this name, also on a disk that ignores case."""
@@ -234,8 +251,8 @@ class LocalTree:
                 if (name := fold(spelling)) in names:
                     twins.add(name)
                 names[name] = spelling
-            old, self._names[directory] = self._names.get(directory, {}), names
-            for name in old.keys() - names.keys():
+            old, self._names[directory] = self._names.get(directory, _NO_NAMES), _Names(names)
+            for name in {*old} - names.keys():
                 self._drop(child_of(directory, name))
             for name, spelling in names.items():
                 path = child_of(directory, name)
@@ -341,7 +358,7 @@ class LocalTree:
             if path in self._names:
                 self.directory_times.pop(path, None)
                 self._watcher.leave(path)
-            waiting += (child_of(path, name) for name in self._names.pop(path, ()))
+            waiting += (child_of(path, name) for name in self._names.pop(path, _NO_NAMES))
 
 
 def _unreadable(error: OSError) -> str:

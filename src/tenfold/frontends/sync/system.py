@@ -153,6 +153,12 @@ def uptime_s() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME) if sys.platform == "linux" else math.inf
 
 
+def give_back_memory() -> None:
+    """The GNU library keeps what a scan's thread or a burst of steps has freed."""
+    if trim := getattr(_LIBC, "malloc_trim", None):
+        trim(0)
+
+
 def make_durable(places: Iterable[str]) -> None:
     """Puts on disk what has these names, or that nothing has them.
 

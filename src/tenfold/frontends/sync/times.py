@@ -76,7 +76,7 @@ class Timekeeper:
 
     def _may_be_set(self, path: str, node: Local) -> bool:
         """Whether either side shows a reason to ask for the grid's time."""
-        if not (last := self._record.times.get(path)) or None in last:
+        if not (last := self._record.times.get(path)) or None in (last.local, last.remote):
             return bool(last)
         if (entry := self._remote.entries.get(path)) and entry.ctime_ns:
             set_ns = entry.mtime_ns if node.kind is Kind.FILE else entry.ctime_ns

@@ -5,7 +5,7 @@ A tree maps paths to nodes. A path is names in Unicode's form NFC, joined by sla
 
 import sys
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -121,7 +121,7 @@ class Synced(msgspec.Struct, frozen=True, gc=False):
     remote: Remote
 
 
-class Times(NamedTuple):
+class Times(msgspec.Struct, frozen=True, gc=False, array_like=True):
     """Of one path, in ns. None marks the side on which a directory is new, and whose time the other is to get."""
 
     local: int | None

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.frontends.sync.content import digest_of_bytes
-from tenfold.frontends.sync.ignoring import CONFLICT, DEFAULT, Lists, Rules
+from tenfold.frontends.sync.ignoring import CONFLICT, DEFAULT, MOST_JUDGED, Lists, Rules
 from tenfold.frontends.sync.patterns import Patterns
 from tenfold.frontends.sync.trees import UNKNOWN, Synced, child_of, name_of, parent_of
 
@@ -95,7 +95,7 @@ class Withdrawn:
 
     def _keep(self, lists: Iterable[EarlierList]) -> None:
         self._rules = {one: self._rules.get(one) or _rules_of(one) for one in lists}
-        self.rule_for = lru_cache(1 << 19)(partial(_rule_for, self._rules))
+        self.rule_for = lru_cache(MOST_JUDGED if self._rules else 0)(partial(_rule_for, self._rules))
 
 
 def _rule_for(lists: Mapping[EarlierList, Rules], path: str, is_directory: bool) -> str:
