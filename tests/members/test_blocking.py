@@ -9,6 +9,7 @@ import pytest
 
 import tenfold
 from tenfold.client.api import blocking
+from tests.operations.test_cooperative import Member
 
 
 @pytest.mark.parametrize(
@@ -119,13 +120,10 @@ def test_after_upload_may_be_a_plain_function(grid):
     assert calls
 
 
-def test_a_path_of_another_connection_is_refused(shared_grid, root):
+def test_a_path_may_be_another_connections_and_its_alias_another_members(shared_grid, root):
     (root / "a").create(b"text")
-    (root / "d").mkdir()
-    with tenfold.connect_blocking(shared_grid.home) as other:
-        theirs = other.path(root.cap())
-        with pytest.raises(tenfold.BadInputError, match="another connection"):
-            (root / "a").rename(theirs / "d/a")
-        with pytest.raises(tenfold.BadInputError, match="another connection"):
-            (root / "d/a").link(theirs / "a")
-    assert [path.name for path, _ in root.walk()] == ["", "a", "d"]
+    with tenfold.connect_blocking(Member(shared_grid, "neighbour").home) as other:
+        (root / "a").rename(theirs := other.path("home:a"))
+        (root / "b").link(theirs)
+        assert theirs.open().read() == (root / "b").open().read() == b"text"
+    assert [entry.name for entry in root.entries()] == ["b"]

@@ -264,10 +264,20 @@ class GridPath(_Twin[path.GridPath]):
         return ((GridPath(self.thread, place), entry) for place, entry in self._iterate(self.twin.walk()))
 
     def link(self, source: "GridPath") -> Entry:
-        return self.thread.run(lambda: self.twin.link(self._twin_of(source)))
+        place = self._here(source)
+        return self.thread.run(lambda: self.twin.link(place))
 
     def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = True) -> Entry | None:
-        return self.thread.run(lambda: self.twin.rename(self._twin_of(target), replace=replace, keep_cap=keep_cap))
+        place = self._here(target)
+        return self.thread.run(lambda: self.twin.rename(place, replace=replace, keep_cap=keep_cap))
+
+    def _here(self, other: "GridPath") -> path.GridPath:
+        """The same place through this connection. Another one's alias may be another member's."""
+        if other.thread is self.thread:
+            return other.twin
+        root = other.twin.root
+        cap = root if isinstance(root, Cap) else Aliases(other.thread, other.twin.grid.aliases).get(root)
+        return path.GridPath(self.twin.grid, cap, other.twin.names)
 
 
 class Aliases(_Twin[aliases.Aliases]):
