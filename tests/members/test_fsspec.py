@@ -15,6 +15,7 @@ import pytest
 from fsspec.tests import abstract
 
 import tenfold
+from tenfold.client.directory.directory import Directory
 
 DATA = random.Random(0).randbytes(5_000_000)
 
@@ -381,3 +382,20 @@ def test_writing_inside_a_handler_or_before_an_orderly_exit_is_saved(filesystem,
         file.write(b"done")
         sys.exit(0)
     assert (filesystem.cat(f"{top}/report"), filesystem.cat(f"{top}/result")) == (b"it failed", b"done")
+
+
+def test_many_small_files_are_put_in_batches(filesystem, top, tmp_path, monkeypatch):
+    async def counted(directory, uploads, **options):
+        batches.append(len(uploads))
+        return await create_each(directory, uploads, **options)
+
+    files = {f"{number}": DATA[: 100 * number] for number in range(40)} | {"large": DATA[:300_000]}
+    for name, data in files.items():
+        (tmp_path / name).write_bytes(data)
+    filesystem.pipe(f"{top}/new/7", b"old")
+    old, batches, create_each = filesystem.grid.open(f"{top}/new/7"), [], Directory.create_each
+    monkeypatch.setattr(Directory, "create_each", counted)
+    filesystem.put(f"{tmp_path}/", f"{top}/new", recursive=True)
+    assert {name: filesystem.cat(f"{top}/new/{name}") for name in files} == files
+    assert old.read() == files["7"]
+    assert sum(batches) == 40 > len(batches)
