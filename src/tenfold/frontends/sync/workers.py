@@ -134,7 +134,7 @@ class Workers:
             return "open"
         if step.do in (Do.TIME_LOCAL, Do.TIME_REMOTE):
             return "times"
-        if step.do in (Do.MOVE_REMOTE, Do.MOVE_LOCAL) and step.remote and step.remote.kind is Kind.FILE:
+        if step.do in (Do.MOVE_REMOTE, Do.MOVE_LOCAL) and step.synced and step.synced.local.kind is Kind.FILE:
             return "moves"
         if is_small_addition(step):
             return "small"
