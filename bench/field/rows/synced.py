@@ -279,7 +279,7 @@ def train(pair):
 
 @row
 def many(pair):
-    """A member adds 2,000 small files. Then 200 are moved to another directory, deleted one by one, and restored."""
+    """A member adds 2,000 small files."""
 
     def add(number):
         for path, content in make_tree(pair.rng, 2000).items():
@@ -287,21 +287,45 @@ def many(pair):
             (staging / path).write_bytes(content)
         staging.rename(folder / f"tree{number}")
 
+    folder, staging = pair.prepare("many", {"first": b""}), pair.made.scratch / "staging"
+    return pair.timed("many", add)
+
+
+@row
+def moves(pair):
+    """200 files are moved to another directory, and then deleted one by one."""
+    # With fewer others, the folder would wait to see whether it is being emptied.
+    folder = pair.prepare("moves", heaps(pair) | {f"others/{name}": b"" for name in range(900)})
+    return {
+        "move": pair.timed("moves", lambda number: sh(f"cd a{number}; mv $(seq 0 199) ../b{number}", folder)),
+        "delete": pair.timed("moves", lambda number: sh(f"cd b{number}; rm $(seq 0 199)", folder)),
+    }
+
+
+@row
+def restores(pair):
+    """One command brings 200 files back from the trash."""
+
     def restore(number):
-        began_at, paths = time.time(), (f"{pair.cap}/many/b{number}/{name}" for name in range(200))
+        paths = [f"{pair.cap}/restores/a{number}/{name}" for name in range(200)]
+        pair.made.as_member(pair.hosts[0], "rm", *paths)
+        wait_for(lambda: all(len(files_of(end / f"restores/a{number}")) == 1 for end in (pair.here, pair.there)))
+        began_at = time.time()
         pair.made.as_member(pair.hosts[0], "trash", "restore", *paths)
-        wait_for(lambda: len(files_of(folder / f"b{number}")) == 201)
+        commands_s.append(round(time.time() - began_at, 2))
+        wait_for(lambda: len(files_of(pair.here / f"restores/a{number}")) == 201)
         return began_at
 
+    if not isinstance(pair, Tenfold):
+        return None
+    commands_s = []
+    pair.prepare("restores", heaps(pair))
+    return {"command_s": commands_s, "there_s": pair.timed("restores", restore)["there_s"]}
+
+
+def heaps(pair):
     names = (f"{side}{n}/{name}" for side in "ab" for n in range(pair.options.repeats) for name in range(201))
-    files = {name: pair.rng.randbytes(3300) for name in names if name.startswith("a") or name.endswith("/200")}
-    folder, staging = pair.prepare("many", files), pair.made.scratch / "staging"
-    figures = {
-        "add": pair.timed("many", add),
-        "move": pair.timed("many", lambda number: sh(f"cd a{number}; mv $(seq 0 199) ../b{number}", folder)),
-        "delete": pair.timed("many", lambda number: sh(f"cd b{number}; rm $(seq 0 199)", folder)),
-    }
-    return figures | ({"restore": pair.timed("many", restore)} if isinstance(pair, Tenfold) else {})
+    return {name: pair.rng.randbytes(3300) for name in names if name.startswith("a") or name.endswith("/200")}
 
 
 def make_tree(rng, count):
