@@ -96,7 +96,7 @@ async def start_servers(world, keeper):
     for server in keeper.roster.servers:
         (machine := Machine(world.network, server.name)).boot()
         machine.latency_s = world.random.uniform(0.005, 0.04)
-        identity = keeper._keys(Role.SERVER, server.name).identity()
+        identity = keeper._keys(Role.SERVER, keeper._seed(Role.SERVER, server.name), server.key).identity()
         accept = partial(Session, book, groups[server.key], machine.host)
         await machine.run(machine.host.listen(server.address, identity, accept))
     return book

@@ -90,7 +90,9 @@ async def test_a_stranger_is_turned_away_and_served_nothing(raw, trick):
 async def test_a_later_release_that_still_speaks_this_protocol_is_served_and_refused_only_what_is_new(raw):
     def greeting(binding):
         signature = raw.identity.signer.sign("hello", binding)
-        return messages.encode(["Hello", PROTOCOL + 1, raw.identity.admission.raw, signature, None, PROTOCOL, "more"])
+        return messages.encode(
+            ["Hello", PROTOCOL + 1, raw.identity.admission.raw, signature, None, PROTOCOL, 0, None, "more"]
+        )
 
     async with opened(raw.device.roster.servers[0], greeting) as session:
         assert int.from_bytes((await session.packet()).body[:2]) == PROTOCOL

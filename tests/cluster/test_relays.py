@@ -87,7 +87,7 @@ async def test_a_member_has_only_so_many_tunnels_and_gets_them_back(unspent):
     through, target = raw.device.roster.servers[8:]
 
     async def tunnel(stack):
-        channel = Host().dial_through(through, target.key, inbox := Inbox(raw.identity))
+        channel = Host().dial_through(through, target, inbox := Inbox(raw.identity))
         stack.callback(channel.close)
         return await inbox.get()
 

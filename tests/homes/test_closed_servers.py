@@ -61,3 +61,18 @@ def test_the_next_roster_leaves_closed_servers_three_slots_of_a_group(lab):
     wait_for(lambda: sum(server.status()["groups"] for server in servers[7:]) == 3 * 16, 100)
     assert "out of date" not in member.tenfold("status")
     assert {member.tenfold("get", cap) for cap in caps} == {b"minutes"}
+
+
+@in_a_lab
+def test_closed_servers_are_reached_by_their_own_keys_after_a_succession(lab):
+    lab.found([*["forwarded"] * 5, *CLOSED])
+    lab.wait_until_up(member := lab.member("restricted"))
+    run = lab.keeper.tenfold
+    run("coop", "trustees", *(run("trustee", "new", name, "--dir", name) for name in "abcde"))
+    member.tenfold("publish", lab.keeper.folder / "cooperative/roster")
+    wait_for(lambda: member.tenfold("put", "-") and "1 of 1 member" in run("coop", "trustees"), 120)
+    mark = run("coop", "propose", "cooperative/roster", "--not-stolen", "--dir", "new").split()[-1]
+    codes = [run("trustee", "sign", "new/succession.txt", "--fingerprint", mark, "--dir", name) for name in "abc"]
+    assert "shut out" not in run("coop", "take-over", *codes, "--dir", "new")
+    cap = member.tenfold("put", "-", stdin=os.urandom(400_000))
+    wait_for(lambda: len(holders(member, cap)) == 10, 120)

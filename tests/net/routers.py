@@ -121,9 +121,11 @@ class Machine(Host):
             self.listener = Listener(self.identity.signer, functools.partial(_Served, self), self.uplink)
         self.listener.way_back = lambda to, _: functools.partial(self.transmit, PORT, udp.endpoint_of(to).address)
         self.readers[PORT] = self.listener.on_datagrams
-        self.flows = Flows(self.identity.signer, self.listener, lambda: int(self.now() * 1e6))
+        self.flows = Flows(
+            self.identity.key, lambda: self.identity.signer, self.listener, lambda: int(self.now() * 1e6)
+        )
         self.relay = Relay(self, self.identity, self._find)
-        self.relay.introducer = Introducer(self.identity.signer, self.listener, self.uplink, self._find)
+        self.relay.introducer = Introducer(lambda: self.identity.signer, self.listener, self.uplink, self._find)
         return self
 
     def _find(self, key):

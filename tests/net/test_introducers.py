@@ -100,7 +100,7 @@ async def test_lost_packets_cost_no_request(internet, kind):
 
 def forged_call(internet, server):
     """A member's opening, and early requests for long replies."""
-    opening, keys = new_session(Machine(internet, "public").identity, server.entry.key)
+    opening, keys = new_session(Machine(internet, "public").identity, server.entry)
     bodies = [request(internet.random, 30, length) for length in (100, 500, 1200, 30_000) * 5]
     return opening, [keys.pieces(0, 0, number, 1, body) for number, body in enumerate(bodies, 1)]
 

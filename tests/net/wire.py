@@ -169,7 +169,7 @@ class FakeHost(Host):
     def dial(self, entry, caller):
         (server,) = (server for server in self.wire.servers if server.entry.key == entry.key)
         self.wire.sent["sessions"] += 1
-        return Call(entry.key, caller, _Ways(self, server), self.calls)
+        return Call(entry, caller, _Ways(self, server), self.calls)
 
 
 class _Ways:

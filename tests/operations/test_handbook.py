@@ -9,11 +9,13 @@ from pathlib import Path
 
 from tests.live_grid import new_user, own_loopback
 
-HANDBOOK = Path(__file__).parents[2] / "docs" / "volunteers.md"
+PAGES = [Path(__file__).parents[2] / "docs" / name for name in ("volunteers.md", "keeper.md")]
 
 
 def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
-    script = "\n".join(re.findall(r"^```sh\n(.*?)^```", HANDBOOK.read_text(), re.DOTALL | re.MULTILINE))
+    script = "\n".join(
+        re.findall(r"^```sh\n(.*?)^```", "".join(page.read_text() for page in PAGES), re.DOTALL | re.MULTILINE)
+    )
     # The one change: a loopback address of this process's own, so that the fixed ports are free.
     script = script.replace("127.0.0.1", own_loopback())
     with (tmp_path / "output").open("w") as output:
@@ -40,4 +42,5 @@ def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
     assert len(re.findall(r"Zoë Okafor +80 GB +2\d\.?\d* kB", said)) == 2
     assert "devices without it are shut out" in said
     assert "Every share is handed over" in said
+    assert "You are the keeper. 10 servers" in said
     assert said.endswith("Minutes of the first meeting\n")

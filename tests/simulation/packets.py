@@ -142,7 +142,9 @@ class PacketHost(SimHost):
         self.calls.join = noting
 
     async def listen(self, address, identity, accept):
-        self.listener = Listener(identity.signer, functools.partial(_Served, self, accept), self.uplink)
+        self.listener = Listener(
+            identity.signer, functools.partial(_Served, self, accept), self.uplink, own=identity.own
+        )
         self.listener.way_back = lambda address, called: self.network.ports[address].way_back(self.machine, address)
         return self
 

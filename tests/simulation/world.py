@@ -54,7 +54,12 @@ _REMEMBERED = {name: functools.lru_cache(8192)(getattr(bindings, name)) for name
 def identity(name, role):
     signer = Signer(tagged_hash("simulation", name.encode()))
     badge = make_badge(COOPERATIVE, signer.key, name) if role == Role.MEMBER else b""
-    return Identity(signer, Pass.issue(COOPERATIVE, role, signer.key, 1 << 40), badge=badge)
+    return Identity(
+        signer,
+        Pass.issue(COOPERATIVE, role, signer.key, 1 << 40),
+        badge=badge,
+        own=Signer(tagged_hash("own", signer.seed)),
+    )
 
 
 class World:
@@ -88,6 +93,7 @@ class World:
         self.notes = []
         self.patches = contextlib.ExitStack()
         """Closed when the run ends."""
+        self.keeper = COOPERATIVE
         self.roster = self.roster_raw = None
         self._clock_s = 0.0
 
@@ -125,7 +131,7 @@ class World:
         else:
             roster = Roster(COOPERATIVE.key, 1, rings=1 if self.one_ring else RINGS, features=self.features, **changes)
         self.roster = roster if self.one_ring else balanced(roster)
-        self.roster_raw = self.roster.sign(COOPERATIVE)
+        self.roster_raw = self.roster.sign(self.keeper)
 
     def retire(self, *servers):
         keys = {server.key for server in servers}

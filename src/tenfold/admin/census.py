@@ -21,6 +21,7 @@ from tenfold.config.server import ServerFolder
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net import lag, names, udp
+from tenfold.net.hello import NOT_INHERITED
 from tenfold.net.host import Host
 from tenfold.net.knock import Ports, knock
 from tenfold.net.link import Links
@@ -278,6 +279,8 @@ class Census:
         replies = await self.ask_all(servers, GetStatus())
         heard = [(server, reply) for server, reply in zip(servers, replies, strict=True) if isinstance(reply, Status)]
         if sum(isinstance(reply, Refused) and reply.reason == Reason.NOT_ADMITTED for reply in replies) > len(heard):
+            if any(isinstance(reply, Refused) and reply.detail == NOT_INHERITED for reply in replies):
+                raise RefusedError(f"{NOT_INHERITED}. This member's id is {self._identity.key.hex()}")
             raise RefusedError("the cooperative has revoked this key; see 'tenfold rekey' if it sent you a new one")
         return dict(sorted(heard, key=lambda pair: (is_hung(pair[1]), -pair[1].roster)))
 

@@ -28,7 +28,7 @@ from tenfold.base import system
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.running import running_pid
-from tenfold.config.server import ServerFolder, load_server
+from tenfold.config.server import KEY_REPLACED, ServerFolder, load_server
 from tenfold.config.text import cannot_listen
 from tenfold.config.units import show_size
 from tenfold.errors import TenfoldError, UnavailableError
@@ -105,6 +105,8 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
         yield _ok(f"the settings of {server.entry.name} are readable")
         yield _privacy(path)
         yield _data_folder(server)
+        if not server.has_key_under(server.roster):
+            raise TenfoldError(KEY_REPLACED)
         with closing(Census(server.identity)) as census:
             status = await census.ask(server.local_entry, GetStatus())
             if isinstance(status, Status):

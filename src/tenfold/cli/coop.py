@@ -3,7 +3,6 @@
 import argparse
 import re
 import sys
-import textwrap
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, closing, redirect_stdout
 from pathlib import Path
@@ -17,9 +16,12 @@ from tenfold.admin.overview import Overview, take_overview
 from tenfold.admin.upgrades import check_enough_have
 from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, checked
+from tenfold.cli.passphrase import add_passphrase_option, chosen_passphrase
+from tenfold.cli.signed import say_signed, write_invitation
+from tenfold.cli.succession import add_succession_verbs, ask_own_keys
 from tenfold.cli.table import print_table
 from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, Cooperative, Offer
-from tenfold.config.keys import ROSTER_FILE, read_roster
+from tenfold.config.keys import read_roster
 from tenfold.config.members import Member
 from tenfold.config.offers import (
     full_names,
@@ -31,7 +33,6 @@ from tenfold.config.offers import (
     read_offers,
     read_quotas,
 )
-from tenfold.config.private import make_folder, write_private
 from tenfold.config.settings import parse_disk
 from tenfold.config.table import Table
 from tenfold.config.text import MAX_LIST_BYTES, parse_address, parse_name, read_text
@@ -44,6 +45,7 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     verbs = Verbs(parser, "the cooperative's folder, which holds its key", default="cooperative")
     found = verbs.add("found", _found, "make the cooperative's key, and an invitation for each of its first servers")
     found.add_argument("servers", type=Path, metavar="SERVERS.csv", help="ten or more rows of name,address,disk,zone")
+    add_passphrase_option(found)
     listing = verbs.add("list", _list, "show the servers and the members")
     listing.add_argument("--usage", action="store_true", help="ask the servers what each member stores")
 
@@ -86,7 +88,12 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     quota.add_argument("quota", type=size, metavar="SIZE").required = False
     quota.add_argument("--table", type=Path, metavar="QUOTAS.csv", help="rows of name,mail,quota")
     quota.add_argument("--all", type=size, metavar="SIZE", help="for all who have less, and those yet to be invited")
-    named("rekey", _rekey, "shut a member's lost device out, and print the new key for their other devices")
+    rekey = named("rekey", _rekey, "shut a member's lost device out, and print the new key for their other devices")
+    either = rekey.add_mutually_exclusive_group()
+    either.add_argument("--server", action="store_true", help="NAME is a server's, whose own folder is lost")
+    either.add_argument(
+        "--id", type=checked(_parse_id), help="from 'tenfold doctor', of a former keeper's member who is not listed"
+    )
     revoke = verbs.add("revoke", _revoke, "shut members out; their files stay")
     revoke.add_argument("names", nargs="*", type=checked(parse_name), metavar="NAME")
     revoke.add_argument("--table", type=Path, metavar="LEAVERS.csv", help="rows of name,mail")
@@ -104,7 +111,7 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     retire = name_or_table("retire", _retire, "have servers hand their shares over", "SERVERS.csv", "name,gone")
     retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
     named("recall", _recall, "let a server that was retired with --gone run again, to hand its groups over")
-    informed("refresh", _refresh, "sign a roster that only notes which servers are closed, as every roster does")
+    informed("refresh", _refresh, "sign a roster that only notes the servers' own keys, and which are closed")
     enable = informed("enable", _enable, "switch a new release's feature on, if enough servers have it")
     enable.add_argument("feature", metavar="FEATURE", help="as 'tenfold status' names it")
     catch_up = verbs.add("catch-up", _catch_up, "bring an outdated copy of the folder up to the servers' roster")
@@ -112,6 +119,8 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     catch_up.add_argument("--own-quotas", action="store_true", help="go on with this folder's, if the file has none")
     code = name_or_table("code", _code, "print an invitation again")
     code.add_argument("--server", action="store_true", help="NAME is a server's, not a member's")
+    code.add_argument("--anew", action="store_true", help="for a former keeper's members who never joined, or lost all")
+    add_succession_verbs(verbs)
 
 
 @asynccontextmanager
@@ -143,9 +152,10 @@ def _read_overview(path: Path) -> Overview:
 
 def _found(arguments: argparse.Namespace) -> None:
     offers = read_offers(arguments.servers)
-    cooperative = Cooperative.found(arguments.dir, offers)
+    cooperative = Cooperative.found(arguments.dir, offers, passphrase=chosen_passphrase(arguments))
     print(f"Founded in {cooperative.path}. Keep that folder offline, and keep a copy of it.")
-    _write_invitations(cooperative, offers)
+    print("Once the servers run, name five trustees with 'tenfold coop trustees': only they can replace its key.")
+    write_invitations(cooperative, offers)
 
 
 async def _admit(arguments: argparse.Namespace) -> None:
@@ -158,7 +168,7 @@ async def _admit(arguments: argparse.Namespace) -> None:
             return _admit_new_rows(cooperative, read_offers(arguments.table))
         zone, contact = arguments.zone or "", arguments.contact or ""
         cooperative.admit([Offer(arguments.name, arguments.address, arguments.disk, zone, contact)])
-        print(f"Send the volunteer {_write_invitation(cooperative, arguments.name)}, privately.")
+        print(f"Send the volunteer {write_invitation(cooperative, arguments.name)}, privately.")
     print("The server brings the new roster to the others when it starts.")
 
 
@@ -176,28 +186,18 @@ def _admit_new_rows(cooperative: Cooperative, offers: list[Offer]) -> None:
     if not new:
         raise RefusedError("nothing was changed: the roster already lists every server in the table")
     cooperative.admit(new)
-    _write_invitations(cooperative, new)
+    write_invitations(cooperative, new)
     if old := len(offers) - len(new):
         print(f"Listed already: {counted(old, 'row')}, left unchanged.")
     print("The first to start brings the new roster to the others.")
 
 
-def _write_invitations(cooperative: Cooperative, offers: list[Offer]) -> None:
+def write_invitations(cooperative: Cooperative, offers: list[Offer]) -> None:
     print("Send each volunteer their invitation, privately:")
     print_table(
-        (f"  {offer.name}", show_size(offer.capacity_bytes), offer.zone, _write_invitation(cooperative, offer.name))
+        (f"  {offer.name}", show_size(offer.capacity_bytes), offer.zone, write_invitation(cooperative, offer.name))
         for offer in offers
     )
-
-
-def _write_invitation(cooperative: Cooperative, name: str) -> Path:
-    make_folder(folder := cooperative.path / "invitations", 0o700)
-    stem = re.sub(r"[^\w-]", "_", name)
-    if stem != name:
-        stem += "." + cooperative.server(name).key[:4].hex()
-    code = cooperative.server_invitation(name).code()
-    write_private(path := folder / f"{stem}.txt", textwrap.fill(code, 100).encode() + b"\n")
-    return path
 
 
 async def _change(arguments: argparse.Namespace) -> None:
@@ -211,7 +211,7 @@ async def _change(arguments: argparse.Namespace) -> None:
         raise BadInputError("say what changes, with --address, --disk, --zone or --contact")
     async with _informed(arguments) as cooperative:
         cooperative.change_servers([replace(cooperative.server(arguments.name), **changes)])
-    _say_signed(cooperative)
+    say_signed(cooperative)
 
 
 async def _retire(arguments: argparse.Namespace) -> None:
@@ -224,14 +224,14 @@ async def _retire(arguments: argparse.Namespace) -> None:
         cooperative.change_servers([replace(server, retired=True) for server in leavers], gone)
     if arguments.table:
         print(f"Retired {counted(len(leavers), 'server')}, {len(gone):,} of them as gone.")
-    _say_signed(cooperative)
+    say_signed(cooperative)
 
 
 async def _recall(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
         cooperative.recall(arguments.name)
-        path = _write_invitation(cooperative, arguments.name)
-    _say_signed(cooperative)
+        path = write_invitation(cooperative, arguments.name)
+    say_signed(cooperative)
     print(f"Then set the server up from {path}, on any machine.")
 
 
@@ -264,6 +264,7 @@ async def _code(arguments: argparse.Namespace) -> None:
         if not arguments.table:
             if not arguments.server:
                 cooperative.check_not_revoked(cooperative.member(arguments.name))
+                _invite_anew(cooperative, [arguments.name] * arguments.anew)
             print(invitation(arguments.name).code())
         elif arguments.server:
             table = members_table(arguments.table)
@@ -271,7 +272,14 @@ async def _code(arguments: argparse.Namespace) -> None:
         else:
             members = _members_in(cooperative, table := members_table(arguments.table))
             revoked = _revoked(cooperative, members)
+            _invite_anew(cooperative, [one.name for one in members] * arguments.anew)
             _print_codes(table, [None if one in revoked else invitation(one.name).code() for one in members])
+
+
+def _invite_anew(cooperative: Cooperative, names: list[str]) -> None:
+    if names and cooperative.invite_anew(names):
+        with redirect_stdout(sys.stderr):
+            say_signed(cooperative)
 
 
 def _revoked(cooperative: Cooperative, members: Sequence[Member | None]) -> set[Member]:
@@ -309,7 +317,13 @@ async def _quota(arguments: argparse.Namespace) -> None:
             print(f"Those who are invited from now on get {show_size(cooperative.usual_quota_bytes)}.")
         else:
             cooperative.set_quota(arguments.name, arguments.quota)
-    _say_signed(cooperative)
+    say_signed(cooperative)
+
+
+def _parse_id(text: str) -> bytes:
+    if not re.fullmatch("[0-9a-fA-F]{64}", text):
+        raise BadInputError("a member's id has 64 hexadecimal digits")
+    return bytes.fromhex(text)
 
 
 def _set_quotas(cooperative: Cooperative, table: Table) -> None:
@@ -326,10 +340,16 @@ def _set_quotas(cooperative: Cooperative, table: Table) -> None:
 
 async def _rekey(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
+        if arguments.server:
+            cooperative.rekey_server(arguments.name)
+            say_signed(cooperative)
+            return print(f"Then send the volunteer {write_invitation(cooperative, arguments.name)}, privately.")
+        if arguments.id:
+            cooperative.adopt(Member(arguments.name, arguments.id, cooperative.usual_quota_bytes))
         cooperative.rekey(arguments.name)
         print(cooperative.member_invitation(arguments.name).code())
     with redirect_stdout(sys.stderr):
-        _say_signed(cooperative)
+        say_signed(cooperative)
         print("Send the member this code, by a way that the lost device cannot read.")
 
 
@@ -339,20 +359,21 @@ async def _revoke(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
         listed = _members_in(cooperative, members_table(arguments.table)) if arguments.table else []
         cooperative.revoke(*arguments.names, *(member.name for member in listed))
-    _say_signed(cooperative)
+    say_signed(cooperative)
 
 
 async def _reinstate(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
         cooperative.reinstate(arguments.name)
-    _say_signed(cooperative)
+    say_signed(cooperative)
     print("All their devices and codes then work again. If one was lost or stolen, run 'tenfold coop rekey' first.")
 
 
 async def _refresh(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
-        cooperative.refresh()
-    _say_signed(cooperative)
+        is_asking = cooperative.roster.successions and not arguments.status
+        cooperative.refresh(await ask_own_keys(cooperative) if is_asking else {})
+    say_signed(cooperative)
 
 
 async def _enable(arguments: argparse.Namespace) -> None:
@@ -366,7 +387,7 @@ async def _enable(arguments: argparse.Namespace) -> None:
                 overview = await take_overview(census, cooperative.book.copy())
         check_enough_have(arguments.feature, cooperative.roster, overview)
         cooperative.enable(arguments.feature)
-    _say_signed(cooperative)
+    say_signed(cooperative)
 
 
 def _catch_up(arguments: argparse.Namespace) -> None:
@@ -392,18 +413,12 @@ def _catch_up(arguments: argparse.Namespace) -> None:
     if roster is grid:
         print(f"This folder now has roster {roster.serial}, as the servers do.")
     else:
-        _say_signed(cooperative)
+        say_signed(cooperative)
 
 
 def _server_row(roster: Roster, server: ServerEntry) -> tuple[str, ...]:
     state = "gone" if server.key in roster.barred else "retired" if server.retired else ""
     return server.name, server.address, show_size(server.capacity_bytes), server.zone, server.contact, state
-
-
-def _say_signed(cooperative: Cooperative) -> None:
-    path = cooperative.path / ROSTER_FILE
-    print(f"Signed roster {cooperative.roster.serial}. It takes effect when you copy {path}")
-    print("to any member's device and run 'tenfold publish' on it.")
 
 
 async def _list(arguments: argparse.Namespace) -> None:

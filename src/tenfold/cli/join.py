@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tenfold.admin.census import Census
 from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
@@ -16,7 +18,7 @@ from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import KEYS_FILE, Keys, add_badge, check_unused, keep_roster, read_roster
 from tenfold.config.records import write_record
-from tenfold.errors import RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.deed import Role
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers
@@ -41,16 +43,20 @@ def add_join(parser: argparse.ArgumentParser) -> None:
 
 async def _join(arguments: argparse.Namespace) -> None:
     invitation = read_invitation(arguments.code, Role.MEMBER)
-    known = invitation.contacts if arguments.rekey else ()
+    known = invitation.servers() if arguments.rekey else []
     if arguments.rekey:
         new = read_invitation([arguments.rekey], Role.MEMBER)
-        invitation = Invitation(invitation.keys.rekeyed(new.keys), new.contacts)
+        invitation = replace(new, keys=invitation.keys.rekeyed(new.keys))
     keys = invitation.keys
+    if keys.identity().signer.key != keys.identity().key:
+        raise BadInputError(
+            "this code has only a new key; give it to 'tenfold rekey', or to --rekey with the recovery code"
+        )
     if add_badge(arguments.home, keys):
         return print(f"This device had already joined. From now on its saves show the name {keys.identity().name}.")
     check_unused(arguments.home)
     if arguments.roster:
-        book = AddressBook(*read_roster(arguments.roster, keys.cooperative))
+        book = _rightful(invitation, AddressBook(*read_roster(arguments.roster, keys.cooperative)))
     else:
         try:
             book = await _fetch_roster(invitation, known)
@@ -88,20 +94,28 @@ async def _check_first_use(keys: Keys, book: AddressBook) -> None:
         )
 
 
-async def _fetch_roster(invitation: Invitation, known: Sequence[tuple[bytes, str]]) -> AddressBook:
+async def _fetch_roster(invitation: Invitation, known: Sequence[ServerEntry]) -> AddressBook:
     """The cooperative's codes have the roster's addresses. The member may have `known` those that servers moved to."""
 
-    async def fetch(addresses: Sequence[tuple[bytes, str]]) -> AddressBook:
-        contacts = [ServerEntry(key, address, 0, "") for key, address in addresses]
+    async def fetch(contacts: Sequence[ServerEntry]) -> AddressBook:
         with closing(Census(invitation.keys.identity())) as census:
-            return await census.fetch_roster(contacts, invitation.keys.cooperative)
+            book = _rightful(invitation, await census.fetch_roster(contacts, invitation.keys.cooperative))
+            if book.roster.term > invitation.term:  # So far it was a guest, and may yet be turned away.
+                await census.exchange_news(book)
+            return book
 
     try:
-        return await fetch(invitation.contacts)
+        return await fetch(invitation.servers())
     except UnavailableError:
-        if {*known} <= {*invitation.contacts}:
+        if {*known} <= {*invitation.servers()}:
             raise
     return await fetch(known)
+
+
+def _rightful(invitation: Invitation, book: AddressBook) -> AddressBook:
+    if not invitation.leads_to(book.roster):
+        raise RefusedError("that roster lacks the trustees whom this code knows of: it is an old one, or a thief's")
+    return book
 
 
 def add_rekey(parser: argparse.ArgumentParser) -> None:
@@ -115,7 +129,9 @@ async def _rekey(arguments: argparse.Namespace) -> None:
     invitation = read_invitation(arguments.code, Role.MEMBER)
     device = load_device(arguments.home)
     keys = device.keys.rekeyed(invitation.keys)
-    book = await _fetch_roster(invitation, Invitation.for_member(device.keys, device.book()).contacts)
+    book = await _fetch_roster(
+        replace(invitation, keys=keys), Invitation.for_member(device.keys, device.book()).servers()
+    )
     roster, identity = book.roster, keys.identity()
     listed = device.roster.device_keys.get(identity.admission.key)
     if device.roster.serial > roster.serial and identity.device and listed not in (None, identity.device.key):

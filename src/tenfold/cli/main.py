@@ -58,6 +58,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "doctor": ("doctor", "find what is wrong with a device or a server"),
     "server": ("server", "join, run and look after a volunteer's server"),
     "coop": ("coop", "found a cooperative, and admit and remove its servers and members"),
+    "trustee": ("trustee", "be one of the five people of whom three can replace the cooperative's keeper"),
     "publish": ("publish", "give the servers a roster that the cooperative has signed"),
     "grid": ("grid", "run a whole grid on this machine"),
 }

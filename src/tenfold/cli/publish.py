@@ -17,6 +17,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.net.host import Host
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.keepers import leads_on
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.membership.spreading import FEW_BYTES
 from tenfold.protocol.wire.status_messages import Status
@@ -34,6 +35,7 @@ def add_publish(parser: argparse.ArgumentParser) -> None:
 async def _publish(arguments: argparse.Namespace) -> None:
     device = load_device(arguments.home)
     roster, raw = read_roster(arguments.roster, device.roster.cooperative)
+    _check_keeper(roster, device.roster)
     try:
         roster.check_admitted(device.identity.admission, device.identity.device.key if device.identity.device else b"")
     except Refusal:
@@ -43,9 +45,12 @@ async def _publish(arguments: argparse.Namespace) -> None:
     with closing(Census(device.identity)) as census:
         await census.exchange_news(book)
         if book.roster is not roster:
+            _check_keeper(roster, book.roster)
             book.needs_quotas = True
             await census.exchange_news(book)
             raise _outdated(device, roster, Rival(book.roster.serial, book.file(), is_stray=False))
+        if roster.term > device.roster.term:  # A thief's roster may have hidden the servers from this device.
+            keep_roster(device.path, roster, raw)
         count, rival = await _spread(census, book, force=arguments.force)
     if rival and not (count or rival.is_stray):
         raise _outdated(device, roster, rival)
@@ -59,6 +64,13 @@ async def _publish(arguments: argparse.Namespace) -> None:
         )
     if not count:
         raise OutcomeUnknownError("no server confirmed that it took this roster; publish it again")
+
+
+def _check_keeper(roster: Roster, known: Roster) -> None:
+    if roster.term < known.term:
+        raise RefusedError("nothing was changed: this roster is a former keeper's")
+    if roster.successions and not leads_on(known.successions, roster.successions):
+        raise RefusedError("nothing was changed: the trustees whom this grid knows have not named this roster's keeper")
 
 
 async def _spread(census: Census, book: AddressBook, *, force: bool) -> tuple[int, Rival | None]:

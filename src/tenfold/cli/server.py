@@ -22,7 +22,7 @@ from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
 from tenfold.config.members import read_members
 from tenfold.config.running import running_pid
-from tenfold.config.server import ServerFolder, create_server, load_server, mount_point_of
+from tenfold.config.server import KEY_REPLACED, ServerFolder, create_server, load_server, mount_point_of, rekey_server
 from tenfold.config.settings import SETTINGS, SETTINGS_FILE, default_listen
 from tenfold.config.units import show_size
 from tenfold.errors import RefusedError, UnavailableError
@@ -50,6 +50,7 @@ def add_server(parser: argparse.ArgumentParser) -> None:
     join.add_argument("--data", type=folder, required=True, metavar="FOLDER", help="a new folder for its shares")
     for name in CHOSEN_ON_JOINING:
         join.add_argument(f"--{name}", type=checked(SETTINGS[name].check), help=SETTINGS[name].meaning)
+    add_code(verbs.add("rekey", _rekey, "give the server the key in a new invitation, and keep its data"))
     verbs.add("run", lambda arguments: run_server(arguments.dir), "run the server in the foreground")
     status = verbs.add("status", _status, "show how the running server is")
     status.add_argument("--json", action="store_true", help="print JSON")
@@ -63,7 +64,7 @@ def add_server(parser: argparse.ArgumentParser) -> None:
 def _join(arguments: argparse.Namespace) -> None:
     invitation = read_invitation(arguments.code, Role.SERVER)
     keys = invitation.keys
-    entry = Roster.verify(invitation.roster, keys.cooperative).by_key[keys.identity().signer.key]
+    entry = Roster.verify(invitation.roster, keys.cooperative).by_key[keys.identity().key]
     values = {"data": str(arguments.data), "listen": default_listen(arguments.address or entry.address)}
     if mount := mount_point_of(arguments.data):
         values["mount"] = str(mount)
@@ -74,9 +75,16 @@ def _join(arguments: argparse.Namespace) -> None:
     print("Start it with 'tenfold server run'.")
 
 
+def _rekey(arguments: argparse.Namespace) -> None:
+    rekey_server(arguments.dir, read_invitation(arguments.code, Role.SERVER))
+    print("The server has its new key. Start it again.")
+
+
 async def _ask(server: ServerFolder, request: Message) -> Message:
     if not running_pid(server.path):
         raise UnavailableError(f"the server in {server.path} is not running; start it with 'tenfold server run'")
+    if not server.has_key_under(server.roster):
+        raise RefusedError(KEY_REPLACED)
     with closing(Census(server.identity)) as census:
         reply = await census.ask(server.local_entry, request)
     if traffic.is_resting(reply):

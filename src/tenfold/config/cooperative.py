@@ -11,11 +11,12 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.config.invitations import Invitation
+from tenfold.config.key_file import KeyFile, read_key, write_key
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
-from tenfold.config.members import Applicant, Member, Members, read_members, without_mail, write_members
+from tenfold.config.members import Applicant, Member, Members, read_members, with_inherited, without_mail, write_members
 from tenfold.config.moves import read_book, write_moves
 from tenfold.config.private import locked, make_folder, make_private_folder, write_private
-from tenfold.config.records import damaged, read_record, write_record
+from tenfold.config.records import damaged
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.authors import make_badge
 from tenfold.format.chunks import TOTAL_SHARES
@@ -25,15 +26,18 @@ from tenfold.format.refusal import Refusal
 from tenfold.protocol.membership.addresses import AddressBook, Move
 from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.handicaps import CLOSED, marked
+from tenfold.protocol.membership.keepers import Succession, Successions, Trustee, first_serial, leads_on
 from tenfold.protocol.membership.merging import merged, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
-from tenfold.protocol.membership.quotas import ID_BYTES, QUOTA_LIST, SECTION, QuotaList
-from tenfold.protocol.membership.roster import Identity, Key, Roster, ServerEntry
-from tenfold.protocol.wire.features import FEATURES
+from tenfold.protocol.membership.quotas import ID_BYTES, MAX_QUOTAS, QUOTA_LIST, SECTION, QuotaList
+from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
+from tenfold.protocol.membership.takeover import Estate, first_roster, with_key
+from tenfold.protocol.wire.features import FEATURES, PROTOCOL_5
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 KEY_FILE = "cooperative-key.json"
 MEMBERS_FILE = "members.json"
+INHERITED_FILE = "inherited"
 EARLIER_FOLDER = "earlier"
 EARLIER_ROSTERS = 100
 """They show `catch_up` which of two copies has changed something."""
@@ -55,10 +59,6 @@ class Offer(msgspec.Struct, frozen=True):
     contact: str = ""
 
 
-class _Secret(msgspec.Struct):
-    seed: Key
-
-
 class Cooperative:
     """Each change is on disk before the method returns."""
 
@@ -71,7 +71,7 @@ class Cooperative:
         self._signer = signer
 
     @classmethod
-    def found(cls, path: Path, offers: Sequence[Offer], rings: int = RINGS) -> Self:
+    def found(cls, path: Path, offers: Sequence[Offer], rings: int = RINGS, passphrase: str = "") -> Self:
         if len(offers) < TOTAL_SHARES:
             raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {len(offers)}")
         signer = Signer(os.urandom(KEY_BYTES))
@@ -83,7 +83,7 @@ class Cooperative:
                 raise BadInputError(f"{path} already holds a cooperative; its key was left as it is")
             cooperative._issue(servers=servers, features=tuple(sorted(FEATURES)))
             cooperative._keep_members([])
-            write_record(path / KEY_FILE, _Secret(signer.seed))
+            write_key(path / KEY_FILE, KeyFile(signer), passphrase)
         return cooperative
 
     @classmethod
@@ -92,8 +92,11 @@ class Cooperative:
         if not (path / KEY_FILE).exists():
             raise BadInputError(f"{path} is not a cooperative's folder; name one with --dir")
         with locked(path):
-            signer = Signer(read_record(path / KEY_FILE, _Secret).seed)
-            roster, raw = read_roster(path / ROSTER_FILE, signer.key)
+            signer, first_key = read_key(path / KEY_FILE)
+            if first_key and not (path / ROSTER_FILE).exists():
+                raise BadInputError(f"the key in {path} is not the keeper's until 'tenfold coop take-over' has run")
+            roster, raw = read_roster(path / ROSTER_FILE, first_key or signer.key)
+            _check_keeper(roster, signer)
             yield cls(path, signer, roster, raw, read_members(path / MEMBERS_FILE))
 
     def learn(self, moves: Iterable[Move]) -> None:
@@ -102,11 +105,43 @@ class Cooperative:
             with suppress(OSError):  # A read-only copy of the folder can still print codes.
                 write_moves(self.path, self.book.moves.values())
 
-    def refresh(self) -> None:
-        """Signs a roster that only notes which servers are closed, as every roster does."""
-        if self._with_closed(self.roster.servers) == self.roster.servers:
+    def refresh(self, own_keys: Mapping[bytes, bytes] = {}) -> None:
+        """Signs a roster that only notes the servers' own keys, and which are closed. Every roster does the latter."""
+        if self._with_closed(servers := self._with_own_keys(own_keys)) == self.roster.servers:
             raise RefusedError(f"nothing was changed: roster {self.roster.serial} already has all that servers report")
-        self._issue()
+        self._issue(servers)
+
+    def check_may_name_trustees(self) -> None:
+        if self.roster.successions:
+            raise RefusedError(
+                "the trustees have been named, and only they can name others: see 'tenfold coop propose'"
+            )
+        if PROTOCOL_5 not in self.roster.features:
+            raise RefusedError(f"release 0.5.0 knows of no trustees; first run 'tenfold coop enable {PROTOCOL_5}'")
+
+    def name_trustees(self, trustees: tuple[Trustee, ...], own_keys: Mapping[bytes, bytes]) -> None:
+        self.check_may_name_trustees()
+        first = Succession(self._signer.key, 0, self._signer.key, trustees).signed_by(self._signer)
+        self._issue(self._with_own_keys(own_keys), successions=(first,))
+
+    def take_over(self, successions: Successions, estate: Estate) -> None:
+        """Goes on from this roster, which is a former keeper's. The new roster is written last."""
+        self._keep_members(with_inherited(self.members.all, estate.enrolments, self.roster.keepers))
+        write_private(self.path / INHERITED_FILE, estate.inherited.marks)
+        serial, salt = first_serial(successions[-1].term), os.urandom(KEY_BYTES)
+        roster = first_roster(
+            self.roster, successions, estate, lambda key: Signer(self._device_seed(key, serial)).key, salt
+        )
+        if QUOTA_LIST in roster.features:  # Or a former keeper who is a member could sign themselves any quota.
+            room = MAX_QUOTAS - len(self.book.quotas.by_id) - len(roster.quotas)
+            inherited = [member for member in self.members.all if member.inherited][:room]
+            roster = replace(roster, quotas=roster.quotas | {member.key: self.quota_of(member) for member in inherited})
+        self._sign(_naming(roster, self.book.quotas))
+
+    def keep_split(self, bits: int) -> None:
+        """A thief may have split the groups again since `take_over`, and servers take no roster that merges them."""
+        if bits > self.roster.placement.bits:
+            self._sign(balanced(replace(self.roster.amended(os.urandom(KEY_BYTES)), least_bits=bits)))
 
     def admit(self, offers: Sequence[Offer]) -> None:
         self._issue(servers=self._with_offers(offers))
@@ -118,7 +153,23 @@ class Cooperative:
         raise BadInputError(f"the roster has no server named {name!r}")
 
     def server_invitation(self, name: str) -> Invitation:
-        return Invitation.for_server(self._keys(Role.SERVER, self.server(name).name), self.book)
+        server = self.server(name)
+        seed = self._seed(Role.SERVER, server.name)
+        if server.keys.later:
+            seed = self._device_seed(server.key, self._derived_at(self.roster, server.key, server.signing_key))
+        if Signer(seed).key != server.signing_key:
+            raise BadInputError(
+                f"{server.name!r} runs on its own key, so it has no invitation. If its folder is lost, make a new one"
+                " with 'tenfold coop rekey --server'"
+            )
+        return Invitation.for_server(self._keys(Role.SERVER, seed, server.key), self.book)
+
+    def rekey_server(self, name: str) -> None:
+        """Shuts out whoever has the server's keys, until they are given its new invitation."""
+        if PROTOCOL_5 not in self.roster.features:
+            raise RefusedError(f"release 0.5.0 knows of no such keys; first run 'tenfold coop enable {PROTOCOL_5}'")
+        server, serial = self.server(name), self.roster.serial + 1
+        self.change_servers([with_key(server, Signer(self._device_seed(server.key, serial)).key, serial)])
 
     def change_servers(self, changed: Sequence[ServerEntry], revoked: Sequence[bytes] = ()) -> None:
         by_key = self.roster.by_key | {server.key: server for server in changed}
@@ -162,13 +213,43 @@ class Cooperative:
 
     def member_invitation(self, name: str) -> Invitation:
         member = self.member(name)
-        if Signer(self._seed(Role.MEMBER, member.name)).key != member.key:
-            raise damaged(self.path / MEMBERS_FILE, f"the key of {member.name!r} does not follow from the name")
-        keys = self._keys(Role.MEMBER, member.name, member.quota_bytes)
+        seed, serial = self._seed(Role.MEMBER, member.name), self._rekeyed_at(self.roster, member.key)
+        if Signer(seed).key != member.key:
+            if not self.roster.term:
+                raise damaged(self.path / MEMBERS_FILE, f"the key of {member.name!r} does not follow from the name")
+            if not serial:
+                raise BadInputError(
+                    f"a former keeper invited {member.name!r}. If their devices are shut out, run 'tenfold coop rekey'."
+                    " If they have neither a device nor a recovery code, add --anew"
+                )
+        keys = self._keys(Role.MEMBER, seed, member.key, member.quota_bytes)
         keys = replace(keys, badge=make_badge(self._signer, member.key, without_mail(member.name)))
-        if serial := self._rekeyed_at(self.roster, member.key):
+        if serial:
             keys = replace(keys, device_seed=self._device_seed(member.key, serial))
         return Invitation.for_member(keys, self.book)
+
+    def invite_anew(self, names: Sequence[str]) -> bool:
+        """Gives those whom a former keeper invited new ids, which own no files. Whether it revoked any old one."""
+        ids = {one: Signer(self._seed(Role.MEMBER, one.name)).key for one in map(self.member, names)}
+        ids = {one: key for one, key in ids.items() if key != one.key and one.key not in self.roster.barred}
+        admitted = [one.name for one in ids if one.inherited or self._rekeyed_at(self.roster, one.key)]
+        if admitted and len(names) > 1:
+            raise BadInputError(
+                f"this would shut out the devices of {admitted[0]!r}; if you mean that, name them alone"
+            )
+        self.revoke(*admitted)
+        self._keep_members(
+            [Member(one.name, ids[one], self.quota_of(one)) if one in ids else one for one in self.members.all]
+        )
+        return bool(admitted)
+
+    def adopt(self, member: Member) -> None:
+        """Lists one whom a former keeper invited, and of whom neither the servers nor a list had told."""
+        if not self.roster.term:
+            raise BadInputError("there has been no former keeper; invite them by the same name to list them")
+        if self.members.find(member.name) or member.key in (one.key for one in self.members.all):
+            raise BadInputError("a member of that name or id is listed already; see 'tenfold coop list'")
+        self._keep_members([*self.members.all, member])
 
     def rekey(self, name: str) -> None:
         """Shuts out every device of the member until it is given their new invitation."""
@@ -230,6 +311,9 @@ class Cooperative:
         own = self.roster
         if own.continues(grid):
             raise BadInputError(f"this folder's roster {own.serial} already has all that is in roster {grid.serial}")
+        _check_keeper(grid, self._signer)
+        if grid.successions and not leads_on(own.successions, grid.successions):
+            raise RefusedError("the two copies have named different trustees; go on from the other copy")
         theirs = AddressBook(grid, raw)
         if not theirs.quotas.belongs_to(grid):
             theirs.quotas = self.book.quotas
@@ -247,7 +331,7 @@ class Cooperative:
             if earlier > parted:
                 serial = max(own.serial, grid.serial) + 1
                 rekeyed.append(member)
-            device_keys[member] = Signer(self._device_seed(member, serial)).key
+            device_keys[member] = Signer(self._device_seed(member, serial)).key if serial else grid.device_keys[member]
         books = self.book, theirs, *self._earlier(parted)
         is_listed = QUOTA_LIST in own.features + grid.features
         own, grid, *between = (_with_quotas(book) if is_listed else book.roster for book in books)
@@ -270,18 +354,25 @@ class Cooperative:
         return tagged_hash("invited-seed", self._signer.seed + bytes([role]) + name.casefold().encode())
 
     def _device_seed(self, member: bytes, serial: int) -> bytes:
-        """`serial` is that of the roster which first names the key."""
+        """`serial` is that of the roster which first names the key. A server's later keys are made likewise."""
         return tagged_hash("device-seed", self._signer.seed + member + serial.to_bytes(8))
 
     def _rekeyed_at(self, roster: Roster, member: bytes) -> int:
         """The serial of the roster which first named the member's device key, or 0 if they have none."""
-        key = roster.device_keys.get(member)
-        serials = range(roster.serial, 0, -1) if key else ()
-        return next((serial for serial in serials if Signer(self._device_seed(member, serial)).key == key), 0)
+        return self._derived_at(roster, member, roster.device_keys.get(member))
 
-    def _keys(self, role: Role, name: str, quota_bytes: int = 0) -> Keys:
-        seed = self._seed(role, name)
-        return Keys(self._signer.key, seed, Pass.issue(self._signer, role, Signer(seed).key, quota_bytes).raw)
+    def _derived_at(self, roster: Roster, owner: bytes, key: bytes | None) -> int:
+        """0 unless this keeper made the key."""
+        serials = range(roster.serial, first_serial(roster.term) - 1, -1) if key else ()
+        return next((serial for serial in serials if Signer(self._device_seed(owner, serial)).key == key), 0)
+
+    def _keys(self, role: Role, seed: bytes, key: bytes, quota_bytes: int = 0) -> Keys:
+        admission = Pass.issue(self._signer, role, key, quota_bytes).raw
+        return Keys(self.roster.cooperative, seed, admission, keeper=self._signer.key if self.roster.term else b"")
+
+    def _with_own_keys(self, own_keys: Mapping[bytes, bytes]) -> tuple[ServerEntry, ...]:
+        servers = self.roster.servers
+        return tuple(replace(one, keys=replace(one.keys, own=own_keys.get(one.key, one.keys.own))) for one in servers)
 
     def _with_closed(self, servers: Sequence[ServerEntry]) -> tuple[ServerEntry, ...]:
         """A server of which this folder has heard nothing stays as it is."""
@@ -360,6 +451,13 @@ def _with_quotas(book: AddressBook) -> Roster:
 def _naming(roster: Roster, quotas: QuotaList) -> Roster:
     sections = {name: value for name, value in roster.sections.items() if name != SECTION}
     return replace(roster, sections=sections | ({SECTION: quotas.root} if quotas.root else {}))
+
+
+def _check_keeper(roster: Roster, signer: Signer) -> None:
+    if roster.keeper != signer.key:
+        raise RefusedError(
+            f"roster {roster.serial} is another keeper's, so this folder's key can sign nothing after it"
+        )
 
 
 def _check_distinct(servers: Sequence[ServerEntry]) -> None:

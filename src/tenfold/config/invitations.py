@@ -11,7 +11,8 @@ from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
 from tenfold.protocol.membership.handicaps import CLOSED
-from tenfold.protocol.membership.roster import Key, Roster, ServerEntry
+from tenfold.protocol.membership.keepers import KeeperTerm, leads_on
+from tenfold.protocol.membership.roster import Key, Roster, ServerEntry, ServerKeys
 
 CONTACTS = 7
 """A grid with six of any seven servers down is still found."""
@@ -25,6 +26,8 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     """A server gets the roster itself: the founders have nobody to ask, and a newcomer is the first to have it."""
     moves: tuple[Move, ...] = ()
     """For a server, where some of the others are now."""
+    succession: tuple[KeeperTerm, Key] | None = None
+    """For a member, the term and digest of the last. A former keeper could show a new device trustees of their own."""
 
     @classmethod
     def for_server(cls, keys: Keys, book: AddressBook) -> "Invitation":
@@ -34,14 +37,32 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     @classmethod
     def for_member(cls, keys: Keys, book: AddressBook) -> "Invitation":
         """With a device's keys, which include the member's secret, this is the recovery code."""
-        return cls(keys, tuple((server.key, server.address) for server in _contacts(keys, book)))
+        contacts = tuple((server.signing_key, server.address) for server in _contacts(keys, book))
+        roster = book.roster
+        return cls(
+            keys, contacts, succession=(roster.term, roster.successions[-1].digest) if roster.successions else None
+        )
+
+    @property
+    def term(self) -> int:
+        return self.succession[0] if self.succession else 0
+
+    def servers(self) -> list[ServerEntry]:
+        return [ServerEntry(key, address, 0, "", keys=ServerKeys(self.term)) for key, address in self.contacts]
+
+    def leads_to(self, roster: Roster) -> bool:
+        """Whether a verified roster is from the keeper whom this code knows of, or from a rightful successor."""
+        if not self.succession:
+            return True
+        known = tuple(one for one in roster.successions if one.digest == self.succession[1])
+        return bool(known) and leads_on(known, roster.successions)
 
     @classmethod
     def parse(cls, text: str, role: Role) -> "Invitation":
         try:
             invitation = msgspec.msgpack.decode(decode_code(text), type=cls)
             admission = invitation.keys.identity().admission
-            admission.verify(invitation.keys.cooperative)
+            admission.verify(invitation.keys.keeper or invitation.keys.cooperative)
             if admission.role == Role.SERVER:
                 Roster.verify(invitation.roster, invitation.keys.cooperative)
         except (msgspec.DecodeError, Refusal) as error:

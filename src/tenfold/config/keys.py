@@ -1,5 +1,6 @@
 """What devices and servers both keep: their keys, and the newest roster that they have seen."""
 
+import os
 from contextlib import suppress
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from tenfold.config.private import locked, make_private_folder, write_private
 from tenfold.config.records import damaged, has_checksum, read_record, write_record
 from tenfold.config.text import read_bounded
 from tenfold.errors import BadInputError
-from tenfold.format.crypto import KEY_BYTES, Signer
+from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.membership.envelope import Envelope
@@ -29,23 +30,28 @@ class Keys(msgspec.Struct, frozen=True, omit_defaults=True):
     seed: Key
     admission: bytes
     secret: bytes = b""
-    """A member's own, made on joining. The cooperative made the seed, so nothing private may derive from that."""
+    """Made by a member on joining, and by a server at its first start. No keeper knows it, as they do the seed."""
     device_seed: bytes = b""
     """From the cooperative, for the devices that a member still has after losing one."""
     badge: bytes = b""
     """A member's name, as the cooperative has signed it. Codes from before 0.6.0 have none."""
+    keeper: bytes = b""
+    """Who signed the pass, if not the first keeper."""
 
     def identity(self) -> Identity:
         device = Signer(self.device_seed) if self.device_seed else None
-        return Identity(Signer(self.seed), Pass.parse(self.admission), device, self.badge)
+        own = Signer(tagged_hash("own-key", self.secret)) if self.secret else None
+        return Identity(Signer(self.seed), Pass.parse(self.admission), device, self.badge, own)
 
     def rekeyed(self, new: "Keys") -> "Keys":
-        """These keys, with the device key from the cooperative's new code."""
-        if new.seed != self.seed:
+        """These keys, with the device key and the pass from the cooperative's new code."""
+        if Pass.parse(new.admission).key != Pass.parse(self.admission).key:
             raise BadInputError("the new key is another member's")
         if not new.device_seed:
             raise BadInputError("that code has no new key in it; the cooperative makes one with 'tenfold coop rekey'")
-        return msgspec.structs.replace(self, device_seed=new.device_seed, badge=new.badge or self.badge)
+        return msgspec.structs.replace(
+            self, admission=new.admission, keeper=new.keeper, device_seed=new.device_seed, badge=new.badge or self.badge
+        )
 
     def __repr__(self) -> str:
         return "<Keys>"
@@ -82,7 +88,7 @@ def read_keys(folder: Path, role: Role) -> Keys:
 
 def _check_parts(keys: Keys, admission: Pass) -> None:
     """The pass vouches for everything but the values of a member's secret and device key."""
-    admission.verify(keys.cooperative)
+    admission.verify(keys.keeper or keys.cooperative)
     if Signer(keys.seed).key != admission.key or not {len(keys.secret), len(keys.device_seed)} <= {0, KEY_BYTES}:
         raise Refusal(Reason.MALFORMED, "its keys do not belong together")
 
@@ -93,6 +99,14 @@ def add_checksum(folder: Path) -> None:
         if not has_checksum(folder / KEYS_FILE):
             with locked(folder):
                 write_record(folder / KEYS_FILE, read_keys(folder, Role.MEMBER))
+
+
+def add_secret(folder: Path) -> None:
+    """Gives a server what its own key follows from. It can run without, so a full disk only puts that off."""
+    if not read_keys(folder, Role.SERVER).secret:
+        with suppress(OSError), locked(folder):
+            keys = read_keys(folder, Role.SERVER)
+            write_record(folder / KEYS_FILE, msgspec.structs.replace(keys, secret=keys.secret or os.urandom(KEY_BYTES)))
 
 
 def add_badge(folder: Path, new: Keys) -> bool:

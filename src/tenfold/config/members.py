@@ -6,7 +6,7 @@ address, which tells two people of one name apart.
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -14,6 +14,9 @@ import msgspec
 from tenfold.config.records import read_record, write_record
 from tenfold.config.text import MAX_LIST_BYTES
 from tenfold.errors import BadInputError
+from tenfold.format.authors import is_badge, name_in
+from tenfold.format.deed import Pass
+from tenfold.protocol.membership.enrolment import Enrolment
 from tenfold.protocol.membership.roster import Key
 
 _WITH_MAIL = re.compile(r"(.+) <([^<>]+)>")
@@ -26,10 +29,12 @@ class Applicant(msgspec.Struct, frozen=True):
     quota_bytes: int
 
 
-class Member(msgspec.Struct, frozen=True):
+class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     name: str
     key: Key
     quota_bytes: int
+    inherited: bool = False
+    """A former keeper invited them, and the servers let them in by their own key."""
 
 
 class _Members(msgspec.Struct):
@@ -42,6 +47,22 @@ def read_members(path: Path) -> list[Member]:
 
 def write_members(path: Path, members: list[Member]) -> None:
     write_record(path, _Members(members))
+
+
+def with_inherited(
+    listed: Sequence[Member], enrolments: Mapping[bytes, Sequence[Enrolment]], keepers: Sequence[bytes]
+) -> list[Member]:
+    """A successor's list: whatever is left of the former keeper's, and all who have enrolled."""
+    members = {one.key: Member(one.name, one.key, one.quota_bytes, one.key in enrolments) for one in listed}
+    names = {one.name.casefold() for one in listed}
+    for key in sorted(enrolments.keys() - members.keys()):
+        last = enrolments[key][-1]
+        name = name_in(last.badge) if is_badge(last.badge, key, *keepers) else ""
+        if not name or not name.isprintable() or name.casefold() in names:
+            name = full_name(name if name.isprintable() and name else "member", key[:8].hex())
+        names.add(name.casefold())
+        members[key] = Member(name, key, Pass.parse(last.admission).quota_bytes, inherited=True)
+    return list(members.values())
 
 
 def full_name(name: str, mail: str) -> str:

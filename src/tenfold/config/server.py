@@ -6,17 +6,22 @@ from pathlib import Path
 import msgspec
 
 from tenfold.config.invitations import Invitation
-from tenfold.config.keys import ROSTER_FILE, check_unused, create_keys, read_keys, read_roster
+from tenfold.config.keys import KEYS_FILE, ROSTER_FILE, check_unused, create_keys, keep_roster, read_keys, read_roster
 from tenfold.config.moves import read_book, write_moves
 from tenfold.config.private import make_private_folder, remove_durably, write_private
+from tenfold.config.records import write_record
 from tenfold.config.settings import SETTINGS_FILE, Settings, format_settings, parse_settings, read_settings
-from tenfold.errors import BadInputError, TenfoldError
+from tenfold.errors import BadInputError, RefusedError, TenfoldError
 from tenfold.format.deed import Role
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 
 NEVER_STARTED_FILE = "never-started"
 """Present until the first start. It is what tells a new server from an old one that has lost its disk."""
+KEY_REPLACED = (
+    "the roster lists a key for this server that it does not have; ask the keeper for its new invitation"
+    " ('tenfold coop code --server'), give that to 'tenfold server rekey', and start the server again"
+)
 
 
 class ServerFolder(msgspec.Struct, frozen=True):
@@ -28,7 +33,7 @@ class ServerFolder(msgspec.Struct, frozen=True):
 
     @property
     def entry(self) -> ServerEntry:
-        if entry := self.roster.by_key.get(self.identity.signer.key):
+        if entry := self.roster.by_key.get(self.identity.key):
             return entry
         raise BadInputError(f"{self.path / ROSTER_FILE} is older than this server's admission")
 
@@ -50,6 +55,9 @@ class ServerFolder(msgspec.Struct, frozen=True):
     @property
     def never_started(self) -> bool:
         return (self.path / NEVER_STARTED_FILE).exists()
+
+    def has_key_under(self, roster: Roster) -> bool:
+        return self.identity.signer_under(roster).key == roster.signing_key(self.identity.key)
 
     def book(self) -> AddressBook:
         """With the changes of address that its invitation had. The running server knows later ones."""
@@ -97,6 +105,18 @@ def create_server(path: Path, invitation: Invitation, values: dict[str, str]) ->
     if invitation.moves:
         write_moves(path, invitation.moves)
     create_keys(path, invitation.keys, invitation.roster)
+
+
+def rekey_server(path: Path, invitation: Invitation) -> None:
+    """Puts a new invitation's key in the place of all that the server had. Its data and settings stay."""
+    held, new = read_keys(path, Role.SERVER), invitation.keys
+    if (held.cooperative, held.identity().key) != (new.cooperative, new.identity().key):
+        raise BadInputError("that invitation is another server's")
+    keep_roster(path, Roster.verify(invitation.roster, new.cooperative), invitation.roster)
+    identity, (roster, _) = new.identity(), read_roster(path / ROSTER_FILE, new.cooperative)
+    if new.seed == held.seed or roster.signing_key(identity.key) != identity.signer.key:
+        raise RefusedError("that invitation has no new key in it, or not the one in this server's roster")
+    write_record(path / KEYS_FILE, new)
 
 
 def mount_point_of(path: Path) -> Path | None:

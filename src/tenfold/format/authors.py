@@ -9,8 +9,7 @@ import hashlib
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from tenfold.format.crypto import KEY_BYTES, SIGNATURE_BYTES, Signer, tagged_hash, verify, xor
-from tenfold.format.refusal import Refusal
+from tenfold.format.crypto import KEY_BYTES, SIGNATURE_BYTES, Signer, is_signed, tagged_hash, xor
 from tenfold.format.sections import Tag, pack
 from tenfold.format.statements import Header
 
@@ -39,21 +38,20 @@ def name_in(badge: bytes) -> str:
     return badge[SIGNATURE_BYTES:].rstrip(b"\0").decode(errors="replace")
 
 
+def is_badge(badge: bytes, member_key: bytes, *keepers: bytes) -> bool:
+    return is_signed(keepers, "badge", member_key + name_in(badge).encode(), badge[:SIGNATURE_BYTES])
+
+
 def make_credit(member: Signer, badge: bytes, read_key: bytes, digest: bytes) -> bytes:
     """No two members may seal the same digest, so it must cover something that this one drew at random."""
     return _veil(member.key + member.sign("credit", digest) + badge, read_key, digest)
 
 
-def credited(credit: bytes, read_key: bytes, digest: bytes, cooperative_key: bytes) -> Member | None:
+def credited(credit: bytes, read_key: bytes, digest: bytes, *keepers: bytes) -> Member | None:
     plain = _veil(credit, read_key, digest)
     key, signature, badge = plain[:KEY_BYTES], plain[KEY_BYTES:_BADGE_AT], plain[_BADGE_AT:]
-    try:
-        verify(key, "credit", digest, signature)
-        if badge:
-            verify(cooperative_key, "badge", key + name_in(badge).encode(), badge[:SIGNATURE_BYTES])
-    except Refusal:
-        return None
-    return Member(key, name_in(badge))
+    is_true = is_signed([key], "credit", digest, signature) and (not badge or is_badge(badge, key, *keepers))
+    return Member(key, name_in(badge)) if is_true else None
 
 
 def version_digest(
@@ -64,9 +62,9 @@ def version_digest(
     return tagged_hash("authored", b"".join(fixed) + pack(sections))
 
 
-def author_of(header: Header, read_key: bytes, cooperative_key: bytes) -> Member | None:
+def author_of(header: Header, read_key: bytes, *keepers: bytes) -> Member | None:
     credit, digest = _credit_in(header)
-    return credited(credit, read_key, digest, cooperative_key)
+    return credited(credit, read_key, digest, *keepers)
 
 
 def claimed_author(header: Header, read_key: bytes) -> bytes:

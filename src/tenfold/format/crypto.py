@@ -1,6 +1,8 @@
 """Tagged hashes and signatures. Every kind has its own tag, so none can stand in for another."""
 
 import functools
+from collections.abc import Iterable
+from contextlib import suppress
 
 from nacl import bindings
 from nacl._sodium import ffi, lib
@@ -47,3 +49,12 @@ def verify(key: bytes, tag: str, data: bytes, signature: bytes) -> None:
     # PyNaCl's own wrapper makes two buffers for a copy of the message, which libsodium skips when given none.
     if lib.crypto_sign_open(ffi.NULL, ffi.NULL, signed, len(signed), key):
         raise Refusal(Reason.BAD_SIGNATURE, f"the {tag}'s signature is wrong")
+
+
+def is_signed(keys: Iterable[bytes], tag: str, data: bytes, signature: bytes) -> bool:
+    """By any of these."""
+    for key in keys:
+        with suppress(Refusal):
+            verify(key, tag, data, signature)
+            return True
+    return False

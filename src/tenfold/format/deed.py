@@ -7,7 +7,7 @@ from typing import Self
 
 import msgspec
 
-from tenfold.format.crypto import SIGNATURE_BYTES, Signer, verify
+from tenfold.format.crypto import SIGNATURE_BYTES, Signer, is_signed, verify
 from tenfold.format.refusal import Reason, Refusal
 
 _PASS = struct.Struct(">B32sQ")
@@ -39,8 +39,12 @@ class Pass(msgspec.Struct, frozen=True):
             raise Refusal(Reason.MALFORMED, "a pass has the wrong length")
         return cls(raw, *_PASS.unpack_from(raw))
 
-    def verify(self, cooperative_key: bytes) -> None:
-        verify(cooperative_key, "pass", self.raw[: _PASS.size], self.raw[_PASS.size :])
+    def verify(self, *keepers: bytes) -> None:
+        if not self.is_from(*keepers):
+            raise Refusal(Reason.BAD_SIGNATURE, "the pass's signature is wrong")
+
+    def is_from(self, *keepers: bytes) -> bool:
+        return is_signed(keepers, "pass", self.raw[: _PASS.size], self.raw[_PASS.size :])
 
 
 def make_deed(member: Signer, admission: Pass, index: bytes) -> bytes:
@@ -53,10 +57,11 @@ def owner_of(deed: bytes) -> Pass:
     return Pass.parse(deed[:PASS_BYTES])
 
 
-def verify_deed(deed: bytes, index: bytes, cooperative_key: bytes) -> None:
+def verify_deed(deed: bytes, index: bytes, *keepers: bytes) -> None:
+    """A former keeper's pass will do, since a file keeps the deed that it was made with."""
     owner = owner_of(deed)
     try:
-        owner.verify(cooperative_key)
+        owner.verify(*keepers)
         verify(owner.key, "deed", index, deed[PASS_BYTES:])
     except Refusal as refusal:
         raise Refusal(Reason.BAD_DEED, refusal.detail) from None

@@ -15,7 +15,7 @@ from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.grid import ports, processes
 from tenfold.grid.layout import Layout
-from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.membership.roster import ServerEntry, ServerKeys
 from tenfold.protocol.wire.status_messages import Status
 from tenfold.server.run import run_server
 
@@ -113,4 +113,8 @@ def _census(layout: Layout) -> Census:
 
 def _entries(layout: Layout) -> list[ServerEntry]:
     """The servers by number, at the addresses where they listen now."""
-    return [ServerEntry(bytes.fromhex(server.id), server.address, 0, "") for server in layout.listing().servers]
+    keys = {server.key.hex(): server.keys for server in load_device(layout.home).roster.servers}
+    return [
+        ServerEntry(bytes.fromhex(one.id), one.address, 0, "", keys=keys.get(one.id, ServerKeys()))
+        for one in layout.listing().servers
+    ]

@@ -29,8 +29,10 @@ class _Flow:
 
 
 class Flows:
-    def __init__(self, signer: Signer, listener: Listener, wall_us: Callable[[], int]) -> None:
-        self._signer, self._listener, self._wall_us = signer, listener, wall_us
+    def __init__(
+        self, key: bytes, signer: Callable[[], Signer], listener: Listener, wall_us: Callable[[], int]
+    ) -> None:
+        self._key, self._signer, self._listener, self._wall_us = key, signer, listener, wall_us
         self._flows: dict[bytes, dict[bytes, _Flow]] = {}
         """By the introducer's address, and then its key: a liar may give another's address as its own."""
         self._count = 0
@@ -43,17 +45,18 @@ class Flows:
         try:
             reachable = [one for one in await names.resolve(introducer.address) if self._listener.sockaddr(one)]
             endpoint = min(reachable)  # IPv4 if there is any, since all members have that.
-            secret = Secret.of(self._signer, self._signer.key, introducer.key)
+            secret = Secret.of(signer := self._signer(), signer.key, introducer.signing_key)
         except (OSError, ValueError):
             return None
         address = self._listener.sockaddr(endpoint)
         flow = self._flow(_Flow(introducer.key, secret, endpoint), address)
+        flow.secret = secret
         answer: asyncio.Future[Endpoint] = asyncio.get_running_loop().create_future()
         try:
             for wait_s in _WAITS_S:
                 self._count = max(self._count + 1, self._wall_us())
                 flow.asked[self._count] = answer
-                self._listener.way_back(address, b"")(introductions.keep(secret, self._signer.key, self._count))
+                self._listener.way_back(address, b"")(introductions.keep(secret, self._key, self._count))
                 await asyncio.wait([answer], timeout=wait_s)
                 if answer.done():
                     return answer.result()

@@ -61,13 +61,13 @@ class Host:
         """Begin a session. Requests may be sent at once."""
         if isinstance(server, Located) and server.introducers:
             return IntroducedCall(server, caller, self.calls)
-        return Call(server.key, caller, Direct(server, caller.known, self.calls), self.calls)
+        return Call(server, caller, Direct(server, caller.known, self.calls), self.calls)
 
-    def dial_through(self, relay: ServerEntry, key: bytes, caller: Caller) -> Channel | None:
-        """The same with the server that has this key, by way of another. None where the network has no relays."""
-        return Call(key, caller, Relayed(relay, caller.identity, key), self.calls)
+    def dial_through(self, relay: ServerEntry, server: ServerEntry, caller: Caller) -> Channel | None:
+        """The same by way of another server. None where the network has no relays."""
+        return Call(server, caller, Relayed(relay, caller.identity, server.key), self.calls)
 
     async def listen(self, address: str, identity: Identity, accept: Accept) -> Listener:
-        listening = listener.Listener(identity.signer, accept, self.uplink)
+        listening = listener.Listener(identity.signer, accept, self.uplink, own=identity.own)
         await listening.listen(address)
         return listening

@@ -56,7 +56,7 @@ class IntroducedCall(Call):
         self._challenges: dict[int, Endpoint] = {}
         self._turned_at, self._punch_gap_s = calls.uplink.now(), _PUNCH_GAPS_S[0]
         self._allow_for_detour(caller)
-        super().__init__(server.key, caller, self, calls)
+        super().__init__(server, caller, self, calls)
 
     # ---- Datagrams ----
 

@@ -23,6 +23,7 @@ from tenfold.net.listener import Listener
 from tenfold.net.packets import CALL_BACK, ID_BYTES, INTRODUCE, KEEP, KEPT, PROOF, SESSION_ID, WELCOME
 from tenfold.net.tcp import CONNECT_S, Stream
 from tenfold.net.uplink import Uplink
+from tenfold.protocol.membership.roster import ServerEntry
 
 BYTES_S = 500_000
 """In all, unless the volunteer's `bandwidth` is less. One host gets half."""
@@ -58,9 +59,15 @@ class _Passage:
 
 
 class Introducer:
-    """`serves` says whether a key is that of a server which this one may introduce."""
+    """`serves` finds a server by its key, if this one may introduce it."""
 
-    def __init__(self, signer: Signer, listener: Listener, uplink: Uplink, serves: Callable[[bytes], bool]) -> None:
+    def __init__(
+        self,
+        signer: Callable[[], Signer],
+        listener: Listener,
+        uplink: Uplink,
+        serves: Callable[[bytes], ServerEntry | None],
+    ) -> None:
         self._signer, self._listener, self._uplink, self._serves = signer, listener, uplink, serves
         self._flows: dict[bytes, _Flow] = {}
         self._strangers: OrderedDict[bytes, _Passage] = OrderedDict()
@@ -71,7 +78,7 @@ class Introducer:
 
     def introduces(self, key: bytes) -> bool:
         flow = self._flows.get(key)
-        return flow is not None and self._uplink.now() < flow.until and self._serves(key)
+        return flow is not None and self._uplink.now() < flow.until and self._serves(key) is not None
 
     def is_mute(self, key: bytes) -> bool:
         return self.introduces(key) and self._flows[key].is_mute
@@ -110,10 +117,11 @@ class Introducer:
 
     def _keep(self, data: bytes, address: bytes, called: bytes, now: float) -> None:
         """A copy of an old one must not lead the flow elsewhere, so the count has to rise while the flow lasts."""
-        if not self._serves(key := introductions.keeper_of(data)):
+        if not (server := self._serves(key := introductions.keeper_of(data))):
             return
-        if not (flow := self._flows.get(key)):
-            flow = self._flows[key] = _Flow(Secret.of(self._signer, key, self._signer.key))
+        secret = Secret.of(signer := self._signer(), server.signing_key, signer.key)
+        if not (flow := self._flows.get(key)) or flow.secret != secret:
+            flow = self._flows[key] = _Flow(secret)
         body = flow.secret.unseal(data)
         if body and ((count := int.from_bytes(body[-COUNT_BYTES:])) > flow.count or now > flow.until):
             flow.address, flow.send = address, self._listener.way_back(address, called)

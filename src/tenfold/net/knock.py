@@ -30,13 +30,13 @@ async def knock(server: ServerEntry, identity: Identity, through: ServerEntry | 
 
 async def _by_tcp(server: ServerEntry, identity: Identity, through: ServerEntry | None) -> None:
     if through:
-        (await prove(partial(proved_stream, through, identity, server.key), server.key, identity)).close()
+        (await prove(partial(proved_stream, through, identity, server.key), server, identity)).close()
     else:
         (await proved_stream(server, identity)).close()
 
 
 async def _by_udp(server: ServerEntry, identity: Identity, through: ServerEntry | None) -> None:
-    opening, keys = new_session(identity, server.key)
+    opening, keys = new_session(identity, server)
     endpoints, answered = await names.resolve((through or server).address), asyncio.Event()
 
     def on_data(arrivals: list[udp.Arrival]) -> None:

@@ -63,7 +63,7 @@ async def proved_stream(server: ServerEntry, identity: Identity, onward: bytes =
 
     Raises OSError. Nothing but an opening is sent until the key is proved.
     """
-    return await prove(partial(tcp.connect, server.address), server.key, identity, onward)
+    return await prove(partial(tcp.connect, server.address), server, identity, onward)
 
 
 async def through_introducers(introducers: Sequence[ServerEntry], identity: Identity, closed: bytes) -> Stream:
@@ -71,10 +71,10 @@ async def through_introducers(introducers: Sequence[ServerEntry], identity: Iden
     return await tcp.first_of([partial(proved_stream, one, identity, closed) for one in introducers], _RELAY_GAP_S)
 
 
-async def prove(dial: tcp.Dial, key: bytes, identity: Identity, onward: bytes = b"") -> Stream:
+async def prove(dial: tcp.Dial, server: ServerEntry, identity: Identity, onward: bytes = b"") -> Stream:
     """The same, for a stream that is made in any way."""
     try:
-        opening, keys = new_session(identity, key)
+        opening, keys = new_session(identity, server)
     except ValueError as error:
         raise ConnectionRefusedError from error
     stream = await dial()

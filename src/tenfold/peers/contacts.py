@@ -47,6 +47,7 @@ class Contacts:
         self.host = host
         self.book = book
         self._links = links
+        links.on_guest = lambda key, serial: self.compare(key, serial, book.digest)
         self._on_news = on_news
         self._swaps: dict[bytes, asyncio.Task[None]] = {}
         self._transfers: dict[bytes, asyncio.Task[None]] = {}

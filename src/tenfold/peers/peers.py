@@ -28,7 +28,7 @@ class Peers:
     ) -> None:
         self.host = host
         self.identity = identity
-        self.key = identity.signer.key
+        self.key = identity.key
         self.timeout_s = timeout_s
         self.crowding = Crowding(host.now)
         self.window = Window(host.now, self.crowding.covers)

@@ -13,10 +13,10 @@ from pathlib import Path
 import uvloop
 
 from tenfold.base.tasks import until_one_ends
-from tenfold.config.keys import keep_roster
+from tenfold.config.keys import add_secret, keep_roster
 from tenfold.config.moves import read_moves
 from tenfold.config.running import lock_for_this_process
-from tenfold.config.server import ServerFolder, load_server
+from tenfold.config.server import KEY_REPLACED, ServerFolder, load_server
 from tenfold.config.text import cannot_listen
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.net.host import Host
@@ -40,9 +40,12 @@ OPEN_FILES = 2 * MAX_STREAMS
 
 def run_server(path: Path, on_listening: Callable[[], None] = lambda: None) -> None:
     """Returns after SIGTERM or SIGINT."""
+    add_secret(path)
     folder = load_server(path)
     lock_for_this_process(path)
     log_to_stderr()
+    if not folder.has_key_under(folder.roster):  # It runs all the same, since that roster may be a thief's.
+        log.error(KEY_REPLACED)
     _allow_open_files()
     _spread_collections(folder.entry.key)
     uvloop.run(_run(folder, on_listening))
@@ -177,6 +180,8 @@ def _keep_roster(folder: ServerFolder, server: Server) -> None:
             log.warning("cannot keep the new roster", extra={"cause": str(error)})
 
     log.info("new roster", extra={"serial": roster.serial})
+    if not folder.has_key_under(roster):
+        log.error(KEY_REPLACED)
     asyncio.get_running_loop().run_in_executor(None, keep)
 
 

@@ -91,7 +91,7 @@ class Combiner:
             is_full = len(combined.marks) >= most or place >= offers.PLACES
             if is_full or not has_room(draft.sections, _RESERVED + bytes(names_bytes + 2 * MAX_NAME_BYTES)):
                 break
-            member = credited(offer.credit, draft.spool.key, offer.digest(base), roster.cooperative)
+            member = credited(offer.credit, draft.spool.key, offer.digest(base), *roster.keepers)
             if member and member.key not in roster.revoked and await _apply(offer, draft):
                 combined.marks[offer.tag_at(place)] = offer.mark
                 names_bytes += 0 if member in members else len(str(member).encode()) + 1

@@ -5,12 +5,15 @@ least one is honest. `server/membership/endorsing.py` says when a server signs.
 
 Every tenure and council has a *generation*, which is a roster's serial, and a later one outranks all of an earlier one.
 A key signs only for the generations before its server was retired or revoked. So old certificates stay valid, but
-once a group has moved to a new generation, nothing that such keys can sign raises its view.
+once a group has moved to a new generation, nothing that such keys can sign raises its view. The same goes for a key
+that its server has replaced, as all do when the keeper changes.
 """
+
+from collections.abc import Iterable
 
 import msgspec
 
-from tenfold.format.crypto import Signer, verify
+from tenfold.format.crypto import Signer, is_signed
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.placement import Group
@@ -47,16 +50,9 @@ def endorse(signer: Signer, group: Group, subject: Subject) -> bytes:
     return signer.sign(subject[0], msgspec.msgpack.encode((group, subject[1])))
 
 
-def check_endorsement(key: bytes, signature: bytes, group: Group, subject: Subject) -> None:
-    verify(key, subject[0], msgspec.msgpack.encode((group, subject[1])), signature)
-
-
-def is_endorsement(key: bytes, signature: bytes, group: Group, subject: Subject) -> bool:
-    try:
-        check_endorsement(key, signature, group, subject)
-    except Refusal:
-        return False
-    return True
+def is_endorsement(keys: Iterable[bytes], signature: bytes, group: Group, subject: Subject) -> bool:
+    """By any of one server's keys."""
+    return is_signed(keys, subject[0], msgspec.msgpack.encode((group, subject[1])), signature)
 
 
 def may_hold(view: View, slot: int, tenure: Tenure) -> bool:
@@ -84,8 +80,10 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
             _check(holder.certificate, about_holder(slot, holder), holder.generation, group, roster)
         if bid.tenure != known.bids[slot].tenure:
             _check(bid.tenure.certificate, about_tenure(slot, bid.tenure), bid.tenure.generation, group, roster)
-        if bid != known.bids[slot] and _signers(bid.certificate, about_term(slot, bid), group) != {bid.tenure.server}:
-            raise Refusal(Reason.WRONG_KEY, "a bid is not signed by its bidder")
+        if bid != known.bids[slot]:
+            signers = _signers(bid.certificate, about_term(slot, bid), bid.tenure.generation, group, roster)
+            if signers != {bid.tenure.server}:
+                raise Refusal(Reason.WRONG_KEY, "a bid is not signed by its bidder")
     for council in view.councils:
         if council not in known.councils:
             _check(council.certificate, about_council(council), council.serial, group, roster)
@@ -94,13 +92,18 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
 
 def _check(certificate: Certificate | None, subject: Subject, generation: int, group: Group, roster: Roster) -> None:
     """A roster does not know who may sign in generations after its own, so those have to wait for the newer one."""
-    if sum(roster.may_endorse(key, group, generation) for key in _signers(certificate, subject, group)) < ENDORSERS:
+    signers = _signers(certificate, subject, generation, group, roster)
+    if sum(roster.may_endorse(key, group, generation) for key in signers) < ENDORSERS:
         raise Refusal(Reason.NOT_ADMITTED, f"the {subject[0]} has no certificate")
 
 
-def _signers(certificate: Certificate | None, subject: Subject, group: Group) -> set[bytes]:
+def _signers(
+    certificate: Certificate | None, subject: Subject, generation: int, group: Group, roster: Roster
+) -> set[bytes]:
     if not certificate or not certificate.group.covers(group):
         return set()
     for key, signature in certificate.signatures:
-        check_endorsement(key, signature, certificate.group, subject)
+        keys = roster.by_key[key].keys_for(generation) if key in roster.by_key else [key]
+        if not is_endorsement(keys, signature, certificate.group, subject):
+            raise Refusal(Reason.BAD_SIGNATURE, f"the {subject[0]}'s signature is wrong")
     return {key for key, _ in certificate.signatures}

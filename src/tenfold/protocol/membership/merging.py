@@ -10,10 +10,10 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from tenfold.protocol.membership.placement import free_spot
-from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.membership.roster import Roster, ServerEntry, ServerKeys
 
 _SETTABLE = "address", "capacity_bytes", "zone", "contact"
-_AMENDABLE = "revoked", "quotas", "device_keys", "features"
+_AMENDABLE = "revoked", "quotas", "device_keys", "features", "successions"
 
 
 def parted_at(one: Roster, other: Roster) -> int:
@@ -30,8 +30,9 @@ def merged(
     """
     parted, common = parted_at(own, grid), own.line & grid.line
     base = next((one for one in earlier if one.serial == parted and (parted, one.mark) in common), None)
+    serial = max(own.serial, grid.serial)
     servers = [
-        _entry(own.by_key.get(server.key, server), server, base.by_key.get(server.key) if base else None)
+        _entry(own.by_key.get(server.key, server), server, base.by_key.get(server.key) if base else None, serial + 1)
         for server in grid.servers
     ]
     recalled = _recalled(base, own, grid, earlier) | _recalled(base, grid, own, earlier) if base else frozenset()
@@ -41,10 +42,10 @@ def merged(
             servers.append(replace(server, spot=free_spot(servers), gains=(), sheds=()))
     both = replace(
         grid,
-        serial=max(own.serial, grid.serial),
+        serial=serial,
         least_bits=max(own.placement.bits, grid.placement.bits),
-        reaches=_larger(own.reaches_so_far(), grid.reaches_so_far()),
-        ends={key: end for key, end in _larger(own.ends, grid.ends).items() if key in own.ends and key in grid.ends},
+        reaches=larger(own.reaches_so_far(), grid.reaches_so_far()),
+        ends={key: end for key, end in larger(own.ends, grid.ends).items() if key in own.ends and key in grid.ends},
     )
     roster = both.amended(
         salt,
@@ -53,6 +54,7 @@ def merged(
         quotas=grid.quotas | own.quotas | quotas,
         device_keys=dict(device_keys),
         features=tuple(sorted({*own.features, *grid.features})),
+        successions=grid.successions or own.successions,
         sections=own.sections | grid.sections,
     )
     return replace(
@@ -82,10 +84,22 @@ def _as_asked(roster: Roster) -> list[ServerEntry]:
     return [replace(server, handicaps=(), gains=(), sheds=()) for server in roster.servers]
 
 
-def _entry(own: ServerEntry, grid: ServerEntry, base: ServerEntry | None) -> ServerEntry:
+def _entry(own: ServerEntry, grid: ServerEntry, base: ServerEntry | None, serial: int) -> ServerEntry:
     unchanged = [field for field in _SETTABLE if base and getattr(grid, field) == getattr(base, field)]
-    return replace(grid, retired=grid.retired or own.retired, **{field: getattr(own, field) for field in unchanged})
+    return replace(
+        grid,
+        retired=grid.retired or own.retired,
+        keys=_keys(own.keys, grid.keys, serial),
+        **{field: getattr(own, field) for field in unchanged},
+    )
 
 
-def _larger(one: dict[bytes, int], other: dict[bytes, int]) -> dict[bytes, int]:
+def _keys(own: ServerKeys, grid: ServerKeys, serial: int) -> ServerKeys:
+    """A key that only this side has replaced has gone on signing in the other, so it ends with the result."""
+    if {*own.later} <= {*grid.later}:
+        return replace(grid, own=grid.own or (own.own if own.later == grid.later else None))
+    return replace(own, later=(*grid.later, (serial, own.later[-1][1])))
+
+
+def larger(one: dict[bytes, int], other: dict[bytes, int]) -> dict[bytes, int]:
     return {key: max(one.get(key, 0), other.get(key, 0)) for key in one | other}

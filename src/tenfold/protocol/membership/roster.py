@@ -1,6 +1,7 @@
 """The cooperative's signed list of servers, and the identity with which a member or a server connects."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import cached_property
 from typing import Annotated, Any, Self
 
@@ -13,14 +14,15 @@ from tenfold.format.crypto import SIGNATURE_BYTES, Signer, tagged_hash, verify
 from tenfold.format.deed import Pass
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.membership.envelope import Envelope
+from tenfold.protocol.membership.keepers import KeeperTerm, Successions, first_serial, keeper_after, leads_on, term_of
+from tenfold.protocol.membership.keepers import Key as Key
 from tenfold.protocol.membership.placement import BUCKET_BITS, RINGS, Group, Placement, bits_for, extra_bits
 
 FORMAT = 3
 FIRST_FORMAT = 1
 """The same, up to `rings`."""
 MARK_BYTES = 8
-
-Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+_UNREADABLE = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 
 
 class Identity(msgspec.Struct, frozen=True):
@@ -30,6 +32,17 @@ class Identity(msgspec.Struct, frozen=True):
     """The member's device key, if the cooperative has given them one. See `Roster.device_keys`."""
     badge: bytes = b""
     """The member's name, as the cooperative has signed it. See `format/authors.py`."""
+    own: Signer | None = None
+    """A key that no keeper has seen. It stands in for `signer` once the keeper who made that has been replaced."""
+
+    @property
+    def key(self) -> bytes:
+        """The member's or the server's id."""
+        return self.admission.key
+
+    def signer_under(self, roster: "Roster") -> Signer:
+        """For a server, the one of its keys that is in force."""
+        return self.own if self.own and self.own.key == roster.signing_key(self.key) else self.signer
 
     @property
     def name(self) -> str:
@@ -37,9 +50,20 @@ class Identity(msgspec.Struct, frozen=True):
         return name_in(self.badge)
 
 
+class ServerKeys(msgspec.Struct, frozen=True, array_like=True):
+    """The keys that take the place of the one in a server's invitation, which its keeper can derive."""
+
+    term: KeeperTerm = 0
+    """That of the roster. A caller names it, so that the server knows whether the session is sealed to an old key."""
+    later: tuple[tuple[int, Key], ...] = ()
+    """Oldest first, each with the serial from which it is in force."""
+    own: Key | None = None
+    """The one that the server has made itself. It is in force from the next succession on."""
+
+
 class ServerEntry(msgspec.Struct, frozen=True):
     key: Key
-    """The server's public key, which is also its id."""
+    """The server's first public key, which is its id for good."""
     address: str
     """HOST:PORT, with an IPv6 host in brackets."""
     capacity_bytes: int
@@ -58,10 +82,26 @@ class ServerEntry(msgspec.Struct, frozen=True):
     """Whom to write to about it."""
     handicaps: tuple[str, ...] = ()
     """Why a save should never have to wait for it. See `handicaps.py`."""
+    keys: ServerKeys = ServerKeys()
+
+    @property
+    def signing_key(self) -> bytes:
+        """The key in force. Sessions are sealed to it too."""
+        return self.keys.later[-1][1] if self.keys.later else self.key
+
+    def keys_for(self, generation: int) -> list[bytes]:
+        """Those that may sign in a generation, newest first. A replaced key signs only for those before its end."""
+        keys = []
+        for since, key in reversed(self.keys.later):
+            keys.append(key)
+            if since <= generation:
+                return keys
+        return [*keys, self.key]
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):
     cooperative: Key
+    """The first keeper's key, which is the grid's name for good."""
     serial: int
     """Higher is newer."""
     servers: tuple[ServerEntry, ...]
@@ -69,7 +109,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     """Members and servers whose passes no longer count."""
     founders: tuple[ServerEntry, ...] = ()
     """The servers of the first roster that had ten. Empty up to and including that roster."""
-    least_bits: int = 0
+    least_bits: Annotated[int, msgspec.Meta(ge=0, le=BUCKET_BITS)] = 0
     """Groups split as the grid grows, and never merge."""
     quotas: dict[Key, int] = {}
     """Members whose quota is no longer the one in their pass."""
@@ -91,6 +131,26 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     """The names of the features that are switched on. A release ignores those that it does not know."""
     sections: dict[str, bytes] = {}
     """Where later fields go, each encoded under a name. A release keeps those that it does not know."""
+    successions: Successions = ()
+    """Empty until trustees are named. See `keepers.py`."""
+    inherited: Key | None = None
+    """The digest of the list of members whom former keepers invited. See `enrolment.py`."""
+
+    @property
+    def term(self) -> int:
+        return self.successions[-1].term if self.successions else 0
+
+    @property
+    def keeper(self) -> bytes:
+        return self.keepers[0]
+
+    @cached_property
+    def keepers(self) -> tuple[bytes, ...]:
+        """The present one's key, and then the former ones'."""
+        return tuple(one.keeper for one in reversed(self.successions)) or (self.cooperative,)
+
+    def signing_key(self, server: bytes) -> bytes:
+        return self.by_key[server].signing_key if server in self.by_key else server
 
     @cached_property
     def line(self) -> frozenset[tuple[int, bytes]]:
@@ -132,7 +192,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         roster = replace(self, serial=self.serial + 1, founders=founders, least_bits=self.placement.bits, **changes)
         roster = replace(roster, mark=_mark(salt + msgspec.msgpack.encode(roster)), ancestors=tuple(sorted(self.line)))
         dropped = [replace(server, retired=True) for server in self.servers if server.key not in roster.by_key]
-        servers = (*roster.servers, *dropped)
+        servers = tuple(replace(one, keys=replace(one.keys, term=roster.term)) for one in (*roster.servers, *dropped))
         ended = (server.key for server in servers if server.retired or server.key in roster.barred)
         roster = replace(roster, servers=servers, ends={key: self.ends.get(key, roster.serial) for key in ended})
         if self.founded and roster.placement.servers != self.placement.servers:
@@ -144,12 +204,16 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         return generation < self.ends.get(key, self.serial + 1) and self.has_sat(key, group)
 
     def generation(self, group: Group) -> int:
-        """The first generation for which no retired or revoked server can sign in this group."""
+        """The first generation for which no retired, revoked or replaced key can sign in this group."""
         if group not in self._generations:
-            self._generations[group] = max(
-                (end for key, end in self.ends.items() if self.has_sat(key, group)), default=0
-            )
+            ends = (end for key, end in self._ends_in_term if self.has_sat(key, group))
+            self._generations[group] = max(ends, default=first_serial(self.term))
         return self._generations[group]
+
+    @cached_property
+    def _ends_in_term(self) -> list[tuple[bytes, int]]:
+        replaced = ((server.key, since) for server in self.servers for since, _ in server.keys.later)
+        return [(key, end) for key, end in (*self.ends.items(), *replaced) if end > first_serial(self.term)]
 
     @cached_property
     def _generations(self) -> dict[Group, int]:
@@ -172,8 +236,10 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         return reaches
 
     def continues(self, earlier: "Roster") -> bool:
-        """Whether it is that roster or descends from it, and so may take its place."""
-        if (earlier.serial, earlier.mark) in self.line:
+        """Whether it is that roster or descends from it, or is a later keeper's, and so may take its place."""
+        if not leads_on(earlier.successions, self.successions):
+            return False
+        if earlier.term < self.term or (earlier.serial, earlier.mark) in self.line:
             return True
         # One of the first format may be too old to be listed. Then only what no amendment undoes can be checked.
         return (
@@ -184,18 +250,34 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
             and self.placement.bits >= earlier.placement.bits
         )
 
-    def sign(self, cooperative: Signer) -> bytes:
+    def keeps_groups_of(self, earlier: "Roster") -> bool:
+        """Whether a server's groups can go on under it. Only a successor may drop a server, which a thief has added."""
+        return self.placement.bits >= earlier.placement.bits and (
+            self.term > earlier.term or earlier.by_key.keys() <= self.by_key.keys()
+        )
+
+    def sign(self, keeper: Signer) -> bytes:
         signed = bytes([FORMAT]) + msgspec.msgpack.encode(self)
-        return signed + cooperative.sign("roster", signed)
+        return signed + keeper.sign("roster", signed)
 
     @classmethod
     def verify(cls, raw: bytes, cooperative_key: bytes) -> Self:
+        """Its signer may be a former keeper, or a thief with trustees of their own. `continues` tells."""
         raw = Envelope.open(raw).roster
         signed = raw[:-SIGNATURE_BYTES]
-        verify(cooperative_key, "roster", signed, raw[-SIGNATURE_BYTES:])
+        verify(keeper_after(_signatory(signed).successions, cooperative_key), "roster", signed, raw[-SIGNATURE_BYTES:])
         if signed[:1] not in (bytes([FORMAT]), bytes([FIRST_FORMAT])):
             raise Refusal(Reason.UNKNOWN_FORMAT, "this roster needs a newer release of Tenfold")
-        roster = msgspec.msgpack.decode(signed[1:], type=cls)
+        try:
+            roster = msgspec.msgpack.decode(signed[1:], type=cls)
+        except _UNREADABLE as error:
+            raise Refusal(Reason.MALFORMED, str(error)[:200]) from None
+        if roster.cooperative != cooperative_key:
+            raise Refusal(Reason.WRONG_KEY, "the roster names another cooperative")
+        if term_of(roster.serial) != roster.term:
+            raise Refusal(Reason.MALFORMED, "the roster's serial is outside its keeper's term")
+        if any(end > roster.serial for _, end in roster._ends_in_term):
+            raise Refusal(Reason.MALFORMED, "the roster names a generation after its own")
         return roster if signed[0] == FORMAT else replace(roster, mark=_mark(signed), traced_from=roster.serial)
 
     def check_admitted(self, admission: Pass, device_key: bytes) -> None:
@@ -204,6 +286,27 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
             raise Refusal(Reason.NOT_ADMITTED, "the cooperative has revoked this key")
         if self.device_keys.get(admission.key, device_key) != device_key:
             raise Refusal(Reason.NOT_ADMITTED, "this device lacks the member's new key")
+
+
+class _Signatory(msgspec.Struct):
+    """The part of a roster that says who signs it. Later formats have to keep it."""
+
+    cooperative: Key = bytes(32)
+    successions: Successions = ()
+
+
+def cooperative_of(raw: bytes) -> bytes:
+    """The one that a signed roster names, unchecked."""
+    with suppress(Refusal):
+        raw = Envelope.open(raw).roster
+    return _signatory(raw[:-SIGNATURE_BYTES]).cooperative
+
+
+def _signatory(signed: bytes) -> _Signatory:
+    try:
+        return msgspec.msgpack.decode(signed[1:], type=_Signatory)
+    except _UNREADABLE:
+        return _Signatory()
 
 
 def _mark(data: bytes) -> bytes:

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.membership.keepers import Signature as Signature
 from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.roster import Key, Roster
 
@@ -26,7 +27,6 @@ ERAS = 1 << (_GENERATION_SHIFT - _ERA_SHIFT)
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 Era = Annotated[int, msgspec.Meta(ge=0, lt=ERAS)]
-Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
 Slot = Annotated[int, msgspec.Meta(ge=0, lt=TOTAL_SHARES)]
 SlotOrNone = Annotated[int, msgspec.Meta(ge=NO_SLOT, lt=TOTAL_SHARES)]
 _TEN = msgspec.Meta(min_length=TOTAL_SHARES, max_length=TOTAL_SHARES)

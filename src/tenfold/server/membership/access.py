@@ -12,7 +12,7 @@ from tenfold.net.flows import Flows
 from tenfold.net.knock import knock
 from tenfold.net.listener import Listener
 from tenfold.protocol.membership.addresses import NO_WAYS, Ways
-from tenfold.protocol.membership.roster import Identity, ServerEntry
+from tenfold.protocol.membership.roster import Identity
 from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.status_messages import ROUTER_OFF, ROUTER_SILENT, Status
 from tenfold.server.membership.introducers import Introducers
@@ -42,7 +42,7 @@ class Access:
         self._local, self._identity, self._listener, self._whereabouts = local, identity, listener, whereabouts
         self.port = PortCheck(local, lambda: whereabouts.address, bool(whereabouts.ways.introducers), self._on_verdict)
         self.introducers = Introducers(
-            local, Flows(local.signer, listener, local.host.wall_us), fellows, self._on_search
+            local, Flows(local.key, lambda: local.signer, listener, local.host.wall_us), fellows, self._on_search
         )
         self._router = (
             Router(local, listener.bound, lambda: whereabouts.address, self._on_port) if asks_router else None
@@ -129,7 +129,7 @@ class Access:
         while True:
             outside = self._whereabouts.public_address()
             if outside and not self.port.is_closed and (home := Ways(outside, self._inside(outside))) != tried:
-                own = ServerEntry(self._local.key, outside, 0, "")
+                own = replace(self._local.book.roster.by_key[self._local.key], address=outside)
                 is_needed = home.inside and not all(await knock(own, self._identity))
                 tried, self._home = home, home if is_needed else NO_WAYS
                 self._restate()

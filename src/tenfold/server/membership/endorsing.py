@@ -83,10 +83,10 @@ async def _may_hold(seat: Seat, request: Endorse, tenure: Tenure) -> bool:
     if not certificates.may_hold(seat.view, request.slot, tenure):
         return False
     subject = certificates.about_receipt(request.slot, tenure, seat.view)
-    signers = set()
+    signers, roster = set(), seat.local.book.roster
     for key, signature in request.receipts:
-        if key not in seat.local.book.roster.barred and certificates.is_endorsement(
-            key, signature, seat.group, subject
+        if key not in roster.barred and certificates.is_endorsement(
+            [roster.signing_key(key)], signature, seat.group, subject
         ):
             signers.add(key)
             if quorum.is_widely_recorded(seat.view, signers):

@@ -38,7 +38,7 @@ class Router:
 
     async def run(self) -> None:
         host, port = self._local.host, self._bound.address[1]
-        secret = tagged_hash("router", self._local.signer.seed)
+        secret = tagged_hash("router", self._local.identity.signer.seed)
         while True:
             self._wake.clear()
             if gateway := await self._gateway():

@@ -81,7 +81,7 @@ class Relay:
         """Raises OSError. Only a member's stream goes on through a second relay, so none goes round in a circle."""
         if self.introducer and self.introducer.introduces(server.key):
             return await self.introducer.call_back(server.key)
-        others = [one for one in introducers_of(server) if one.key != self._identity.signer.key]
+        others = [one for one in introducers_of(server) if one.key != self._identity.key]
         if others and not self._find(caller):
             return await through_introducers(self._host.random.sample(others, len(others)), self._identity, server.key)
         if introducers_of(server):

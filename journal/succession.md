@@ -1,0 +1,66 @@
+# Replacing the keeper
+
+## The problem
+
+One unencrypted seed signed rosters and passes, and every server's and member's key was derived from it. Whoever had once held it could be any of them for ever, and
+losing it froze the grid's membership. So a new signing key is the small part. The large part is that 900 servers and 40,000 members must stop being who the old seed says they are, with nobody doing anything by hand.
+
+A study proposed four steps: name five trustees; let three sign a succession; make keys where they are used; and have servers hand out new passes from a batch. The first two stand. The other two changed, as below.
+
+## How a succession outranks a thief
+
+| Option | Verdict |
+|---|---|
+| Compare (term, serial) everywhere | Serials travel in six messages, and are the generations inside tenure numbers. A thief's serial of 2^60 would still outrank every later tenure |
+| **Give each term its own range of serials, and refuse a roster outside it** | Chosen. No comparison changed. Tenures have 30 bits for it: 1,023 terms of a million rosters |
+
+The first idea was a hash chain of successions. Two rivals then split the grid for good, and two are possible without malice: a first candidate goes silent, and the trustees sign for a second.
+Letting a trustee sign only once for each link deadlocks at two, two and one dead. Letting the higher term always win leaves replaced trustees in power for ever.
+The rule that remained has no chain: a machine takes a higher term that three of the trustees *whom it knows* have signed. Rivals with different trustees are mended by one that three of each sign.
+
+## Servers
+
+A server's key is its id in placement, views and certificates. Retiring each and admitting it anew would have moved every share. So the id stays, and the roster lists which key is in force from which serial.
+That is the rule that generations already had for retired keys, so old certificates verify and groups renew by the existing path. Nothing on the wire changes until a succession.
+
+Found while designing, each of which would have let the old seed back in:
+
+- A server must still open sessions that are sealed to its old key, or a device that was away could not hear the news. But the old seed opens those too, and could take one over. So `Hello` signs the caller's term, and other terms are guests.
+- The successor itself calls servers under old keys. It names a term that no keeper can have, so that such a session is never worth anything.
+- Moves are signed by servers, with numbers that only rise. A thief's would have stood for ever, so they go with the key, and the first roster has the addresses.
+- Neighbours remember a server's signed progress. A forged one makes it forget its disk.
+- A thief can revoke everyone, so the successor cannot rely on any pass. Its requests carry the succession.
+- Undoing a thief's roster whole would merge groups that have split, and void certificates that views contain. The first roster keeps those.
+
+## Members
+
+Their own key follows from the secret that they already make on joining. So all their devices, and recovery codes on paper, have it with no change. The question was how a server learns which own key is whose.
+These sizes are worked out for 40,000 members and 900 servers; only the chosen design was built.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| In the roster | 2.6 MB on every device | Over the limit of a message |
+| Each server notes the keys that it sees | The successor would fetch up to 7 GB | No |
+| A batch of new passes | 3.8 MB, and each device must fetch and store one before its next save | Fails for read-only folders, and needs a second kind of session |
+| The list of aliases, whose key also follows from the secret | None, and it would cover dormant members | Nothing tells it from any other file of theirs, or from a thief's |
+| **Enrol with one council; then a list of hashes on every server** | 193 MB gathered once (measured), and 640 kB to each server | Chosen. Devices keep nothing |
+
+The price is that a member who uses no device between the naming of the trustees and the succession needs a code from the new keeper. No design avoids that, since until then the seed's holder knows all that the servers can check.
+
+A second succession must not look at the first term's enrolments again, since a thief's are still among them and would now be "before the theft". The model has that rule.
+
+Old passes have to stay valid in deeds. That would have let a former keeper who is a member fill anyone's quota, so a server now takes such a deed only from its owner. The first version checked only the header that was written, and missed
+that a write can bring its base's header too. Authors' names stay forgeable by someone who has both the old seed and the file's write cap: a reader has no list of own keys, and cannot date a version.
+
+## Measured
+
+On a shared machine with a load of 60 to 80 on 32 cores, so only the differences mean anything.
+
+`python bench/succession.py --old OLD/bin/tenfold`: 12 servers founded by 0.5.0, four members, 100 appends a second in an open loop. No save failed, and each took effect once.
+
+| Median, p99 and longest wait, in ms | Before | Succession and 70 s of renewal | After |
+|---|---|---|---|
+| Run 1 | 34, 152, 176 | 35, 223, 364 | 44, 112, 131 |
+
+With 900 servers and 40,000 members, in one process and with no network: judging 840,000 enrolments takes 5.3 s and 615 MB, and signing the first roster 3.8 s. No group's council changes.
+Own keys add 30 kB to the roster, and a succession 37 kB more. A succession has not been run on a live grid of that size.

@@ -1,0 +1,195 @@
+"""The verbs of `tenfold coop` that name trustees and replace the keeper."""
+
+import argparse
+import time
+from contextlib import closing
+from datetime import datetime
+from pathlib import Path
+
+from tenfold.admin.census import Census
+from tenfold.admin.estate import Heir
+from tenfold.admin.groups import counted
+from tenfold.cli.options import Verbs, checked
+from tenfold.cli.passphrase import add_passphrase_option, add_passphrase_verb, chosen_passphrase
+from tenfold.cli.signed import say_signed, write_invitation
+from tenfold.cli.table import print_table
+from tenfold.cli.trustee import print_succession
+from tenfold.config.cooperative import INHERITED_FILE, KEY_FILE, MEMBERS_FILE, Cooperative
+from tenfold.config.keys import ROSTER_FILE
+from tenfold.config.members import read_members
+from tenfold.config.moves import read_moves, write_moves
+from tenfold.config.private import locked
+from tenfold.config.proposal import BASE_FILE, SUCCESSION_FILE, Proposal, propose, read_proposal
+from tenfold.config.text import read_bounded
+from tenfold.config.trustees import fingerprint, read_code, read_trustees
+from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError, UnavailableError
+from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.membership.enrolment import Inherited
+from tenfold.protocol.membership.keepers import QUORUM, TRUSTEES, Succession
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.takeover import Estate
+
+_NAMED = 20
+
+
+def add_succession_verbs(verbs: Verbs) -> None:
+    add_passphrase_verb(verbs, KEY_FILE)
+    trustees = verbs.add("trustees", _trustees, "name the five trustees, once; or show how ready a succession is")
+    trustees.add_argument("codes", nargs="*", metavar="CODE", help="from 'tenfold trustee new', or files with them")
+    proposal = verbs.add("propose", _propose, "make a new keeper's key, and a succession for the trustees to sign")
+    proposal.add_argument("roster", type=Path, metavar="ROSTER", help="the last one that no thief has signed")
+    theft = proposal.add_mutually_exclusive_group(required=True)
+    theft.add_argument(
+        "--stolen", type=checked(_past_s), metavar="TIME", help="the earliest that the former key can have been misused"
+    )
+    theft.add_argument("--not-stolen", action="store_true", help="it is lost, or its keeper hands over in good faith")
+    proposal.add_argument("--members", type=Path, metavar="FILE", help="the former folder's members.json, if at hand")
+    proposal.add_argument("--trustees", nargs=TRUSTEES, metavar="CODE", help="the next five, if they change")
+    proposal.add_argument("--term", type=int, help="a higher one than the next, to outrank a rival succession")
+    add_passphrase_option(proposal)
+    take_over = verbs.add("take-over", _take_over, "become the keeper, with three trustees' signatures")
+    take_over.add_argument("codes", nargs="+", metavar="CODE", help="from 'tenfold trustee sign', or files with them")
+    take_over.add_argument(
+        "--force", action="store_true", help="even if members would be missed, saves fail, or rosters be undone"
+    )
+
+
+def _past_s(text: str) -> int:
+    try:
+        time_s = int(datetime.fromisoformat(text).timestamp())
+    except (ValueError, OverflowError, OSError):
+        raise BadInputError(f"{text!r} is not a date or a time, such as 2027-03-14 or 2027-03-14T18:30") from None
+    if not 0 <= time_s <= time.time():
+        raise BadInputError(f"{text!r} is not between 1970 and now")
+    return time_s
+
+
+async def ask_own_keys(cooperative: Cooperative) -> dict[bytes, bytes]:
+    with closing(Census(cooperative.identity())) as census:
+        return await Heir(census, cooperative.book, cooperative.roster.successions).own_keys(trusting=True)
+
+
+async def _trustees(arguments: argparse.Namespace) -> None:
+    trustees = read_trustees(arguments.codes) if arguments.codes else ()
+    with Cooperative.open(arguments.dir) as cooperative:
+        if trustees:
+            cooperative.check_may_name_trustees()
+            cooperative.name_trustees(trustees, await ask_own_keys(cooperative))
+    if not (roster := cooperative.roster).successions:
+        raise BadInputError("there are no trustees, so this key cannot be replaced; name five by their codes")
+    print_table((one.name, fingerprint(one.key)) for one in roster.successions[-1].trustees)
+    if trustees:
+        _say_unlisted(roster, Estate())
+        return say_signed(cooperative)
+    with closing(Census(cooperative.identity())) as census:
+        estate = await Heir(census, cooperative.book, roster.successions).estate(None)
+    _say_unlisted(roster, estate)
+    _say_members(cooperative, estate)
+
+
+def _say_unlisted(roster: Roster, estate: Estate) -> None:
+    servers = [server for server in roster.servers if not server.retired]
+    lacking = [one.name for one in servers if estate.own_keys.get(one.key, one.keys.own or b"") != one.keys.own]
+    print(f"The roster has the own keys of {len(servers) - len(lacking)} of {counted(len(servers), 'server')}.")
+    if lacking:
+        print(f"Run 'tenfold coop refresh' with a network, while these are up: {_some(lacking)}.")
+
+
+def _say_members(cooperative: Cooperative, estate: Estate) -> None:
+    members = [member for member in cooperative.members.all if member.key not in cooperative.roster.barred]
+    lacking = [member.name for member in members if member.key not in estate.enrolments]
+    print(f"{len(members) - len(lacking):,} of {counted(len(members), 'member')} have enrolled their own keys.")
+    if lacking:
+        print(f"After a succession these need 'tenfold coop rekey', or a new invitation: {_some(lacking)}.")
+    if twice := [member.name for member in members if len(estate.enrolments.get(member.key, ())) > 1]:
+        print(f"These have joined anew, or someone has passed for them; the last key counts: {_some(twice)}.")
+
+
+def _some(names: list[str]) -> str:
+    return ", ".join(names[:_NAMED]) + (f" and {len(names) - _NAMED:,} more" if len(names) > _NAMED else "")
+
+
+def _propose(arguments: argparse.Namespace) -> None:
+    proposal = propose(
+        arguments.dir,
+        arguments.roster,
+        term=arguments.term,
+        trustees=read_trustees(arguments.trustees) if arguments.trustees else (),
+        stolen_at_s=arguments.stolen,
+        members=read_members(arguments.members) if arguments.members else [],
+        passphrase=chosen_passphrase(arguments),
+    )
+    write_moves(arguments.dir, read_moves(arguments.roster.parent))
+    print_succession(proposal.succession)
+    print(f"\nSend the trustees {arguments.dir / SUCCESSION_FILE},")
+    print(f"and give what {QUORUM} of them sign to 'tenfold coop take-over'. Read them its fingerprint, by voice:")
+    print(fingerprint(proposal.succession.digest))
+
+
+async def _take_over(arguments: argparse.Namespace) -> None:
+    """The roster is on disk before any server has it, so a second run only publishes it."""
+    proposal, path = read_proposal(arguments.dir), arguments.dir
+    signed = {f"code {number}": read_code(text, Succession) for number, text in enumerate(arguments.codes, 1)}
+    successions, base = proposal.completed(signed), proposal.base.roster
+    before = Cooperative(path, proposal.signer, base, read_bounded(path / BASE_FILE), read_members(path / MEMBERS_FILE))
+    with closing(Census(before.identity())) as census:
+        heir, estate = Heir(census, before.book, successions), None
+        with locked(path):
+            if not (path / ROSTER_FILE).exists():
+                estate = await heir.estate(proposal.succession.stolen_at_s)
+                if not arguments.force:
+                    _check_whole(estate, proposal)
+                before.take_over(successions, estate)
+        with Cooperative.open(path) as cooperative:
+            if not estate:
+                await heir.own_keys(trusting=proposal.succession.stolen_at_s is None)
+                cooperative.keep_split(heir.bits)
+        takers = await heir.publish(cooperative.book, Inherited(read_bounded(path / INHERITED_FILE)))
+    if estate:
+        _say_estate(cooperative, base, estate)
+    for server in cooperative.roster.servers:
+        if server.keys.later and not (server.keys.own or server.key in cooperative.roster.barred):
+            print(f"{server.name} is shut out until its volunteer has {write_invitation(cooperative, server.name)}.")
+    if len(takers) <= LIARS:
+        raise OutcomeUnknownError("too few servers confirmed that they took the new roster; run this again")
+    print(f"You are the keeper. {len(takers)} servers have roster {cooperative.roster.serial}, and pass it on.")
+
+
+def _check_whole(estate: Estate, proposal: Proposal) -> None:
+    base, succession = proposal.base.roster, proposal.succession
+    if not proposal.base.quotas.belongs_to(base):
+        raise RefusedError(
+            f"nothing was changed: '{BASE_FILE}' is a device's copy, which lacks the members' quotas. Copy the same"
+            " roster over it from a server's or the former keeper's folder, or add --force to undo all changes of quota"
+        )
+    if estate.undone and succession.stolen_at_s is None:
+        raise RefusedError(
+            f"nothing was changed: this would undo the servers' roster {max(one.serial for one in estate.undone)},"
+            f" since it goes on from roster {base.serial}. Propose again with the newest, or add --force"
+        )
+    if estate.may_miss_members(base):
+        silent = [one.name for one in base.placement.servers if one.key not in estate.registrars]
+        raise UnavailableError(
+            "nothing was changed: members could be shut out, since too many servers did not answer with their own"
+            f" keys: {_some(silent)}. Try again when they are up, or add --force"
+        )
+    if estate.would_stop_saves(base):
+        keyless = [one.name for one in base.placement.servers if not (one.keys.own or one.key in estate.own_keys)]
+        raise RefusedError(
+            "nothing was changed: saves would fail until these servers, whose own keys are not known, have new"
+            f" invitations: {_some(keyless)}. To go on at that price, add --force"
+        )
+    if not estate.enrolments:
+        raise RefusedError(
+            "nothing was changed: no member had enrolled in time, so all would be shut out. Devices enrol at their"
+            " first use after the trustees are named. To go on and rekey each member, add --force"
+        )
+
+
+def _say_estate(cooperative: Cooperative, base: Roster, estate: Estate) -> None:
+    roster = cooperative.roster
+    if estate.undone:
+        print(f"All that was signed after roster {base.serial} is undone.")
+    if unlisted := [one.name for one in base.servers if roster.by_key[one.key].keys.own != one.keys.own]:
+        print(f"These servers' own keys were not in the roster, and are taken on their word: {_some(unlisted)}.")
+    _say_members(cooperative, estate)

@@ -1,0 +1,93 @@
+"""A trustee's folder, and the codes that trustees and a successor send each other. None of those codes is secret."""
+
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from tenfold.config.codes import decode_code, encode_code, is_code
+from tenfold.config.key_file import KeyFile, read_key, write_key
+from tenfold.config.private import locked, make_private_folder
+from tenfold.config.records import read_record, write_record
+from tenfold.config.text import parse_name, read_text
+from tenfold.errors import BadInputError, RefusedError
+from tenfold.format.crypto import KEY_BYTES, Signer
+from tenfold.protocol.membership.keepers import TRUSTEES, Succession, Trustee
+
+KEY_FILE = "trustee-key.json"
+NOTES_FILE = "trustee.json"
+
+T = TypeVar("T", Trustee, Succession)
+
+
+class _Notes(msgspec.Struct):
+    trustee: Trustee
+    signed: list[Succession] = []
+
+
+def code_of(value: Trustee | Succession) -> str:
+    return encode_code(msgspec.msgpack.encode(value))
+
+
+def read_code(text: str, kind: type[T]) -> T:
+    """`text` is the code, or names a file that has it."""
+    source, text = (text, read_text(Path(text))) if os.path.exists(text) else ("that", text)
+    wrong = BadInputError(f"{source} is not the code of a {kind.__name__.lower()}, or a file with one")
+    try:
+        value = msgspec.msgpack.decode(decode_code(text) if is_code(text) else b"", type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise wrong from None
+    for trustee in value.trustees if isinstance(value, Succession) else [value]:
+        if parse_name(trustee.name) != trustee.name:
+            raise wrong
+    return value
+
+
+def read_trustees(texts: Sequence[str]) -> tuple[Trustee, ...]:
+    if len(texts) != TRUSTEES:
+        raise BadInputError(f"name {TRUSTEES} trustees, not {len(texts)}")
+    trustees = tuple(read_code(text, Trustee) for text in texts)
+    if min(len({one.key for one in trustees}), len({one.name.casefold() for one in trustees})) < TRUSTEES:
+        raise BadInputError("two of those trustees have the same key or name")
+    return trustees
+
+
+def fingerprint(digest: bytes) -> str:
+    """For reading aloud."""
+    return digest[:12].hex("-", 2)
+
+
+def create_trustee(path: Path, name: str, passphrase: str) -> Trustee:
+    make_private_folder(path)
+    with locked(path):
+        if (path / KEY_FILE).exists():
+            raise BadInputError(f"{path} already holds a trustee's key, which was left as it is")
+        signer = Signer(os.urandom(KEY_BYTES))
+        write_record(path / NOTES_FILE, _Notes(trustee := Trustee(name, signer.key)))
+        write_key(path / KEY_FILE, KeyFile(signer), passphrase)
+    return trustee
+
+
+def trustee_in(path: Path) -> Trustee:
+    if not (path / KEY_FILE).exists():
+        raise BadInputError(f"{path} is not a trustee's folder; name one with --dir, or run 'tenfold trustee new'")
+    return read_record(path / NOTES_FILE, _Notes).trustee
+
+
+def sign_succession(path: Path, succession: Succession) -> Succession:
+    """One for each term. Any two sets of three trustees share one, so two rivals cannot have the same term."""
+    succession = replace(succession, signatures=())
+    with locked(path):
+        notes, signer = read_record(path / NOTES_FILE, _Notes), read_key(path / KEY_FILE).signer
+        terms = [one.term for one in notes.signed if one.cooperative == succession.cooperative]
+        if succession not in notes.signed:
+            if succession.term in terms:
+                raise RefusedError(
+                    f"nothing was signed: you have signed another succession for term {succession.term}. To outrank"
+                    f" that one, this must be proposed again with --term {max(terms) + 1}"
+                )
+            write_record(path / NOTES_FILE, replace(notes, signed=[*notes.signed, succession]))
+    return succession.signed_by(signer)

@@ -1,0 +1,101 @@
+"""How a member stays one when the keeper who invited them is replaced. `model/keepers.py` checks these rules.
+
+That keeper can derive the key of the member's invitation. But a member also has an *own key*, which follows from the
+secret that they made on joining.
+
+1. Once there are trustees, each device *enrols* that key with its member's *registrars*: the council of the group in
+   which the member's id falls. They note when it came, and never forget or replace an enrolment.
+2. The successor asks all servers. An enrolment counts if four registrars had it before the key was stolen, so three
+   liars can neither invent nor backdate one. Of several, the last counts: the member has joined anew.
+3. The successor's roster names the list of these *inherited* members, which every server keeps. A former keeper's pass
+   then admits only a member on that list, who signs with the own key.
+"""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import Annotated, Self
+
+import msgspec
+
+from tenfold.format.crypto import tagged_hash
+from tenfold.format.deed import PASS_BYTES, Pass
+from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
+from tenfold.protocol.membership.keepers import KeeperTerm, Key, TimeS
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.roster import Roster
+
+MAX_MEMBERS = 120_000
+"""Their list has to fit in one message."""
+_MARK_BYTES = 16
+
+Badge = Annotated[bytes, msgspec.Meta(max_length=128)]
+Marks = Annotated[bytes, msgspec.Meta(max_length=MAX_MEMBERS * _MARK_BYTES)]
+
+
+class Enrolment(msgspec.Struct, frozen=True, array_like=True):
+    """With the pass and the badge, so that a successor can rebuild a lost list of members."""
+
+    admission: Annotated[bytes, msgspec.Meta(min_length=PASS_BYTES, max_length=PASS_BYTES)]
+    own_key: Key
+    badge: Badge
+    term: KeeperTerm
+    time_s: TimeS
+
+    @property
+    def member(self) -> bytes:
+        return Pass.parse(self.admission).key
+
+
+class Inherited:
+    """Pairs of a member and their own key, as sorted hashes."""
+
+    def __init__(self, marks: bytes = b"") -> None:
+        self.marks = marks
+        self.digest = tagged_hash("inherited", marks)
+
+    @classmethod
+    def of(cls, enrolments: Iterable[Enrolment]) -> Self:
+        return cls(b"".join(sorted(_mark(one.member, one.own_key) for one in enrolments)))
+
+    def has(self, member: bytes, own_key: bytes) -> bool:
+        mark, starts = _mark(member, own_key), range(0, len(self.marks), _MARK_BYTES)
+        at = bisect.bisect_left(starts, mark, key=lambda start: self.marks[start : start + _MARK_BYTES])
+        return self.marks.startswith(mark, at * _MARK_BYTES)
+
+
+def _mark(member: bytes, own_key: bytes) -> bytes:
+    return tagged_hash("inherited-member", member + own_key)[:_MARK_BYTES]
+
+
+def registrars(roster: Roster, member: bytes) -> tuple[bytes, ...]:
+    return roster.placement.councillors(Group.of(member, roster.placement.bits))
+
+
+def enough_of(registrars: int) -> int:
+    """How many must have an enrolment before the device leaves it at that."""
+    return max(WRITE_QUORUM, 2 * registrars // 3)
+
+
+def believed(
+    reports: Mapping[bytes, Iterable[Enrolment]], roster: Roster, inherited: Inherited, stolen_at_s: int | None
+) -> dict[bytes, list[Enrolment]]:
+    """By member, oldest first, the enrolments that count among those which each server has reported.
+
+    `inherited` is the roster's own list. It has settled the enrolments of earlier terms, which may be a thief's.
+    """
+    heard: defaultdict[tuple[bytes, bytes], dict[bytes, Enrolment]] = defaultdict(dict)
+    for server, enrolments in reports.items():
+        for one in enrolments if server not in roster.barred else ():
+            member, is_timely = one.member, stolen_at_s is None or one.time_s < stolen_at_s
+            counts = inherited.has(member, one.own_key) or (one.term >= roster.term and is_timely)
+            if counts and roster.has_sat(server, Group.of(member, roster.placement.bits)):
+                heard[member, one.own_key].setdefault(server, one)
+    found: defaultdict[bytes, list[Enrolment]] = defaultdict(list)
+    for (member, own_key), by_server in heard.items():
+        copies = sorted(by_server.values(), key=lambda one: one.time_s)
+        if inherited.has(member, own_key):
+            found[member].append(msgspec.structs.replace(copies[len(copies) // 2], time_s=0))
+        elif len(copies) > LIARS:
+            found[member].append(copies[LIARS])
+    return {member: sorted(own, key=lambda one: one.time_s) for member, own in found.items()}

@@ -1,0 +1,112 @@
+"""A successor's first roster: the one that the trustees have named, with every server's key replaced.
+
+Later rosters are undone, but the grid may have acted on them. So it keeps what views and files need.
+Groups stay split, features stay on, and a server that a thief has got into a view stays listed, as revoked.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
+from tenfold.protocol.membership.balance import balanced
+from tenfold.protocol.membership.enrolment import Enrolment, Inherited, enough_of
+from tenfold.protocol.membership.keepers import MAX_SUCCESSIONS, Successions, first_serial
+from tenfold.protocol.membership.merging import larger
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.quorum import can_save
+from tenfold.protocol.membership.roster import Roster, ServerEntry, ServerKeys
+from tenfold.protocol.membership.view import Council
+from tenfold.protocol.wire.features import FEATURES
+
+
+class Estate(msgspec.Struct, frozen=True):
+    """What the servers have told a successor."""
+
+    own_keys: Mapping[bytes, bytes] = {}
+    addresses: Mapping[bytes, str] = {}
+    """Of all that answered. They take the place of the moves that old keys have signed."""
+    registrars: frozenset[bytes] = frozenset()
+    """Those that gave all their enrolments."""
+    enrolments: Mapping[bytes, list[Enrolment]] = {}
+    """As from `believed`."""
+    undone: tuple[Roster, ...] = ()
+    in_views: frozenset[bytes] = frozenset()
+    bits: int = 0
+
+    @property
+    def inherited(self) -> Inherited:
+        return Inherited.of(own[-1] for own in self.enrolments.values())
+
+    def may_miss_members(self, base: Roster) -> bool:
+        """Whether so many of some council were silent that an enrolment there may not have been heard of enough."""
+        councils = map(base.placement.councillors, Group(0, 0).at(base.placement.bits))
+        return any(enough_of(len(keys)) - len({*keys} - self.registrars) <= LIARS for keys in councils)
+
+    def would_stop_saves(self, base: Roster) -> bool:
+        """Whether some group needs the servers that have no own key, and so will be shut out."""
+        kept = {server.key for server in base.servers if server.keys.own or server.key in self.own_keys}
+        councils = (Council.of(base, group) for group in Group(0, 0).at(base.placement.bits))
+        return not all(
+            can_save(one, kept) and len(kept.intersection(one.members[:TOTAL_SHARES])) >= WRITE_QUORUM
+            for one in councils
+        )
+
+
+def with_key(server: ServerEntry, key: bytes, serial: int, own: bytes | None = None) -> ServerEntry:
+    """With that key in force from that roster on."""
+    later = server.keys.later if key == server.signing_key else (*server.keys.later, (serial, key))
+    return replace(server, keys=ServerKeys(server.keys.term, later, own))
+
+
+def first_roster(
+    base: Roster, successions: Successions, estate: Estate, invited: Callable[[bytes], bytes], salt: bytes = b""
+) -> Roster:
+    """`invited` gives the key of a new invitation, for a server whose own key is not known."""
+    serial, reaches = first_serial(successions[-1].term), base.reaches_so_far()
+    claims = Counter([*estate.addresses.values(), *(server.address for server in base.servers)])
+    servers = []
+    for server in base.servers:
+        own, told = estate.own_keys.get(server.key, server.keys.own), estate.addresses.get(server.key, "")
+        address = told if told and claims[told] == 1 else server.address
+        servers.append(replace(with_key(server, own or invited(server.key), serial, own), address=address))
+    strangers = {
+        one.key: ServerEntry(one.key, "", 0, "", f"stranger {one.key[:8].hex()}", one.spot, retired=True)
+        for roster in estate.undone
+        for one in roster.servers
+        if one.key in estate.in_views and one.key not in base.by_key
+    }
+    for roster in estate.undone:
+        reaches = larger(reaches, roster.reaches_so_far())
+    before = replace(
+        base,
+        serial=serial - 1,
+        least_bits=max(base.placement.bits, estate.bits),
+        reaches={key: reach for key, reach in reaches.items() if key in base.by_key or key in strangers},
+        founders=tuple(base.founding.servers),
+    )
+    roster = before.amended(
+        salt,
+        servers=(*servers, *(with_key(one, invited(one.key), serial) for one in strangers.values())),
+        revoked=(*base.revoked, *strangers),
+        features=tuple(
+            sorted({*base.features, *(FEATURES & {name for one in estate.undone for name in one.features})})
+        ),
+        successions=_with_rivals(successions, estate.undone),
+        inherited=estate.inherited.digest,
+    )
+    roster = replace(roster, ancestors=tuple(sorted(base.line)))
+    return roster if roster.placement.bits == base.placement.bits else balanced(roster)
+
+
+def _with_rivals(successions: Successions, undone: tuple[Roster, ...]) -> Successions:
+    """A rival keeper's passes may be in the deeds of stored files."""
+    first, last = successions[0], successions[-1]
+    lists = successions, *(roster.successions for roster in undone if roster.successions[:1] == (first,))
+    earlier = {one.digest: one for each in lists for one in each if one.term < last.term}
+    if len(earlier) >= MAX_SUCCESSIONS:
+        return successions
+    return (*sorted(earlier.values(), key=lambda one: one.term), last)

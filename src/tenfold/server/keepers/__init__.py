@@ -1,0 +1,1 @@
+"""A server's part in replacing the keeper."""

@@ -1,0 +1,218 @@
+"""Replacing the keeper of a running grid, with the handbook's commands, while a member goes on saving."""
+
+import asyncio
+import contextlib
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from unittest import mock
+
+import pytest
+
+import tenfold as library
+from tenfold.admin.estate import Heir
+from tenfold.cli.main import main
+from tenfold.config.cooperative import Cooperative
+from tenfold.config.server import load_server
+from tests.live_grid import LiveGrid, tenfold, wait_for
+
+NAMES = "Ana", "Ben", "Chi", "Dev", "Eve"
+
+
+class Coop:
+    def __init__(self, grid, path):
+        self.grid, self.path, self.keeper = grid, path, grid.folder / "cooperative"
+
+    def run(self, verb, *arguments, folder=None, **options):
+        return tenfold("coop", verb, *arguments, "--dir", folder or self.keeper, **options)
+
+    def publish(self, *arguments, folder=None, **options):
+        return self.grid.cli("publish", (folder or self.keeper) / "roster", *arguments, **options)
+
+    def join(self, name, invitation, *arguments, **options):
+        tenfold("join", invitation, *arguments, "--home", home := self.path / name, **options)
+        return home
+
+    def trustees(self, names):
+        return [tenfold("trustee", "new", name, "--dir", self.path / name).text for name in names]
+
+    def name_trustees(self):
+        assert "own keys of 10 of 10" in self.run("trustees", *self.trustees(NAMES)).text
+        self.publish()
+
+    def enrol(self, *homes):
+        def have_enrolled():
+            for home in homes:
+                tenfold("put", "-", "--home", home)
+            return f"\n{len(homes)} of " in self.run("trustees").text
+
+        wait_for(have_enrolled)
+
+    def propose(self, name, roster, *arguments, signers=NAMES[:3]):
+        """The new keeper's folder, and the trustees' codes."""
+        said = self.run("propose", roster, *arguments, folder=(folder := self.path / name)).text
+        sign = "trustee", "sign", folder / "succession.txt", "--fingerprint", said.split()[-1]
+        return folder, [tenfold(*sign, "--dir", self.path / signer).text for signer in signers]
+
+    def take_over(self, folder, codes, servers=range(10)):
+        said, self.keeper = self.run("take-over", *codes, folder=folder).text, folder
+        serial = int(self.run("list").text.split()[1])
+        wait_for(lambda: {load_server(self.grid.settings_folder(at)).roster.serial for at in servers} == {serial})
+        return said
+
+
+@pytest.fixture
+def coop(tmp_path):
+    with LiveGrid(tmp_path / "grid") as grid:
+        yield Coop(grid, tmp_path)
+
+
+@contextlib.contextmanager
+def saving(home):
+    """One program appends all the while. No call may fail, and each must take effect once."""
+
+    async def work():
+        async with library.connect(home, timeout_s=60) as grid:
+            file, count = await grid.create(b""), 0
+            while not ended.is_set():
+                await file.append(b"%d," % count)
+                count += 1
+                await asyncio.sleep(0.02)
+            assert await file.read() == b"".join(b"%d," % number for number in range(count))
+            return count
+
+    ended = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        result = pool.submit(asyncio.run, work())
+        try:
+            yield
+        finally:
+            ended.set()
+    assert result.result()
+
+
+def next_second():
+    """Returns once it has begun."""
+    second = int(time.time()) + 1
+    wait_for(lambda: time.time() >= second)
+    return datetime.fromtimestamp(second, UTC).isoformat()
+
+
+def test_a_succession_undoes_a_thiefs_rosters_and_shuts_the_old_key_out(coop):
+    grid, old = coop.grid, coop.keeper
+    zoe = coop.join("zoe", coop.run("invite", "Zoë").text)
+    cap = tenfold("put", "-", "--home", zoe, stdin=b"minutes").text
+    recovery_code, away = tenfold("recovery-code", "--home", zoe).text, shutil.copytree(zoe, coop.path / "away")
+    coop.run("quota", "Zoë", "40 GB")
+    coop.name_trustees()
+    coop.enrol(grid.home, zoe)
+    thief, stolen = shutil.copytree(old, coop.path / "thief"), next_second()
+    with saving(grid.home):
+        false_zoe = coop.join("false-zoe", coop.run("code", "Zoë", folder=thief).text, "--anew")
+        accomplice = coop.join("accomplice", coop.run("invite", "Mallory", folder=thief).text)
+        for home in false_zoe, accomplice:
+            assert tenfold("get", cap, "--home", home).text == "minutes"
+        coop.run("quota", "Zoë", "1 GB", folder=thief)
+        coop.run("revoke", "Zoë", folder=thief)
+        coop.publish(folder=thief)
+        wait_for(lambda: tenfold("get", cap, "--home", zoe, code=None).returncode == 4)
+
+        new, codes = coop.propose("new", old / "roster", "--stolen", stolen, "--members", old / "members.json")
+        assert b"3 trustees must sign" in coop.run("take-over", *codes[:2], codes[0], folder=new, code=4).stderr
+        said = coop.take_over(new, codes)
+        assert "is undone" in said
+        assert "2 of 2 members" in said
+        wait_for(lambda: "40 GB" in tenfold("usage", "--home", zoe, code=None).text)
+
+        for home in zoe, away, coop.join("recovered", recovery_code), coop.join("sam", coop.run("invite", "Sam").text):
+            tenfold("append", cap, "-", "--home", home, stdin=b"!")
+            tenfold("put", "-", "--home", home)
+        for home in false_zoe, accomplice:
+            tenfold("get", cap, "--home", home, code=4)
+        tenfold("join", coop.run("invite", "Trudy", folder=thief).text, "--home", coop.path / "trudy", code=4)
+        coop.run("revoke", "Mallory", folder=thief)
+        assert b"former keeper" in coop.publish(folder=thief, code=4).stderr
+        coop.run("catch-up", new / "roster", folder=thief, code=4)
+        coop.run("quota", "Zoë", "80 GB")
+        coop.publish()
+        assert "80 GB" in coop.run("list", "--usage").text
+    assert grid.cli("get", cap).text == "minutes!!!!"
+    assert all(name in grid.cli("history", cap).text for name in ("Zoë", "Sam"))
+    grid.command("down")
+    grid.command("up")
+    assert tenfold("get", cap, "--home", zoe).text == "minutes!!!!"
+    grid.cli("doctor")
+
+
+def test_a_lost_folder_is_replaced_and_so_is_its_successor(coop):
+    grid = coop.grid
+    sleeper = coop.join("sleeper", coop.run("invite", "Rip").text)
+    cap = tenfold("put", "-", "--home", sleeper, stdin=b"dream").text
+    coop.name_trustees()
+    coop.enrol(grid.home)
+    shutil.rmtree(coop.keeper)
+    grid.kill(9)
+    with saving(grid.home):
+        others = [name * 2 for name in NAMES]
+        second, codes = coop.propose("2", grid.home / "roster", "--not-stolen", "--trustees", *coop.trustees(others))
+        assert "1 of 1 member" in coop.take_over(second, codes, range(9))
+
+        tenfold("get", cap, "--home", sleeper, code=4)
+        member_id = tenfold("doctor", "--home", sleeper, code=1).text.partition("id is ")[2][:64]
+        code = coop.run("rekey", "Rip", "--id", member_id).text
+        coop.publish()
+        tenfold("join", code, "--home", coop.path / "other", code=2)
+        tenfold("rekey", code, "--home", sleeper)
+        coop.enrol(grid.home, sleeper)
+
+        usurper, votes = coop.propose("usurper", second / "roster", "--not-stolen")
+        coop.run("take-over", *votes, folder=usurper, code=4)
+        coop.take_over(*coop.propose("3", second / "roster", "--not-stolen", signers=others[2:]), range(9))
+        assert b"refuse this keeper" in coop.run("take-over", *codes, folder=second, code=4).stderr
+        assert tenfold("get", cap, "--home", sleeper).text == "dream"
+
+        grid.start(9)
+        tenfold("server", "status", "--wait", "--dir", grid.settings_folder(9))
+        coop.run("code", "server-0", "--server", code=2)
+        coop.run("rekey", "server-0", "--server")
+        coop.publish()
+        wait_for(lambda: "server rekey" in grid.log(0))
+        tenfold("server", "rekey", coop.keeper / "invitations/server-0.txt", "--dir", grid.settings_folder(0))
+        grid.restart(0)
+        tenfold("server", "status", "--wait", "--dir", grid.settings_folder(0))
+    fresh = grid.cli("put", "-", stdin=b"fresh").text
+    wait_for(lambda: len(grid.holders(fresh)) == 10)
+
+
+def test_a_take_over_that_was_cut_off_is_finished_although_a_thief_has_split_the_groups_since(coop, monkeypatch):
+    grid, old = coop.grid, coop.keeper
+    unused, cap = coop.run("invite", "Late").text, grid.cli("put", "-", stdin=b"minutes").text
+    grid.kill(9)
+    assert "9 of 10" in coop.run("trustees", *coop.trustees(NAMES)).text
+    coop.publish()
+    coop.enrol(grid.home)
+    new, codes = coop.propose("new", old / "roster", "--stolen", next_second(), "--members", old / "members.json")
+    monkeypatch.setattr(Heir, "publish", mock.Mock(side_effect=library.UnavailableError("cut off")))
+    assert main(["coop", "take-over", *codes, "--dir", str(new)]) == 3
+    with Cooperative.open(old) as thief:
+        thief.keep_split(1)
+    coop.publish()
+    wait_for(lambda: all(load_server(grid.settings_folder(at)).roster.least_bits for at in range(9)))
+    coop.take_over(new, codes, range(9))
+
+    rekey = "server", "rekey", new / "invitations/server-9.txt", "--dir"
+    assert b"another server's" in tenfold(*rekey, grid.settings_folder(8), code=2).stderr
+    tenfold(*rekey, grid.settings_folder(9))
+    grid.start(9)
+    assert b"former keeper" in tenfold("join", unused, "--home", coop.path / "late", code=4).stderr
+    assert b"--anew" in coop.run("code", "Late", code=2).stderr
+    late = coop.join("late", coop.run("code", "Late", "--anew").text)
+    shutil.rmtree(old)
+    coop.keeper = new.rename(old)
+    grid.add(1)
+    wait_for(lambda: coop.run("refresh", code=None) and "own keys of 11 of 11" in coop.run("trustees").text)
+    for index in 9, 10:
+        tenfold("server", "status", "--wait", "--dir", grid.settings_folder(index))
+    assert tenfold("get", cap, "--home", late).text == "minutes"
