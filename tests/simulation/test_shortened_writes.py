@@ -95,5 +95,14 @@ def test_any_request_is_restored_exactly_and_a_damaged_one_raises_nothing():
 def test_a_text_that_inflates_past_the_limit_is_not_restored():
     for length in shortening.MAX_TEXT_BYTES, shortening.MAX_TEXT_BYTES + 1, 1 << 20:
         deflated, _ = shortening._deflated(bytes(length), b"")
-        restored = shortening.restore(shortening._HEAD.pack(shortening.MARKER, 0, 0, len(deflated)) + deflated, {}.get)
+        head = shortening._HEAD.pack(shortening.MARKER, 0, 0, len(deflated), 0, 0)
+        restored = shortening.restore(head + deflated, {}.get)
         assert bool(restored) == (length == shortening.MAX_TEXT_BYTES)
+
+
+def test_zeros_near_the_end_of_the_records_are_left_out_and_restored():
+    for zeros, after in (32, 112), (1312, 112), (1500, 0), (3000, 1), (31, 112), (100, 2000):
+        body = b"text" + b"r" * 50 + bytes(zeros) + b"r" * after + b"\0end"
+        short = shortening.Shortener().shorten(body, slice(4, len(body) - 4), 1, b"", 0)
+        assert shortening.restore(short, {}.get) == (body, b"text\0end")
+        assert zeros < 1000 or len(short) < len(body) - 1000

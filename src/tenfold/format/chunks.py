@@ -31,7 +31,6 @@ HASH_BYTES = 32
 SEGMENT_CHUNKS = 32
 MAX_CHUNKS = 1 << 20
 MAX_FILE_BYTES = MAX_CHUNKS * CHUNK_BYTES
-_STEP_BYTES, _MOST_STEPS, _AFTER_GAP_BYTES = 32, 41, 112
 
 unseal = _chunks.unseal
 encode = _chunks.encode
@@ -59,12 +58,6 @@ def openers(history_key: bytes, salts: bytes) -> bytes:
 def is_codeword(sealed: bytes, share: int, validated: bytes) -> bool:
     """Whether any three shares would have given the same. A record has the hashes that stand for the other nine."""
     return records(encode(sealed), share) == validated
-
-
-def from_gap_on(padding: int) -> int:
-    """How many of a record's last bytes begin with the gap for so much padding. 0 if that is too little for one."""
-    steps = min(padding // (NEEDED_SHARES * _STEP_BYTES), _MOST_STEPS)
-    return steps and steps * _STEP_BYTES + _AFTER_GAP_BYTES
 
 
 def chunk_count(size: int) -> int:

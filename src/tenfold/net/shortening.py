@@ -3,7 +3,7 @@
 A small write is one holder's records, which are new each time, and a *text* around them: the header, the hashes of the
 path and a claim. Most of that text is the same as in the write before. So both ends of a session keep it, and the next
 is deflated with it as the dictionary. The server restores the request byte for byte before anything looks at it, so no
-rule of the protocol knows of this, and nothing is checked any less.
+rule of the protocol knows of this, and nothing is checked any less. The zeros of the last record's gap are left out too.
 
 Only a text whose request has been answered serves as a dictionary, so a lost packet never holds up another request.
 Each serves once. A server that no longer has it answers `FORGOTTEN`, and gets the whole request under a new number.
@@ -25,8 +25,11 @@ KEPT_TEXTS = 64
 _COUNTED_ON = 48
 _KEPT_S = 20.0
 """Even the busiest server has room for the texts of so long."""
-_HEAD = struct.Struct(">cIHH")
-"""The marker, the number of the earlier request or 0, where the records belong in the text, and its deflated length."""
+_HEAD = struct.Struct(">cIHHHH")
+"""The marker, the number of the earlier request or 0, where the records belong in the text, and its deflated length.
+Then the place of the zeros that are left out of the records, from their end, and how many those are."""
+_GAP = bytes(32)
+_GAP_WITHIN_BYTES = 1500
 _WINDOW_BITS = -14
 _MEMORY_LEVEL = 4
 
@@ -66,7 +69,12 @@ class Shortener:
         deflated, text = _deflated(text, earlier.text)
         self._unanswered[number] = _Sent(number, text, now, self._count)
         self._count += 1
-        return b"".join((_HEAD.pack(MARKER, earlier.number, records.start, len(deflated)), deflated, body[records]))
+        start, stop = records.start, records.stop
+        if (gap := body.find(_GAP, max(start, stop - _GAP_WITHIN_BYTES), stop)) < 0:
+            gap = stop
+        after = body[gap:stop].lstrip(b"\0")
+        head = _HEAD.pack(MARKER, earlier.number, start, len(deflated), len(after), stop - gap - len(after))
+        return b"".join((head, deflated, body[start:gap], after))
 
     def note_answered(self, number: int, about: bytes) -> None:
         if sent := self._unanswered.pop(number, None):
@@ -84,7 +92,7 @@ def restore(body: bytes, take_text: Callable[[int], bytes | None]) -> tuple[byte
     """The whole request, and its text. None if it is malformed, or the text that it needs is gone."""
     if len(body) < _HEAD.size:
         return None
-    _, number, split, length = _HEAD.unpack_from(body)
+    _, number, split, length, after, zeros = _HEAD.unpack_from(body)
     if (earlier := take_text(number) if number else b"") is None:
         return None
     inflater, stop = zlib.decompressobj(_WINDOW_BITS, earlier), _HEAD.size + length
@@ -92,6 +100,7 @@ def restore(body: bytes, take_text: Callable[[int], bytes | None]) -> tuple[byte
         text = inflater.decompress(body[_HEAD.size : stop], MAX_TEXT_BYTES + 1)
     except zlib.error:
         return None
-    if not (inflater.eof and split <= len(text) <= MAX_TEXT_BYTES):
+    gap = len(body) - after
+    if not (inflater.eof and split <= len(text) <= MAX_TEXT_BYTES and stop <= gap and zeros <= _GAP_WITHIN_BYTES):
         return None
-    return b"".join((text[:split], body[stop:], text[split:])), text
+    return b"".join((text[:split], body[stop:gap], bytes(zeros), body[gap:], text[split:])), text
