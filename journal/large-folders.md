@@ -38,7 +38,7 @@ Memory is 200 MB against 150: 47 for the program, 64 for the record, 38 for the 
 ## Batches
 
 A small file sends about 25 kB for itself, and a save of its directory about as much. The folder made three saves for each file, in order of size, so hardly any were shared. A trial of uploads alone had shown the limit: 67 files a second
-at 20 Mbit/s with batches, and 130 only if small files are kept inside their directory. That is not built yet.
+at 20 Mbit/s with batches, and 130 only if small files are kept inside their directory. [That has an entry of its own](small-files.md).
 
 - New files go directory by directory, through the copier that `cp` uses too.
 - More workers for moves and removals gained little at first: 200 removals still took 13 s. Their edits did share saves, but each waited inside the save for a read of its own, a fingerprint or a verdict. With those read ahead or remembered, it was 4 s.

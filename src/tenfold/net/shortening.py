@@ -3,7 +3,7 @@
 A small write is one holder's records, which are new each time, and a *text* around them: the header, the hashes of the
 path and a claim. Most of that text is the same as in the write before. So both ends of a session keep it, and the next
 is deflated with it as the dictionary. The server restores the request byte for byte before anything looks at it, so no
-rule of the protocol knows of this, and nothing is checked any less. The zeros of the last record's gap are left out too.
+rule of the protocol knows of this, and nothing is checked any less. The last record's gap is left out too.
 
 Only a text whose request has been answered serves as a dictionary, so a lost packet never holds up another request.
 Each serves once. A server that no longer has it answers `FORGOTTEN`, and gets the whole request under a new number.
