@@ -20,7 +20,8 @@ from unittest import mock
 from msgspec.structs import replace
 
 from tenfold.admin.doctor import examine_device
-from tenfold.cli import join, publish
+from tenfold.cli import publish
+from tenfold.client.api.joining import _check_first_use, fetch_roster
 from tenfold.config.cooperative import Cooperative, Offer
 from tenfold.config.device import create_device, load_device
 from tenfold.config.members import Applicant
@@ -111,8 +112,8 @@ def measure(folder, servers, members, mbit_s):
 
     async def joining():
         invitation = keeper.member_invitation("member-0")
-        book = await join._fetch_roster(invitation, ())
-        await join._check_first_use(invitation.keys, book)
+        book = await fetch_roster(invitation, ())
+        await _check_first_use(invitation.keys, book)
         create_device(home, invitation.keys, book.roster_raw)
 
     async def doctor():
@@ -149,7 +150,7 @@ def measure(folder, servers, members, mbit_s):
 
         world.network.line = CountedLine
         grid, device = await start_servers(world, keeper), Machine(world.network, "device")
-        for module in "admin.census", "cli.join":
+        for module in "admin.census", "client.api.joining":
             world.patches.enter_context(mock.patch(f"tenfold.{module}.Host", lambda: device.host))
         await timed("join", joining)
         await timed("doctor", doctor)

@@ -22,7 +22,7 @@ async def test_not_even_if_only_lagging_servers_answer(shared_grid, monkeypatch)
     async def lagging(invitation, known):
         return rosters[0]
 
-    monkeypatch.setattr(join, "_fetch_roster", lagging)
+    monkeypatch.setattr(join, "fetch_roster", lagging)
     keys = load_device(member.home).keys
     with pytest.raises(RefusedError):
         await join._rekey(Namespace(code=[codes[0]], home=member.home))

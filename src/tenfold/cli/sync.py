@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import os
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -16,24 +15,20 @@ from tenfold.base.tasks import until_one_ends
 from tenfold.cli.options import checked, folder
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.names import fold
 from tenfold.config.units import parse_rate, show_size
 from tenfold.errors import BadInputError
-from tenfold.frontends.sync.choices import Choices, changing_choices
-from tenfold.frontends.sync.exclusions import ask_to_release
-from tenfold.frontends.sync.health import LOST_S, State, printable
-from tenfold.frontends.sync.ignoring import OWN_FOLDER, Rules, read_lists
+from tenfold.frontends.sync.choices import Choices, changing_choices, directory_in
+from tenfold.frontends.sync.health import LOST_S, State
+from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.progress import Progress
-from tenfold.frontends.sync.running import sync, sync_once
-from tenfold.frontends.sync.status import IN_DOUBT, Status, is_running, read_status
-from tenfold.frontends.sync.system import identity_at
-from tenfold.frontends.sync.trees import TOP, above, is_within
+from tenfold.frontends.sync.releasing import release
+from tenfold.frontends.sync.running import check_top, sync, sync_once
+from tenfold.frontends.sync.status import Status, is_running, read_status
+from tenfold.frontends.sync.trees import TOP
 from tenfold.net.cap import LEAST_BYTES_S
 
 MOST_LINES = 20
 """Of each kind. `--json` gives all."""
-RELEASE_S = 10.0
-"""A running folder that is busy for longer takes a release up after the command has ended."""
 LEAST_LIMIT_BYTES_S = 10 * LEAST_BYTES_S
 """Each of a file's ten servers needs a tenth of that."""
 _HERE = Path()
@@ -89,7 +84,7 @@ def add_sync(parser: argparse.ArgumentParser) -> None:
         if arguments.folder:
             return connected(arguments)
         if arguments.release:
-            _release(arguments.release)
+            release(arguments.release)
         elif arguments.status:
             _show(read_status(_synced_folder(arguments.status)), arguments)
         else:
@@ -110,10 +105,7 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
         print(f"Syncing {top}. Ctrl-C stops.", flush=True)
 
     place, top = grid.path(arguments.place), arguments.folder.resolve()
-    if top.exists() and not top.is_dir():
-        raise BadInputError(f"{top} is not a folder")
-    if top.is_relative_to(arguments.home.resolve()):
-        raise BadInputError(f"{top} is part of this device's own folder, which has its keys")
+    check_top(top, arguments.home)
     choose = _chooser(top, arguments)
     if choose and not arguments.once and is_running(top):
         with changing_choices(top) as choices:
@@ -138,28 +130,13 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
 
 def _chooser(top: Path, arguments: argparse.Namespace) -> Callable[[Choices], None] | None:
     def choose(choices: Choices) -> None:
-        for path in unskipped:
-            choices.skipped = {at: one for at, one in choices.skipped.items() if not is_within(at, [path])}
-        for path in unskipped:
-            if outer := next((at for at in above(path) if at in choices.skipped), None):
-                raise BadInputError(f"{shown(path)} is inside {shown(outer)}, which is skipped; unskip that")
-        choices.skipped = dict.fromkeys(skipped, "") | choices.skipped
+        choices.unskip(unskipped)
+        choices.skip(skipped)
         if arguments.limit is not None:
             choices.limit_bytes_s = arguments.limit
 
-    skipped, unskipped = ([_directory_in(top, text) for text in texts] for texts in (arguments.skip, arguments.unskip))
+    skipped, unskipped = ([directory_in(top, text) for text in texts] for texts in (arguments.skip, arguments.unskip))
     return choose if skipped or unskipped or arguments.limit is not None else None
-
-
-def _directory_in(top: Path, text: str) -> str:
-    """It is given from the folder's top, or in full."""
-    place = Path(os.path.normpath(top / text))
-    place = place.parent.resolve() / place.name
-    if top not in place.parents or OWN_FOLDER in place.parts or printable(text) != text:
-        raise BadInputError(f"{shown(text)} is not a directory inside {top}")
-    if place.is_symlink() or place.is_file():
-        raise BadInputError(f"{shown(text)} is not a directory; a line in .tenfoldignore leaves a file out")
-    return fold(place.relative_to(top).as_posix())
 
 
 def _rate(text: str) -> int:
@@ -200,50 +177,6 @@ def _pause(top: Path, *, is_paused: bool) -> None:
     read_status(top)
     with changing_choices(top) as choices:
         choices.is_paused = is_paused
-
-
-def _release(places: list[Path]) -> None:
-    """All of them or none. It waits for a running folder, which keeps out what is made before it has ended a line."""
-    releases = sorted(map(_releasable, places), key=lambda one: not one[2])  # Directories first, as the folder does.
-    requests = {}
-    for top, path, is_directory, place in releases:
-        if read_status(top).problems.get(path, "").startswith(IN_DOUBT):
-            with changing_choices(top) as choices:
-                choices.vouched[path] = identity_at(str(place))
-        else:
-            requests[ask_to_release(top, path, is_directory=is_directory)] = top
-    running = {top for top in set(requests.values()) if read_status(top).running}
-    deadline = system.now() + RELEASE_S
-    while any(top in running and request.exists() for request, top in requests.items()) and system.now() < deadline:
-        time.sleep(0.05)
-
-
-def _releasable(given: Path) -> tuple[Path, str, bool, Path]:
-    """Its folder, its path there, whether it is a directory, and its place. It goes by the status, like the member."""
-    place = Path(os.path.abspath(given))
-    place = place.parent.resolve() / place.name
-    if not (top := next((at for at in place.parents if (at / OWN_FOLDER).is_dir()), None)):
-        raise BadInputError(f"{given} is not inside a synced folder")
-    path, rules = fold(place.relative_to(top).as_posix()), _rules_above(top, place)
-    status, is_directory = read_status(top), place.is_dir() and not place.is_symlink()
-    if path in (kept := status.kept_out):
-        is_directory = path in (status.kept_directories or ())
-    if not (os.path.lexists(place) or path in kept):
-        raise BadInputError(f"{given} does not exist")
-    for at in filter(None, (path, *above(path))):
-        if rule := rules.rule_for(at, at != path or is_directory):
-            raise BadInputError(f"{given} is still left out by {shown(rule)}")
-        if at != path and at in kept:
-            raise BadInputError(f"{given} is inside {shown(at)}, which is kept out; release that")
-    return top, path, is_directory, place
-
-
-def _rules_above(top: Path, place: Path) -> Rules:
-    lists: dict[str, bytes | str] = {}
-    for at in place.relative_to(top).parents:
-        if (top / at).is_dir():
-            lists |= read_lists(fold("/".join(at.parts)), str(top / at), os.listdir(top / at))
-    return Rules(lists)
 
 
 def _show(status: Status, arguments: argparse.Namespace) -> None:

@@ -1,5 +1,7 @@
 """What the member has chosen for this folder on this device. A running folder takes up what commands write."""
 
+import os
+import re
 import shlex
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -8,12 +10,16 @@ from pathlib import Path
 import msgspec
 
 from tenfold.base import system
-from tenfold.errors import TenfoldError
+from tenfold.client.directory.names import fold
+from tenfold.errors import BadInputError, TenfoldError
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.record import DamagedError
 from tenfold.frontends.sync.system import write_durably
+from tenfold.frontends.sync.trees import above, is_within
 
 _FILE = "choices.json"
+_SURROGATE = re.compile(r"[\ud800-\udfff]")
+"""It stands for a byte of a name that is not UTF-8."""
 
 
 class Choices(msgspec.Struct):
@@ -24,10 +30,30 @@ class Choices(msgspec.Struct):
     is_paused: bool = False
     limit_bytes_s: int = 0
 
+    def skip(self, paths: list[str]) -> None:
+        self.skipped = dict.fromkeys(paths, "") | self.skipped
+
+    def unskip(self, paths: list[str]) -> None:
+        self.skipped = {at: one for at, one in self.skipped.items() if not is_within(at, paths)}
+        for path in paths:
+            if outer := next((at for at in above(path) if at in self.skipped), None):
+                raise BadInputError(f"{path!r} is inside {outer!r}, which is skipped; unskip that")
+
 
 class PausedError(TenfoldError):
     def __init__(self, top: Path) -> None:
         super().__init__(f"nothing is synced until you run: tenfold sync --resume {shlex.quote(str(top))}")
+
+
+def directory_in(top: Path, text: str) -> str:
+    """It is given from the folder's top, or in full."""
+    place = Path(os.path.normpath(top / text))
+    place = place.parent.resolve() / place.name
+    if top not in place.parents or OWN_FOLDER in place.parts or _SURROGATE.search(text):
+        raise BadInputError(f"{text!r} is not a directory inside {top}")
+    if place.is_symlink() or place.is_file():
+        raise BadInputError(f"{text!r} is not a directory; a line in .tenfoldignore leaves a file out")
+    return fold(place.relative_to(top).as_posix())
 
 
 def read_choices(top: Path) -> Choices:

@@ -36,6 +36,14 @@ Choose = Callable[[Choices], None] | None
 OnProgress = Callable[[Progress], None]
 
 
+def check_top(top: Path, home: Path) -> None:
+    """Raises if this device cannot sync a folder there."""
+    if top.exists() and not top.is_dir():
+        raise BadInputError(f"{top} is not a folder")
+    if top.is_relative_to(home.resolve()):
+        raise BadInputError(f"{top} is part of this device's own folder, which has its keys")
+
+
 async def sync_once(
     grid: Grid, place: GridPath, top: Path, choose: Choose = None, on_progress: OnProgress = lambda _: None
 ) -> tuple[Status, int]:

@@ -1,0 +1,107 @@
+"""Making a member's device from an invitation or a recovery code."""
+
+from collections.abc import Sequence
+from contextlib import closing, nullcontext, suppress
+from pathlib import Path
+
+from tenfold.admin.census import Census
+from tenfold.client.api.grid import connect
+from tenfold.client.api.usage import usage_of
+from tenfold.client.directory.leaving import HOME
+from tenfold.config.device import create_device, load_device
+from tenfold.config.invitations import Invitation
+from tenfold.config.keys import Keys, check_unused, read_roster
+from tenfold.errors import BadInputError, RefusedError, TenfoldError, UnavailableError
+from tenfold.net.host import Host
+from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.roster import ServerEntry
+
+FIRST_SAVE_S = 5
+
+
+class UsedInvitationError(RefusedError):
+    """The member has joined before, and only the recovery code leads to their files."""
+
+
+async def join(
+    home: Path,
+    invitation: Invitation,
+    *,
+    known: Sequence[ServerEntry] = (),
+    roster: Path | None = None,
+    anew: bool = False,
+) -> None:
+    """With a `roster` file no server is asked for one. `anew` accepts an invitation that has been used."""
+    keys = invitation.keys
+    if keys.identity().signer.key != keys.identity().key:
+        raise BadInputError(
+            "this code has only a new key; give it to 'tenfold rekey', or to --rekey with the recovery code"
+        )
+    check_unused(home)
+    if roster:
+        book = _rightful(invitation, AddressBook(*read_roster(roster, keys.cooperative)))
+    else:
+        try:
+            book = await fetch_roster(invitation, known)
+        except UnavailableError as error:
+            raise UnavailableError(f"{error}, or get the cooperative's roster file and add --roster FILE") from None
+    if not (keys.secret or anew):
+        with suppress(UnavailableError) if roster else nullcontext():  # That option works offline too.
+            await _check_first_use(keys, book)
+    create_device(home, keys, book.roster_raw)
+    load_device(home).keep(book)
+
+
+async def begin_as_member(home: Path) -> bool:
+    """A new member's first saves. Returns whether the servers now know that the invitation is used."""
+    try:
+        async with connect(home, timeout_s=FIRST_SAVE_S) as grid:
+            await grid.aliases.make(new_secret=True)
+            with suppress(TenfoldError):  # Whoever misses it is told how to make it.
+                await grid.aliases.provide(HOME)
+    except TenfoldError:  # The list is also made when it is first needed.
+        return False
+    return True
+
+
+def recovery_code(home: Path) -> str:
+    device = load_device(home)
+    return Invitation.for_member(device.keys, device.book()).code()
+
+
+async def _check_first_use(keys: Keys, book: AddressBook) -> None:
+    """Joining saves an empty list of aliases, so a member who has joined is never without usage."""
+    identity = keys.identity()
+    with closing(Peers(Host(), identity, book.roster, book.roster_raw)) as peers:
+        peers.groups.book.take_moves(book.moves.values())
+        (used_bytes,) = (await usage_of(peers, [identity.admission.key])).values()
+    if used_bytes:
+        raise UsedInvitationError(
+            "this invitation has been used, and would not bring that device's files here; run 'tenfold recovery-code'"
+            " there and join with what it prints, or add --anew if that device and its recovery code are lost"
+        )
+
+
+async def fetch_roster(invitation: Invitation, known: Sequence[ServerEntry]) -> AddressBook:
+    """The cooperative's codes have the roster's addresses. The member may have `known` those that servers moved to."""
+
+    async def fetch(contacts: Sequence[ServerEntry]) -> AddressBook:
+        with closing(Census(invitation.keys.identity())) as census:
+            book = _rightful(invitation, await census.fetch_roster(contacts, invitation.keys.cooperative))
+            if book.roster.term > invitation.term:  # So far it was a guest, and may yet be turned away.
+                await census.exchange_news(book)
+            return book
+
+    try:
+        return await fetch(invitation.servers())
+    except UnavailableError:
+        if {*known} <= {*invitation.servers()}:
+            raise
+    return await fetch(known)
+
+
+def _rightful(invitation: Invitation, book: AddressBook) -> AddressBook:
+    if not invitation.leads_to(book.roster):
+        raise RefusedError("that roster lacks the trustees whom this code knows of: it is an old one, or a thief's")
+    return book

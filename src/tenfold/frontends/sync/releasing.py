@@ -1,0 +1,62 @@
+"""The member's word that something which is kept out, or in doubt, is to be synced."""
+
+import os
+import time
+from pathlib import Path
+
+from tenfold.base import system
+from tenfold.client.directory.names import fold
+from tenfold.errors import BadInputError
+from tenfold.frontends.sync.choices import changing_choices
+from tenfold.frontends.sync.exclusions import ask_to_release
+from tenfold.frontends.sync.ignoring import OWN_FOLDER, Rules, read_lists
+from tenfold.frontends.sync.status import IN_DOUBT, read_status
+from tenfold.frontends.sync.system import identity_at
+from tenfold.frontends.sync.trees import above
+
+RELEASE_S = 10.0
+"""A running folder that is busy for longer takes a release up after the command has ended."""
+
+
+def release(places: list[Path]) -> None:
+    """All of them or none. It waits for a running folder, which keeps out what is made before it has ended a line."""
+    releases = sorted(map(_releasable, places), key=lambda one: not one[2])  # Directories first, as the folder does.
+    requests = {}
+    for top, path, is_directory, place in releases:
+        if read_status(top).problems.get(path, "").startswith(IN_DOUBT):
+            with changing_choices(top) as choices:
+                choices.vouched[path] = identity_at(str(place))
+        else:
+            requests[ask_to_release(top, path, is_directory=is_directory)] = top
+    running = {top for top in set(requests.values()) if read_status(top).running}
+    deadline = system.now() + RELEASE_S
+    while any(top in running and request.exists() for request, top in requests.items()) and system.now() < deadline:
+        time.sleep(0.05)
+
+
+def _releasable(given: Path) -> tuple[Path, str, bool, Path]:
+    """Its folder, its path there, whether it is a directory, and its place. It goes by the status, like the member."""
+    place = Path(os.path.abspath(given))
+    place = place.parent.resolve() / place.name
+    if not (top := next((at for at in place.parents if (at / OWN_FOLDER).is_dir()), None)):
+        raise BadInputError(f"{given} is not inside a synced folder")
+    path, rules = fold(place.relative_to(top).as_posix()), _rules_above(top, place)
+    status, is_directory = read_status(top), place.is_dir() and not place.is_symlink()
+    if path in (kept := status.kept_out):
+        is_directory = path in (status.kept_directories or ())
+    if not (os.path.lexists(place) or path in kept):
+        raise BadInputError(f"{given} does not exist")
+    for at in filter(None, (path, *above(path))):
+        if rule := rules.rule_for(at, at != path or is_directory):
+            raise BadInputError(f"{given} is still left out by {rule!r}")
+        if at != path and at in kept:
+            raise BadInputError(f"{given} is inside {at!r}, which is kept out; release that")
+    return top, path, is_directory, place
+
+
+def _rules_above(top: Path, place: Path) -> Rules:
+    lists: dict[str, bytes | str] = {}
+    for at in place.relative_to(top).parents:
+        if (top / at).is_dir():
+            lists |= read_lists(fold("/".join(at.parts)), str(top / at), os.listdir(top / at))
+    return Rules(lists)
