@@ -2,24 +2,16 @@
 
 import contextlib
 import http.client
-import shutil
 import subprocess
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from tenfold.grid import ports
+from tests.browser import chromium
 from tests.live_grid import TENFOLD, tenfold
 
 HOSTILE_NAME = '<img src=x onerror=alert(1)>"&amp;</table>'
-QUIET_BROWSER = [
-    "--disable-quic",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--no-proxy-server",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-]
 
 
 @contextlib.contextmanager
@@ -36,12 +28,8 @@ def status_page(grid):
 
 @pytest.fixture
 def page():
-    browser_path = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
-    assert browser_path, "this test needs Chromium; 'make test' installs it"
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=browser_path, args=QUIET_BROWSER)
+    with chromium() as browser:
         yield browser.new_page()
-        browser.close()
 
 
 def test_the_page_follows_the_grid_and_names_stay_text(make_grid, page):

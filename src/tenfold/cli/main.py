@@ -19,11 +19,12 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, NoReturn
 
-from tenfold.cli.secrets import hide_arguments, without_secrets
+from tenfold.base.secrets import hide_arguments, without_secrets
 from tenfold.errors import BadInputError, TenfoldError
 
 COMMANDS: dict[str, tuple[str, str]] = {
     # command: (module, summary)
+    "app": ("app", "join, sync, share and restore from a page in the browser"),
     "put": ("files", "save a local file as a new file, or replace one, sending only what changed"),
     "get": ("files", "read a file, or part of it"),
     "write": ("files", "overwrite part of a file"),

@@ -32,6 +32,7 @@ Choice = Literal["keep", "copy"]
 class OutwardLinksError(PathError):
     def __init__(self, links: Sequence[Item]) -> None:
         super().__init__(f"{_describe(links)}; remove them, or add '--links copy' to copy them, or '--links keep'")
+        self.paths = [link.path for link in links]
 
 
 def _describe(links: Sequence[Item]) -> str:

@@ -101,7 +101,7 @@ class Pulse:
         """`scanned_s` is when the last full scan of the folder began."""
         error, was = self.error or error, self.health
         cause = printable(str(error or behind))[:_CAUSE_LETTERS]
-        state = _state_of(error) if error else State.BEHIND if behind else State.SYNCED
+        state = state_of(error) if error else State.BEHIND if behind else State.SYNCED
         checked_s = int(min(self.swept_s, scanned_s)) or was.checked_s
         now = Health(
             state,
@@ -123,7 +123,7 @@ class Pulse:
                 write_in_place(self._path, msgspec.json.encode(now).ljust(_FILE_BYTES))
 
 
-def _state_of(error: TenfoldError) -> State:
+def state_of(error: TenfoldError) -> State:
     if isinstance(error, PausedError):
         return State.PAUSED
     if isinstance(error, RefusedError | NotFoundError):

@@ -69,10 +69,8 @@ def write_status(top: Path, status: Status) -> None:
 
 
 def read_status(top: Path) -> Status:
-    try:
-        status = msgspec.json.decode((top / OWN_FOLDER / _FILE).read_bytes(), type=Status)
-    except (FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
-        raise BadInputError(f"{top} has not been synced, or is emptied or not mounted") from None
+    if not (status := _last_written(top)):
+        raise BadInputError(f"{top} has not been synced, or is emptied or not mounted")
     if status.kept_directories is None:  # As release 0.4.0 wrote it, which kept out only what the folder has.
         status.kept_directories = [
             path for path in status.kept_out if os.path.isdir(top / path) and not os.path.islink(top / path)
@@ -81,6 +79,17 @@ def read_status(top: Path) -> Status:
     if status.fingerprint and not _is_as_left(top, status):
         status.waiting = {TOP: UNSEEN}
     return with_health(status, read_health(top, running=status.running))
+
+
+def read_running_status(top: Path) -> Status | None:
+    """For one who asks often about a folder that runs, and so watches its files itself. It looks at none of them."""
+    return (status := _last_written(top)) and with_health(status, read_health(top, running=True))
+
+
+def _last_written(top: Path) -> Status | None:
+    with suppress(FileNotFoundError, NotADirectoryError, msgspec.DecodeError):
+        return msgspec.json.decode((top / OWN_FOLDER / _FILE).read_bytes(), type=Status)
+    return None
 
 
 def is_running(top: Path) -> bool:

@@ -1,0 +1,77 @@
+"""All that the app holds while it runs: its settings, a connection for the pages, and the synced folders."""
+
+import asyncio
+import itertools
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import msgspec
+
+from tenfold.base.tasks import Tasks
+from tenfold.client.api.grid import Grid, connect
+from tenfold.config.keys import KEYS_FILE
+from tenfold.config.records import read_record, write_record
+from tenfold.errors import BadInputError
+from tenfold.frontends.app.folder import RunningFolder
+from tenfold.frontends.app.listings import Listings
+from tenfold.frontends.app.needs import Notifier, needs_of
+from tenfold.frontends.app.space import Space
+
+_SETTINGS_FILE = "app.json"
+_LOOK_S = 2.0
+
+
+class Settings(msgspec.Struct):
+    folders: dict[str, str] = {}
+    """By local folder, the place on the grid. That starts with an alias, so no cap is written down."""
+    has_saved_code: bool = False
+
+
+class RunningDevice:
+    grid: Grid
+    """Only once the device has joined."""
+
+    def __init__(self, home: Path, stop: asyncio.Event) -> None:
+        self.home, self.stop = home, stop
+        self.settings = read_record(file, Settings) if (file := home / _SETTINGS_FILE).exists() else Settings()
+        self.folders: dict[str, RunningFolder] = {}
+        self.notices: list[str] = []
+        """What has just been done, for the next page to say."""
+        self.listings, self.space = Listings(), Space()
+        self.has_joined = False
+        self._stack = AsyncExitStack()
+
+    async def connect(self) -> None:
+        """Starts all, if the device has joined since the last call. A command may have done that."""
+        if self.has_joined or not (self.home / KEYS_FILE).exists():
+            return
+        self.grid = await self._stack.enter_async_context(connect(self.home))
+        self.has_joined = True
+        self.folders = {top: RunningFolder(self.home, at, Path(top)) for top, at in self.settings.folders.items()}
+        (tasks := Tasks[None]()).start(None, self._keep_notifying())
+        self._stack.push_async_callback(tasks.close)
+        self._stack.push_async_callback(self.space.close)
+
+    def add_folder(self, place: str, top: Path, *, is_paused: bool) -> None:
+        if str(top) in self.folders:
+            raise BadInputError(f"{top} is synced already; choose another folder")
+        self.settings.folders[str(top)] = place
+        self.folders[str(top)] = RunningFolder(self.home, place, top, is_paused=is_paused)
+        self.save()
+
+    async def remove_folder(self, folder: RunningFolder) -> None:
+        del self.settings.folders[str(folder.top)], self.folders[str(folder.top)]
+        await folder.close()
+        self.save()
+
+    def save(self) -> None:
+        write_record(self.home / _SETTINGS_FILE, self.settings)
+
+    async def close(self) -> None:
+        await asyncio.gather(*(folder.close() for folder in self.folders.values()), self._stack.aclose())
+
+    async def _keep_notifying(self) -> None:
+        notifier = Notifier()
+        while True:
+            await asyncio.sleep(_LOOK_S)
+            notifier.tell(itertools.chain(*(needs_of(one.top, one.status()) for one in self.folders.values())))

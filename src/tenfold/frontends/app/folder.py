@@ -1,0 +1,73 @@
+"""One synced folder, kept running. Whatever would end `tenfold sync` is shown, and the folder is tried again."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from tenfold.base.tasks import stop
+from tenfold.client.api.grid import connect
+from tenfold.errors import TenfoldError
+from tenfold.frontends.app.rendering import explained
+from tenfold.frontends.sync.choices import Choices, read_choices
+from tenfold.frontends.sync.copies import check_not_bare
+from tenfold.frontends.sync.health import LOOKING, Health, State, state_of
+from tenfold.frontends.sync.running import LOOK_S, sync
+from tenfold.frontends.sync.status import Status, is_running, read_running_status, with_health
+
+log = logging.getLogger(__name__)
+
+_RETRY_S = 10.0
+
+
+class RunningFolder:
+    def __init__(self, home: Path, place: str, top: Path, *, is_paused: bool = False) -> None:
+        self.place, self.top, self._home = place, top, home
+        self._failure: Health | None = None
+        self._has_begun, self._must_pause = False, is_paused
+        self._task = asyncio.create_task(self._keep_syncing())
+
+    def status(self) -> Status:
+        """What an earlier run left never passes for all being saved."""
+        try:
+            check_not_bare(self.top, self._home)
+            status, is_paused = read_running_status(self.top), read_choices(self.top).is_paused
+        except (TenfoldError, OSError) as error:
+            return with_health(Status(), _health_after(error))
+        if is_paused:  # The folder itself says so only a moment later.
+            return with_health(status or Status(), Health(State.PAUSED, "paused"))
+        if self._failure:
+            return with_health(Status(), self._failure)
+        if not status or status.state is State.PAUSED or (status.state is not State.OFFLINE and not self._has_begun):
+            return with_health(Status(), Health(State.BEHIND, LOOKING))
+        return status
+
+    async def close(self) -> None:
+        await stop([self._task])
+
+    async def _keep_syncing(self) -> None:
+        while True:
+            try:
+                while is_running(self.top):  # By a command. Its status is as good, and the app takes over when it ends.
+                    self._begin()
+                    await asyncio.sleep(LOOK_S)
+                # A folder tells its connection which trash to spare and which changes to log, so each has its own.
+                async with connect(self._home) as grid:
+                    await sync(
+                        grid, grid.path(self.place), self.top, self._begin, self._choose if self._must_pause else None
+                    )
+            except Exception as error:  # The other folders go on.
+                if (failure := _health_after(error)) != self._failure:
+                    is_bug = not isinstance(error, TenfoldError | OSError)
+                    log.warning("%s is not synced: %s", self.top, failure.cause, exc_info=is_bug)
+                self._failure = failure
+            await asyncio.sleep(_RETRY_S)
+
+    def _choose(self, choices: Choices) -> None:
+        choices.is_paused, self._must_pause = True, False
+
+    def _begin(self) -> None:
+        self._failure, self._has_begun = None, True
+
+
+def _health_after(error: Exception) -> Health:
+    return Health(state_of(error) if isinstance(error, TenfoldError) else State.BEHIND, explained(error))

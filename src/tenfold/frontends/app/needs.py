@@ -1,0 +1,90 @@
+"""What in a folder's status needs the member, in plain words and with what to do."""
+
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+from tenfold.base import system
+from tenfold.frontends.app import desktop
+from tenfold.frontends.app.rendering import link, sentence
+from tenfold.frontends.sync.copies import MissingError
+from tenfold.frontends.sync.health import State
+from tenfold.frontends.sync.ignoring import CONFLICT
+from tenfold.frontends.sync.status import IN_DOUBT, Status
+from tenfold.frontends.sync.trees import TOP
+
+_MOST = 20
+"""Of each kind, in one folder. Further ones show as these are settled."""
+_FORGET_S = 600.0
+"""A need that comes back sooner, as on a bad line, raises no second notification."""
+
+
+class Need(NamedTuple):
+    title: str
+    advice: str
+    cause: str = ""
+    action: str = ""
+    address: str = ""
+
+
+def needs_of(top: Path, status: Status) -> Iterator[Need]:
+    if whole := _of_whole(top, status):
+        yield whole
+    for copy in status.conflicts[:_MOST]:
+        yield Need(
+            f"There are two versions of “{CONFLICT.sub('', copy)}”",
+            "It was changed in two places at once. Both are kept until you choose.",
+            action="Choose",
+            address=link("conflict", folder=top, copy=copy),
+        )
+    if status.state not in (State.PAUSED, State.OFFLINE):
+        for path, cause in islice(status.problems.items(), _MOST):
+            if cause.startswith(IN_DOUBT):
+                advice = "No change in it is sent until you say so. If it is another folder, give it another name."
+                address = link("release", folder=top, path=path)
+                yield Need(f"Is “{path}” the folder that was shared under that name?", advice, "", "It is", address)
+            elif path != TOP:
+                yield Need(f"“{path}” is not synced", "Once this is mended, Tenfold tries again by itself.", cause)
+    for path in islice(status.kept_out, _MOST):
+        advice = "The rule that kept it private is gone, but it is not synced until you say so."
+        yield Need(f"“{path}” is still left out", advice, "", "Sync it", link("release", folder=top, path=path))
+
+
+def _of_whole(top: Path, status: Status) -> Need | None:
+    if status.state is State.OFFLINE:
+        advice = "Check your network. You can go on working: your changes are sent as soon as it is back."
+        return Need("The servers cannot be reached", advice)
+    if status.state is State.REFUSED and "quota" in status.cause:
+        advice = (
+            "Delete files that you no longer need, or ask your cooperative for more room."
+            " A file that a colleague made counts as theirs, so then they must."
+        )
+        return Need("There is no room left", advice, action="Look through your files", address=link("files"))
+    if status.state is State.REFUSED:
+        advice = (
+            "If a colleague shared this, move your changes to a folder of your own, or ask for a code that lets you"
+            " make changes. Otherwise ask your cooperative."
+        )
+        return Need(f"Changes in “{top.name}” are refused", advice, status.cause)
+    if status.cause == str(MissingError(top)):
+        advice = f"Nothing has been deleted from Tenfold. Plug its disk in, or move it back to {top}."
+        return Need(f"“{top.name}” is missing", advice, "", "Fetch all of it again", link("refill", folder=top))
+    if status.state is State.BEHIND and TOP in status.problems:
+        advice = "Your files stay as they are. Once this is mended, Tenfold goes on by itself."
+        return Need(f"“{top.name}” is not being synced", advice, status.problems[TOP])
+    return None
+
+
+class Notifier:
+    def __init__(self) -> None:
+        self._seen_at: dict[tuple[str, str], float] = {}
+
+    def tell(self, needs: Iterable[Need]) -> None:
+        """Raises one notification for all that are new."""
+        now, current = system.now(), {(need.title, need.address): need for need in needs}
+        self._seen_at = {key: at for key, at in self._seen_at.items() if at > now - _FORGET_S}
+        if new := [need for key, need in current.items() if key not in self._seen_at]:
+            more = f", and {len(new) - 1} more" * (len(new) > 1)
+            desktop.notify(new[0].title + more, f"{sentence(new[0].cause)} {new[0].advice}".strip())
+        self._seen_at |= dict.fromkeys(current, now)

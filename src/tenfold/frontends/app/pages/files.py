@@ -1,0 +1,123 @@
+"""Browsing the grid: listing, downloading, uploading, and making a directory."""
+
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
+from urllib.parse import quote
+
+from aiohttp import web
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.path import Info
+from tenfold.client.local.scratch import scratch_file
+from tenfold.config.units import show_size
+from tenfold.errors import BadInputError, TenfoldError
+from tenfold.format.caps import WriteCap
+from tenfold.format.chunks import MAX_FILE_BYTES
+from tenfold.frontends.app.rendering import name_of
+from tenfold.frontends.app.visit import PAGE_ROWS, Pages, Visit
+from tenfold.frontends.replaced import info_of
+
+pages = Pages()
+
+
+@pages("GET", "files")
+async def browse(visit: Visit) -> web.Response:
+    async def measured(entry: Entry) -> Info | None:
+        try:
+            return await info_of(place / entry.name, entry) if entry.kind is Kind.FILE else None
+        except TenfoldError:  # The page says that it is unavailable.
+            return None
+
+    if not (tops := await visit.tops()):
+        return visit.go("add-folder")
+    place = visit.place if visit["at"] else tops[0]
+    trail = await place.trail()
+    part = visit.part(await visit.device.listings.of(visit.grid, trail[-1]), lambda entry: entry.name)
+    return visit.page(
+        "files",
+        tops=tops,
+        place=place,
+        part=part,
+        infos=await each(part.rows, measured, PAGE_ROWS),
+        may_write=isinstance(trail[-1].cap, WriteCap),
+        is_own=is_own(trail),
+        is_synced=any(f"{place}/".startswith(_as_prefix(one.place)) for one in visit.device.folders.values()),
+    )
+
+
+def is_own(trail: list[Entry]) -> bool:
+    """Whether it lives under the alias, and is not reached through a link."""
+    return isinstance(trail[-1].cap, WriteCap) and all(entry.counted for entry in trail[1:])
+
+
+def _as_prefix(place: str) -> str:
+    return f"{place}/" if place.partition(":")[2] else place
+
+
+@pages("GET", "download")
+async def download(visit: Visit) -> web.StreamResponse:
+    size = 0
+
+    def note_size(done: int, total: int) -> None:
+        nonlocal size
+        size = total
+
+    if visit["version"]:
+        old = await visit.place.revision(version=visit["version"])
+        return await _send(visit, old.stream(), lambda: old.size)
+    return await _send(visit, (await visit.place.open()).stream(progress=note_size), lambda: size)
+
+
+async def _send(visit: Visit, parts: AsyncGenerator[bytes], size: Callable[[], int]) -> web.StreamResponse:
+    """The size is known once the first part is. By it a browser notices a download that was cut short."""
+    async with aclosing(parts):
+        first = await anext(parts, b"")
+        response = web.StreamResponse(headers=attachment(name_of(visit.place)))
+        response.content_length = size()
+        try:
+            await response.prepare(visit.request)
+            await response.write(first)
+            async for part in parts:
+                await response.write(part)
+        except (TenfoldError, OSError):
+            response.force_close()
+    return response
+
+
+def attachment(name: str) -> dict[str, str]:
+    """The headers of something that a browser must save, and never show."""
+    return {
+        "Content-Type": "application/octet-stream",
+        "Content-Disposition": f"attachment; filename*=UTF-8''{quote(name, safe='')}",
+    }
+
+
+@pages("GET", "upload")
+async def is_taken(visit: Visit) -> web.Response:
+    return web.json_response(bool(await (visit.place / visit.new_name()).find()))
+
+
+@pages("PUT", "upload")
+async def upload(visit: Visit) -> web.Response:
+    """Nothing is saved until all has arrived."""
+    place = visit.place / visit.new_name()
+    if (visit.request.content_length or 0) > MAX_FILE_BYTES:
+        raise BadInputError(f"a file holds at most {show_size(MAX_FILE_BYTES)}")
+    with scratch_file(visit.device.home) as content:
+        async for part in visit.request.content.iter_any():
+            content.write(part)
+        content.seek(0)
+        await (place.put(content) if visit["replace"] else place.create(content))
+    return web.Response(status=204)
+
+
+@pages("GET", "new-folder")
+async def ask_for_name(visit: Visit) -> web.Response:
+    return visit.page("new_folder", place=visit.place)
+
+
+@pages("POST", "new-folder")
+async def make_directory(visit: Visit) -> web.Response:
+    await (place := visit.place / visit.new_name()).mkdir()
+    return visit.go("files", at=place)

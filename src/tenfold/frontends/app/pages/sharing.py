@@ -1,0 +1,79 @@
+"""Sharing directories. Members know a cap as a code, and it travels only in the bodies of a POST and of its answer."""
+
+from aiohttp import web
+
+from tenfold.client.directory.outward_links import Choice, OutwardLinksError
+from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.walking import Place, Walk
+from tenfold.errors import BadInputError, UnavailableError
+from tenfold.format.caps import WriteCap, parse_cap
+from tenfold.frontends.app.pages.files import is_own
+from tenfold.frontends.app.rendering import name_of
+from tenfold.frontends.app.visit import Pages, Visit
+
+pages = Pages()
+
+_LINKS: dict[str, Choice] = {"keep": "keep", "copy": "copy"}
+
+
+@pages("GET", "sharing")
+async def frame(visit: Visit) -> web.Response:
+    if not (tops := await visit.tops()):
+        return visit.go("add-folder")
+    synced = [visit.grid.path(folder.place) for folder in visit.device.folders.values()]
+    return visit.page("sharing", places=list(dict.fromkeys(synced + tops)))
+
+
+@pages("GET", "shared")
+async def contents(visit: Visit) -> web.Response:
+    """All whose cap was asked for, on any device. It takes a walk through the whole tree, so the page comes first."""
+    walk = Walk(visit.grid, skipping=UnavailableError)
+    shared: list[tuple[GridPath, bool]] = []
+    for top in await visit.tops():
+        if isinstance(cap := await top.cap(), WriteCap):
+            known = len(walk.items)
+            items = (await walk.through([Place.of(cap)])).items[known:]
+            shared += [(top / one.path, bool(one.removed_us)) for one in items if one.entry.given]
+    return visit.page("shared", part=visit.part(shared, str), is_whole=not (walk.outage or walk.no_trace))
+
+
+@pages("GET", "share")
+async def offer(visit: Visit) -> web.Response:
+    return visit.page("share", place=visit.place, code="")
+
+
+@pages("POST", "share")
+async def share(visit: Visit) -> web.Response:
+    """It gives out only what it can list and take back."""
+    if not ((place := visit.place).names and is_own(await place.trail())):
+        raise BadInputError("only a folder inside your own files can be shared")
+    cap = await place.cap()
+    if not (await place.entry()).given:
+        raise UnavailableError("it could not be noted as shared, so no code was made")
+    return visit.page("share", place=place, code=str(cap.write_cap() if visit["may"] == "write" else cap.read_cap()))
+
+
+@pages("GET", "unshare")
+async def ask_to_unshare(visit: Visit) -> web.Response:
+    return visit.page("unshare", place=visit.place, links=[])
+
+
+@pages("POST", "unshare")
+async def unshare(visit: Visit) -> web.Response:
+    try:
+        await visit.place.unshare(links=_LINKS.get(visit["links"]))
+    except OutwardLinksError as error:
+        return visit.page("unshare", place=visit.place, links=error.paths)
+    return visit.go("sharing", f"“{name_of(visit.place)}” is no longer shared. Its old codes have stopped working.")
+
+
+@pages("POST", "add-share")
+async def add(visit: Visit) -> web.Response:
+    place = visit.place / visit.new_name()
+    try:
+        cap = parse_cap(visit["code"])
+    except BadInputError:
+        raise BadInputError("that is not a whole code for sharing; copy all of it, from “tf1” to its end") from None
+    await visit.grid.file(cap.read_cap()).stat()
+    await place.link(visit.grid.path(cap))
+    return visit.go("files", f"“{place.name}” is now among your files.", at=place)

@@ -1,0 +1,69 @@
+"""Moving things into the trash, and out of it."""
+
+from aiohttp import web
+
+from tenfold.client.directory.errors import EntryExistsError
+from tenfold.client.directory.path import GridPath
+from tenfold.frontends.app.rendering import link
+from tenfold.frontends.app.visit import Pages, Visit
+
+pages = Pages()
+
+
+@pages("GET", "delete")
+async def ask_to_delete(visit: Visit) -> web.Response:
+    place = visit.place
+    entry = await place.entry()
+    is_link = entry.cap and not entry.counted
+    return visit.page(
+        "ask",
+        question=f"Move “{place.name}” to the trash?",
+        effect=(
+            "It was shared with you, and its owner keeps it."
+            if is_link
+            else "It disappears from every computer that has it."
+        )
+        + " You can take it out of the trash for 30 days, unless its room is needed before.",
+        answer="Move to the trash",
+        back=link("files", at=place.parent),
+    )
+
+
+@pages("POST", "delete")
+async def delete(visit: Visit) -> web.Response:
+    await to_trash(place := visit.place)
+    return visit.go("files", f"“{place.name}” is in the trash.", at=place.parent)
+
+
+async def to_trash(place: GridPath) -> None:
+    """Even what has only just been uploaded, which would pass for a program's temporary file."""
+    place.grid.chores.births.forget(await place.entry())
+    await place.remove(recursive=True)
+
+
+@pages("GET", "trash")
+async def frame(visit: Visit) -> web.Response:
+    if not (tops := await visit.tops()):
+        return visit.go("add-folder")
+    return visit.page("trash", tops=tops, place=visit.place if visit["at"] else tops[0])
+
+
+@pages("GET", "trashed")
+async def contents(visit: Visit) -> web.Response:
+    """It takes a walk through the whole tree, so the page comes first."""
+    found = await visit.place.trash()
+    return visit.page(
+        "trashed",
+        place=visit.place,
+        part=visit.part(found[::-1], lambda one: one.path),
+        latest={one.path: one for one in found},
+    )
+
+
+@pages("POST", "undelete")
+async def undelete(visit: Visit) -> web.Response:
+    try:
+        await (place := visit.place).restore()
+    except EntryExistsError:
+        raise EntryExistsError("something else has that name now; rename it in your folder, and try again") from None
+    return visit.go("files", f"“{place.name}” is back.", at=place.parent)

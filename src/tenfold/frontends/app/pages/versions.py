@@ -1,0 +1,72 @@
+"""Earlier versions: of one file, and of a whole directory."""
+
+from datetime import datetime
+
+from aiohttp import web
+
+from tenfold.client.history.revision import microseconds
+from tenfold.client.history.rewinding import Action
+from tenfold.format.caps import WriteCap
+from tenfold.frontends.app.rendering import name_of
+from tenfold.frontends.app.visit import Pages, Visit
+
+pages = Pages()
+
+_WORDS = {
+    Action.SKIP: "Cannot be put back",
+    Action.INEXACT: "May get a somewhat older version",
+    Action.TRASH: "Goes to the trash",
+    Action.REVERT: "Gets its old content",
+    Action.MOVE: "Gets its old name",
+    Action.UNDELETE: "Comes out of the trash",
+    Action.CREATE: "Is made again",
+    Action.CHMOD: "Gets its old permissions",
+}
+"""In the order in which a member must hear of them."""
+
+
+@pages("GET", "versions")
+async def history(visit: Visit) -> web.Response:
+    revisions = await visit.place.history()
+    return visit.page(
+        "versions",
+        place=visit.place,
+        part=visit.part(revisions, lambda one: one.author),
+        may_write=all(isinstance(one.cap, WriteCap) for one in revisions),
+    )
+
+
+@pages("GET", "restore")
+async def ask_to_restore(visit: Visit) -> web.Response:
+    return visit.page("restore", place=visit.place, old=await visit.place.revision(version=visit["version"]))
+
+
+@pages("POST", "restore")
+async def restore(visit: Visit) -> web.Response:
+    await (await visit.place.open()).restore(version=visit["version"])
+    return visit.go("versions", "That version is now the current one.", at=visit.place)
+
+
+@pages("GET", "rewind")
+async def preview(visit: Visit) -> web.Response:
+    place, when, part, is_partial = visit.place, visit["when"], None, False
+    if when:
+        changes = await place.restore_to(when, dry_run=True, partial=True)
+        rows = [(words, one) for action, words in _WORDS.items() for one in changes if one.action is action]
+        part, is_partial = visit.part(rows, lambda row: row[1].path), any(one.action is Action.SKIP for one in changes)
+    return visit.page(
+        "rewind",
+        place=place,
+        when=when or f"{datetime.now():%Y-%m-%dT%H:00}",
+        when_us=when and microseconds(when),
+        part=part,
+        is_partial=is_partial,
+    )
+
+
+@pages("POST", "rewind")
+async def rewind(visit: Visit) -> web.Response:
+    changes = await visit.place.restore_to(visit["when"], partial=bool(visit["partial"]))
+    skipped = sum(change.action is Action.SKIP for change in changes)
+    but = f", but for {skipped:,} that could not be" * bool(skipped)
+    return visit.go("files", f"The files in “{name_of(visit.place)}” have been put back{but}.", at=visit.place)

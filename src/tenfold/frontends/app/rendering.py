@@ -1,0 +1,56 @@
+"""Templates, and how addresses, places, times and errors are written in them. Every value is escaped."""
+
+from urllib.parse import urlencode
+
+import jinja2
+
+from tenfold.base.secrets import without_secrets
+from tenfold.client.directory.leaving import HOME
+from tenfold.client.directory.path import GridPath
+from tenfold.client.history.revision import show_time
+from tenfold.config.units import show_size
+from tenfold.errors import TenfoldError
+from tenfold.frontends.sync.health import printable
+
+
+def render(template: str, /, **values: object) -> str:
+    return printable(_templates.get_template(f"{template}.html").render(values))
+
+
+def link(page: str, /, **query: object) -> str:
+    """Relative, so that it keeps the secret. Names travel here and not in forms, which would alter their line ends."""
+    given = {name: str(value) for name, value in query.items() if value}
+    return f"./{page}?{urlencode(given, errors='backslashreplace')}".removesuffix("?")
+
+
+def explained(error: Exception) -> str:
+    if isinstance(error, OSError) and not isinstance(error, TenfoldError):
+        return without_secrets(f"{error.filename or 'this computer'}: {error.strerror or error}")
+    return without_secrets(str(error) or type(error).__name__)
+
+
+def sentence(text: str) -> str:
+    return text and text[0].upper() + text[1:].removesuffix(".") + "."
+
+
+def name_of(place: GridPath) -> str:
+    return place.name or ("My files" if place.root == HOME else str(place).removesuffix(":"))
+
+
+def _way_to(place: GridPath) -> list[GridPath]:
+    return [GridPath(place.grid, place.root, place.names[:depth]) for depth in range(len(place.names) + 1)]
+
+
+_templates = jinja2.Environment(
+    loader=jinja2.PackageLoader(__package__), autoescape=True, undefined=jinja2.StrictUndefined, auto_reload=False
+)
+_templates.globals["link"] = link
+_templates.filters |= {
+    "size": show_size,
+    "sentence": sentence,
+    "name": name_of,
+    "way": _way_to,
+    "whereabouts": lambda place: " / ".join(map(name_of, _way_to(place))),
+    "time": lambda time_us: show_time(time_us).replace("T", " "),
+    "counted": lambda count, noun: f"{count:,} {noun}{'s' * (count != 1)}",
+}
