@@ -103,7 +103,7 @@ async def test_the_decoders_refuse_or_decode_in_little_memory(raw):
     tracemalloc.start()
     try:
         for body in bodies:
-            for decode in messages.Decoder(messages.Hello), messages.decode_request, messages.decode_reply:
+            for decode in messages.decoder(messages.Hello), messages.decode_request, messages.decode_reply:
                 with contextlib.suppress(Refusal):
                     assert isinstance(decode(body), messages.Message)
         assert tracemalloc.get_traced_memory()[1] < 1 << 20

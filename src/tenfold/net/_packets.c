@@ -7,17 +7,50 @@
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <string.h>
+#include <structmember.h>
+#ifdef __linux__
+#include <sys/syscall.h>
+#include <unistd.h>
+#endif
 
 typedef unsigned char u8;
 typedef unsigned long long u64;
 
 enum { KEY = 32, ID = 8, NONCE = 12, TAG = 16, HEAD = 59, OVERHEAD = HEAD + TAG, DATAGRAM = 1350, UNIT = DATAGRAM - OVERHEAD };
-enum { PIECE = 5, ANY = 1 << 29 };
+enum { PIECE = 5, ANY = 1 << 29, NONCES_AT_ONCE = 20 };
 /* A head's numbers, in the order of a Packet's fields. The session's id follows the kind, and the nonce is last. */
 enum { KIND, EPOCH, COOKIE, NUMBER, REQUEST_TAG, LENGTH, FIRST, MARK, NUMBERS };
 static const int AT[NUMBERS] = {0, 9, 17, 25, 29, 37, 41, 43}, WIDTH[NUMBERS] = {1, 8, 8, 4, 8, 4, 2, 4};
 
-static PyObject *urandom, *AESGCM, *InvalidTag, *Packet;
+static PyObject *urandom, *AESGCM, *InvalidTag, *PacketType;
+
+/* Not a named tuple, whose fields the interpreter reads several times more slowly. The body follows the numbers. */
+typedef struct {
+    PyObject_HEAD
+    PyObject *fields[NUMBERS + 1];
+} Packet;
+
+static void free_packet(PyObject *packet) {
+    for (int field = 0; field <= NUMBERS; field++) Py_XDECREF(((Packet *)packet)->fields[field]);
+    PyObject_Free(packet);
+    Py_DECREF(PacketType);
+}
+
+/* Fresh from the system each time, since a copy of the process would repeat a buffer. Returns 0 with an error. */
+static int draw(void *out, Py_ssize_t length) {
+#ifdef SYS_getrandom
+    if (syscall(SYS_getrandom, out, length, 0) == length) return 1;
+#endif
+    PyObject *drawn = PyObject_CallFunction(urandom, "n", length);
+    if (drawn) memcpy(out, PyBytes_AsString(drawn), length);
+    Py_XDECREF(drawn);
+    return drawn != NULL;
+}
+
+static PyObject *new_tag(PyObject *module, PyObject *unused) {
+    u64 tag;
+    return draw(&tag, sizeof tag) ? PyLong_FromUnsignedLongLong(tag) : NULL;
+}
 
 static void put(u8 *head, int field, u64 value) {
     for (int i = WIDTH[field]; i--; value >>= 8) head[AT[field] + i] = (u8)value;
@@ -95,26 +128,26 @@ static int apply(Cipher *cipher, u8 *head, const u8 *in, u8 *out, Py_ssize_t len
 /* body[at:stop] in packets of up to `each` bytes of it, end to end. `first` counts on, and only the last has the mark. */
 static PyObject *cut(PyObject *capsule, const char *session, Py_ssize_t session_length, const u64 *numbers,
                      const char *body, Py_ssize_t at, Py_ssize_t stop, Py_ssize_t each) {
-    u8 head[HEAD];
+    u8 head[HEAD], nonces[NONCES_AT_ONCE][NONCE];
     Cipher *cipher = PyCapsule_GetPointer(capsule, NULL);
     if (!cipher) return NULL;
     if (session_length != ID || at < 0 || at > stop) return PyErr_Format(PyExc_ValueError, "no such packets");
     for (int field = 0; field < NUMBERS; field++) put(head, field, numbers[field]);
     memcpy(head + 1, session, ID);
     Py_ssize_t packets = at == stop ? 1 : (stop - at - 1) / each + 1;
-    PyObject *nonces = PyObject_CallFunction(urandom, "n", packets * NONCE);
-    PyObject *sealed = nonces ? PyBytes_FromStringAndSize(NULL, stop - at + packets * OVERHEAD) : NULL;
-    u8 *out = sealed ? (u8 *)PyBytes_AsString(sealed) : NULL;
-    for (Py_ssize_t n = 0; sealed && n < packets; n++) {
-        Py_ssize_t part = stop - at < each ? stop - at : each;
+    PyObject *sealed = PyBytes_FromStringAndSize(NULL, stop - at + packets * OVERHEAD);
+    if (!sealed) return NULL;
+    u8 *out = (u8 *)PyBytes_AsString(sealed);
+    for (Py_ssize_t n = 0; n < packets; n++) {
+        Py_ssize_t part = Py_MIN(stop - at, each), nonce = n % NONCES_AT_ONCE;
+        if (!nonce && !draw(nonces, Py_MIN(packets - n, NONCES_AT_ONCE) * NONCE)) return Py_DECREF(sealed), NULL;
         memcpy(out, head, HEAD - NONCE);
-        memcpy(out + HEAD - NONCE, PyBytes_AsString(nonces) + n * NONCE, NONCE);
+        memcpy(out + HEAD - NONCE, nonces[nonce], NONCE);
         put(out, FIRST, get(head, FIRST) + n);
         if (n < packets - 1) put(out, MARK, 0);
-        if (!apply(cipher, out, (u8 *)body + at, out + HEAD, part)) Py_CLEAR(sealed);
+        if (!apply(cipher, out, (u8 *)body + at, out + HEAD, part)) return Py_DECREF(sealed), NULL;
         at += part, out += part + OVERHEAD;
     }
-    Py_XDECREF(nonces);
     return sealed;
 }
 
@@ -165,21 +198,21 @@ static int are_consecutive(const u8 *data, Py_ssize_t length) {
 static PyObject *open_packets(Cipher *cipher, u8 *data, Py_ssize_t length, int are_datagrams) {
     if (length < OVERHEAD || (are_datagrams && !are_consecutive(data, length))) Py_RETURN_NONE;
     Py_ssize_t each = are_datagrams ? DATAGRAM : length, packets = (length - 1) / each + 1;
-    PyObject *body = PyBytes_FromStringAndSize(NULL, length - packets * OVERHEAD), *packet;
+    PyObject *body = PyBytes_FromStringAndSize(NULL, length - packets * OVERHEAD);
     if (!body) return NULL;
     for (Py_ssize_t n = 0; n < packets; n++) {
         Py_ssize_t part = (length - n * each < each ? length - n * each : each) - OVERHEAD;
         u8 *head = data + n * each, *out = (u8 *)PyBytes_AsString(body) + n * UNIT;
         if (!apply(cipher, head, head + HEAD, out, part)) return Py_DECREF(body), NULL;
     }
-    if (!(packet = PyStructSequence_New((PyTypeObject *)Packet))) return Py_DECREF(body), NULL;
-    PyStructSequence_SetItem(packet, NUMBERS, body);
+    Packet *packet = (Packet *)PyType_GenericAlloc((PyTypeObject *)PacketType, 0);
+    if (!packet) return Py_DECREF(body), NULL;
+    packet->fields[NUMBERS] = body;
     for (int field = 0; field < NUMBERS; field++) {
-        PyObject *value = PyLong_FromUnsignedLongLong(get(data + (field == MARK ? (packets - 1) * each : 0), field));
-        if (!value) return Py_DECREF(packet), NULL;
-        PyStructSequence_SetItem(packet, field, value);
+        u64 value = get(data + (field == MARK ? (packets - 1) * each : 0), field);
+        if (!(packet->fields[field] = PyLong_FromUnsignedLongLong(value))) return Py_DECREF((PyObject *)packet), NULL;
     }
-    return packet;
+    return (PyObject *)packet;
 }
 
 /* unseal(cipher, are_datagrams, data) */
@@ -195,13 +228,19 @@ static PyObject *unseal(PyObject *module, PyObject *const *args, Py_ssize_t coun
     Py_RETURN_NONE;
 }
 
-static PyStructSequence_Field fields[] = {
-    {"kind"}, {"epoch"}, {"cookie"}, {"number"}, {"tag"}, {"length"}, {"first"}, {"mark"}, {"body"}, {NULL},
+#define FIELD(name, field) {name, T_OBJECT_EX, offsetof(Packet, fields) + field * sizeof(PyObject *), READONLY}
+static PyMemberDef members[] = {
+    FIELD("kind", KIND), FIELD("epoch", EPOCH), FIELD("cookie", COOKIE), FIELD("number", NUMBER), FIELD("tag", REQUEST_TAG),
+    FIELD("length", LENGTH), FIELD("first", FIRST), FIELD("mark", MARK), FIELD("body", NUMBERS), {NULL},
 };
-static PyStructSequence_Desc description = {"tenfold.net._packets.Packet", NULL, fields, NUMBERS + 1};
+static PyType_Slot slots[] = {{Py_tp_members, members}, {Py_tp_dealloc, (void *)free_packet}, {0}};
+static PyType_Spec specification = {
+    "tenfold.net._packets.Packet", sizeof(Packet), 0, Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION, slots,
+};
 static PyMethodDef methods[] = {
     {"seal", (PyCFunction)(void *)seal, METH_VARARGS | METH_KEYWORDS, NULL},
     {"new_cipher", new_cipher, METH_VARARGS, NULL},
+    {"new_tag", new_tag, METH_NOARGS, NULL},
     {"pieces", pieces, METH_VARARGS, NULL},
     {"unseal", (PyCFunction)(void *)unseal, METH_FASTCALL, NULL},
     {NULL},
@@ -218,8 +257,8 @@ PyMODINIT_FUNC PyInit__packets(void) {
     PyObject *module;
     if (!(urandom = import_from("os", "urandom")) || !(InvalidTag = import_from("cryptography.exceptions", "InvalidTag")) ||
         !(AESGCM = import_from("cryptography.hazmat.primitives.ciphers.aead", "AESGCM")) ||
-        !(Packet = (PyObject *)PyStructSequence_NewType(&description)))
+        !(PacketType = PyType_FromSpec(&specification)))
         return NULL;
-    if ((module = PyModule_Create(&definition)) && PyModule_AddObjectRef(module, "Packet", Packet)) Py_CLEAR(module);
+    if ((module = PyModule_Create(&definition)) && PyModule_AddObjectRef(module, "Packet", PacketType)) Py_CLEAR(module);
     return module;
 }

@@ -1,6 +1,4 @@
-from typing import NamedTuple
-
-class Packet(NamedTuple):
+class Packet:
     kind: int
     epoch: int
     """Drawn by the server as it accepts an opening. 0 until the caller has heard it."""
@@ -17,6 +15,7 @@ class Packet(NamedTuple):
     body: bytes
 
 def new_cipher(key: bytes, seals: bool, /) -> object: ...
+def new_tag() -> int: ...
 def seal(
     cipher: object,
     session: bytes,

@@ -23,7 +23,7 @@ NOT_INHERITED = (
     "this key is from a former keeper; ask the present one for a new invitation, or a new key if you have files"
 )
 
-_decode = messages.Decoder(Hello)
+_decode = messages.decoder(Hello)
 
 
 class Welcome(enum.Enum):

@@ -24,19 +24,24 @@ class RoundTrip:
         self.most_probe_s = MOST_PROBE_S
 
     def add(self, sample_s: float) -> None:
+        """This runs for every reply, and `min` and `max` would double its cost."""
         mean_s, deviation_s = self.mean_s, self.deviation_s
         if self.least_s == math.inf:
             mean_s, deviation_s = sample_s, sample_s / 2
         else:
-            deviation_s += (abs(sample_s - mean_s) - deviation_s) / 4
+            error_s = sample_s - mean_s
+            deviation_s += ((error_s if error_s > 0.0 else -error_s) - deviation_s) * 0.25
+            mean_s += error_s * 0.125
             # Samples are far rarer than TCP's. Without the caps, one stall would be remembered for minutes.
-            mean_s = min(mean_s + (sample_s - mean_s) / 8, 2 * sample_s)
+            if mean_s > 2.0 * sample_s:
+                mean_s = 2.0 * sample_s
             if deviation_s > mean_s:
                 deviation_s = mean_s
         if sample_s < self.least_s:
             self.least_s = sample_s
-        self.mean_s, self.deviation_s = mean_s, deviation_s
-        self.probe_s = min(mean_s + max(3 * deviation_s, _PROBE_MARGIN_S), self.most_probe_s)
+        self.mean_s, self.deviation_s, margin_s = mean_s, deviation_s, 3.0 * deviation_s
+        probe_s = mean_s + (margin_s if margin_s > _PROBE_MARGIN_S else _PROBE_MARGIN_S)
+        self.probe_s = probe_s if probe_s < self.most_probe_s else self.most_probe_s
 
     def back_off(self, took_s: float) -> None:
         """A reply came after a probe, so either a packet was lost or the server has slowed down.
