@@ -92,8 +92,12 @@ class WriteCap(Cap):
         """The key of the openers: see `chunks.py`."""
         return tagged_hash("history-key", self.body)
 
-    def read_cap(self) -> ReadCap:
+    @cached_property
+    def _read_cap(self) -> ReadCap:
         return ReadCap(self.index + tagged_hash("read-key", self.body), directory=self.directory)
+
+    def read_cap(self) -> ReadCap:
+        return self._read_cap
 
     def write_cap(self) -> "WriteCap":
         return self

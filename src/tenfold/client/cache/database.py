@@ -24,6 +24,7 @@ def _checked(key: bytes, value: bytes) -> bytes:
 class Database:
     def __init__(self, folder: Path | None) -> None:
         self._path = folder / FILE if folder else None
+        self._log_path = f"{self._path}-wal" if folder else ""
         self._connection: sqlite3.Connection | None = None
 
     def get(self, table: str, key: bytes) -> bytes | None:
@@ -33,6 +34,14 @@ class Database:
                     if isinstance(row, bytes) and row == _checked(key, value := row[_CHECK_BYTES:]):
                         return value
         return None
+
+    def mark(self) -> object:
+        """Nearly always differs once any process has changed the database. It costs a tenth of a query."""
+        try:
+            log = os.stat(self._log_path)
+        except OSError:
+            return object()
+        return log.st_mtime_ns, log.st_size
 
     def put(self, table: str, rows: Mapping[bytes, bytes | None]) -> None:
         """Inside `changing`. None removes a row."""

@@ -24,6 +24,9 @@ class Sessions:
         self._idle: dict[bytes, Session] = {}
         self._read: dict[bytes, tuple[Version, int]] = {}
         """What was last found of other files, and when. Their sessions stay in the folder, for any process to take."""
+        self._mark: object = None
+        self._unstored: set[bytes] = set()
+        """The files that the database has had no session for, since it has had that mark."""
 
     def take(self, index: bytes) -> Session | None:
         read = self._read.pop(index, None)
@@ -36,6 +39,11 @@ class Sessions:
 
     def take_newer(self, index: bytes, own: Session) -> Session | None:
         """One that another process of this device has left since, having overtaken this one."""
+        if (mark := self._database.mark()) != self._mark or len(self._unstored) > MAX_SESSIONS:
+            self._mark, self._unstored = mark, set()
+        if index in self._unstored:
+            return None
+        self._unstored.add(index)
         left = self._take_stored(index)
         return left if left and left.claim and not (own.claim and own.claim.sequence >= left.claim.sequence) else None
 

@@ -22,10 +22,11 @@ REGION_BYTES = (MAX_RUN_CHUNKS - 6) * CHUNK_BYTES
 _BRIDGED_CHUNKS = 1
 """Fetching so many in vain costs about as much as another request."""
 _RUNS_AT_ONCE = 64
+_UNDERSTOOD = bytes([*Tag, *range(FIRST_OPTIONAL, 256)])
 
 
 def check_understood(header: Header) -> None:
-    if any(tag < FIRST_OPTIONAL and tag not in list(Tag) for tag in header.tags):
+    if header.tags.translate(None, _UNDERSTOOD):
         raise RefusedError("this version of the file needs a newer release of Tenfold")
 
 

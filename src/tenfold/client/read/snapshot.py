@@ -111,11 +111,13 @@ class Snapshot:
         """The servers that are known to have this version."""
         self.fetched_chunks = 0
         self._key = contents.read_key
+        self._stat: Stat | None = None
         fetcher.known = contents.tree
 
     @property
     def stat(self) -> Stat:
-        return Stat.of(self.header)
+        self._stat = self._stat or Stat.of(self.header)
+        return self._stat
 
     @cached_property
     def layout(self) -> Layout:

@@ -34,7 +34,7 @@ class Results(Struct):
 
     def stat_within(self, saved: Stat) -> Stat:
         """What the callers are told. It holds no later edit, or their next `if_version` would overwrite that unseen."""
-        if not self.stat or self.stat.last_change == saved.last_change:
+        if not self.stat or self.stat is saved or self.stat.last_change == saved.last_change:
             return saved
         return dataclasses.replace(self.stat, saved_in=saved)
 
