@@ -95,14 +95,14 @@ class Reading:
         """For each node, its own subtree or else the tip that it lies under, with that one's level."""
         while True:
             try:
-                found = [self._find(*node) for node in nodes]
+                runs = self._by_tip(nodes)
                 break
             except _UnreadError as unread:
                 self.loaded[unread.map.place] = await self._maps.load(unread.map)
         blocks: dict[Block, Span] = {}
-        for (level, index), (tree, tip_level) in zip(nodes, found, strict=True):
-            if tip_level > level and isinstance(tree, Block):
-                blocks[tree] = span_of((tip_level, index >> tip_level - level))
+        for tree, tip, under in runs:
+            if under[0] != tip and isinstance(tree, Block):
+                blocks[tree] = span_of(tip)
                 if not tree.records:
                     raise DamagedError("those chunks are not here", blocks[tree])
         views = await self._packs.read_all([(block.leaves, count * HASH_BYTES) for block, (_, count) in blocks.items()])
@@ -111,13 +111,30 @@ class Reading:
             if _top(leaves[block]) != block.hash:
                 leaves[block] = await self._mended(block, *span)
         hashes = []
-        for (level, index), (tree, tip_level) in zip(nodes, found, strict=True):
-            if tip_level > level and isinstance(tree, Block):
-                start = (index << level) % (1 << tip_level) * HASH_BYTES
-                hashes.append(_top(leaves[tree][start : start + (HASH_BYTES << level)]))
+        for tree, tip, under in runs:
+            if under[0] != tip and isinstance(tree, Block):
+                own, first = leaves[tree], tip[1] << tip[0]
+                for level, index in under:
+                    start = ((index << level) - first) * HASH_BYTES
+                    below = own[start : start + (HASH_BYTES << level)]
+                    hashes.append(_top(below) if level else below)
             else:
-                hashes.append(tree.hash if tree else EMPTY)
+                hashes += [tree.hash if tree else EMPTY] * len(under)
         return hashes
+
+    def _by_tip(self, nodes: list[Node]) -> list[tuple[Tree, Node, list[Node]]]:
+        """Each node with its subtree, or else each run of them with the tip that they lie under."""
+        runs: list[tuple[Tree, Node, list[Node]]] = []
+        tip_level = tip_index = 0
+        for node in nodes:
+            level, index = node
+            if level < tip_level and index >> tip_level - level == tip_index:
+                runs[-1][2].append(node)
+                continue
+            tree, found_level = self._find(level, index)
+            tip_level, tip_index = found_level * (found_level > level), index >> found_level - level
+            runs.append((tree, (found_level, tip_index), [node]))
+        return runs
 
     def _find(self, level: int, index: int) -> tuple[Tree, int]:
         found = self._found.get((level, index))
