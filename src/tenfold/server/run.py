@@ -21,6 +21,7 @@ from tenfold.config.text import cannot_listen
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.net.host import Host
 from tenfold.net.listener import MAX_STREAMS
+from tenfold.server import huge_pages
 from tenfold.server.limits.traffic import TrafficAccount, turn_away
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.membership import found
@@ -48,7 +49,7 @@ def run_server(path: Path, on_listening: Callable[[], None] = lambda: None) -> N
         log.error(KEY_REPLACED)
     _allow_open_files()
     _spread_collections(folder.entry.key)
-    uvloop.run(_run(folder, on_listening))
+    uvloop.run(until_one_ends(_run(folder, on_listening), huge_pages.keep_gathering()))
 
 
 async def _run(folder: ServerFolder, on_listening: Callable[[], None]) -> None:
