@@ -52,3 +52,21 @@ async def test_a_claim_that_waits_for_a_notice_is_answered_once_its_own_write_ha
     await rival.append(b"R")
     await asyncio.sleep(HOLD_S / 3)
     assert reports
+
+
+@simulated()
+async def test_a_hold_whose_notice_never_came_delays_no_later_claim_and_is_not_kept(world):
+    files = [await world.device().create(b"_") for _ in range(3)]
+    for file in files[:2]:
+        notices = world.hold(Announce, sources=[file.device])
+        file.append(b"A").add_done_callback(lambda save: save.cancelled() or save.exception())
+        await world.until(lambda caught=notices.caught: len(caught) == 10)
+        file.device.kill()
+    await asyncio.sleep(HOLD_S)
+    rival, began_at = await world.device().open(files[1].cap), world.scheduler.now
+    await rival.append(b"R")
+    assert world.scheduler.now - began_at < HOLD_S
+    await asyncio.sleep(11)
+    await files[2].append(b"B")
+    await asyncio.sleep(0.1)
+    assert not any(server.server.writes._turns._lines for server in world.servers)

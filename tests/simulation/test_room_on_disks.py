@@ -66,7 +66,11 @@ async def test_filling_holes_stops_where_growth_does_and_overwrites_go_on(world)
             at += step
         await asyncio.sleep(10)
     assert min(server.server.store.free_bytes for server in world.servers) > DISK_BYTES // 10
+    while not isinstance(await outcome(image.write(at, world.random.randbytes(4096))), RefusedError):
+        at += 4096
+        assert min(server.server.store.free_bytes for server in world.servers) > DISK_BYTES // 10
     for file in ledger, image:
+        await file.write(0, world.random.randbytes(4096))
         await file.write(0, world.random.randbytes(512 << 10))
 
 

@@ -1,8 +1,13 @@
-"""What one small save costs a holder, and that doing less has weakened nothing."""
+"""What one small save costs, and that doing less has weakened nothing."""
 
 import asyncio
+import gc
 
+from tenfold.client.cache.database import Database
+from tenfold.client.cache.sessions import Sessions
 from tenfold.format.statements import Notice
+from tenfold.peers.survey import Survey
+from tenfold.protocol.file.saving import Session, StandingClaim
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.wire.messages import Announce, Look, Write
 from tests.simulation.by_hand import Hand
@@ -82,3 +87,30 @@ async def test_a_backup_is_found_old_however_soon_after_the_next_save_its_server
     holder.start()
     await world.until(lambda: holder.server)
     assert holder.server.membership.seat(file.cap.index).memory is Memory.NOTHING
+
+
+@simulated(packets=True)
+async def test_reads_and_saves_leave_no_survey_for_the_garbage_collector(world):
+    file, _ = await settled_file(world)
+    if gc.isenabled():
+        world.patches.callback(gc.enable)
+        gc.disable()
+    for _ in range(5):
+        await file.write(0, await file.read(1, 5))
+        await asyncio.sleep(1)
+    assert not [one for one in gc.get_objects() if isinstance(one, Survey) and one.index == file.cap.index]
+
+
+@simulated()
+async def test_the_folder_is_asked_for_a_newer_claim_only_after_it_has_changed(world, tmp_path):
+    file, holder = await settled_file(world)
+    index, head = file.cap.index, (await holder.state(file.cap.index)).head
+    own, other, queries = Database(tmp_path), Database(tmp_path), []
+    mount, command = Sessions(own), Sessions(other)
+    own._connect().set_trace_callback(queries.append)
+    assert [mount.take_newer(index, Session()) for _ in range(3)] == [None] * 3 and len(queries) == 1
+    command.put_back(index, Session(StandingClaim(head, head.sequence + 1, 0)))
+    command.save()
+    assert mount.take_newer(index, Session()).claim.base == head
+    own.close()
+    other.close()
