@@ -54,13 +54,18 @@ that a write can bring its base's header too. Authors' names stay forgeable by s
 
 ## Measured
 
-On a shared machine with a load of 60 to 80 on 32 cores, so only the differences mean anything.
+On a shared machine with a load of 60 to 100 on 32 cores, so only the differences mean anything.
 
 `python bench/succession.py --old OLD/bin/tenfold`: 12 servers founded by 0.5.0, four members, 100 appends a second in an open loop. No save failed, and each took effect once.
 
 | Median, p99 and longest wait, in ms | Before | Succession and 70 s of renewal | After |
 |---|---|---|---|
 | Run 1 | 34, 152, 176 | 35, 223, 364 | 44, 112, 131 |
+| Run 2 | 25, 237, 275 | 24, 163, 343 | 28, 354, 383 |
+| Run 3 | 27, 57, 70 | 28, 199, 474 | 20, 128, 185 |
+| 24 servers, 90 s of renewal | 20, 44, 79 | 24, 90, 579 | 24, 55, 71 |
+
+The longest waits are probably the saves that met a server of the other term, and had to swap rosters and try again.
 
 With 900 servers and 40,000 members, in one process and with no network: judging 840,000 enrolments takes 5.3 s and 615 MB, and signing the first roster 3.8 s. No group's council changes.
 Own keys add 30 kB to the roster, and a succession 37 kB more. A succession has not been run on a live grid of that size.

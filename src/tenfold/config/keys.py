@@ -101,12 +101,13 @@ def add_checksum(folder: Path) -> None:
                 write_record(folder / KEYS_FILE, read_keys(folder, Role.MEMBER))
 
 
-def add_secret(folder: Path) -> None:
-    """Gives a server what its own key follows from. It can run without, so a full disk only puts that off."""
+def with_secret(folder: Path) -> Keys:
+    """A server's keys, which get their secret here. It can run without, so a full disk only puts that off."""
     if not read_keys(folder, Role.SERVER).secret:
         with suppress(OSError), locked(folder):
             keys = read_keys(folder, Role.SERVER)
             write_record(folder / KEYS_FILE, msgspec.structs.replace(keys, secret=keys.secret or os.urandom(KEY_BYTES)))
+    return read_keys(folder, Role.SERVER)
 
 
 def add_badge(folder: Path, new: Keys) -> bool:

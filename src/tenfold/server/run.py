@@ -13,7 +13,7 @@ from pathlib import Path
 import uvloop
 
 from tenfold.base.tasks import until_one_ends
-from tenfold.config.keys import add_secret, keep_roster
+from tenfold.config.keys import keep_roster, with_secret
 from tenfold.config.moves import read_moves
 from tenfold.config.running import lock_for_this_process
 from tenfold.config.server import KEY_REPLACED, ServerFolder, load_server
@@ -41,7 +41,6 @@ OPEN_FILES = 2 * MAX_STREAMS
 
 def run_server(path: Path, on_listening: Callable[[], None] = lambda: None) -> None:
     """Returns after SIGTERM or SIGINT."""
-    add_secret(path)
     folder = load_server(path)
     lock_for_this_process(path)
     log_to_stderr()
@@ -75,7 +74,7 @@ async def _rest(
 ) -> None:
     await traffic.keep()
     with _listening(folder.settings.listen):
-        listener = await Host().listen(folder.settings.listen, folder.identity, turn_away)
+        listener = await Host().listen(folder.settings.listen, with_secret(folder.path).identity(), turn_away)
     with closing(listener):
         log.warning("this month's traffic is used up; resting until the next")
         on_listening()
@@ -100,7 +99,7 @@ async def _serve(
             host.uplink.limit(settings.bandwidth_bytes_s)
         server = Server(
             host,
-            folder.identity,
+            with_secret(folder.path).identity(),  # Only now: a folder that is refused stays untouched.
             folder.roster,
             folder.roster_raw,
             store,
