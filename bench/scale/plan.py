@@ -94,7 +94,8 @@ def lay_out_servers(folder: Path, host: str, grid: Path) -> int:
     with Cooperative.open(Layout(folder).cooperative) as cooperative:
         entries = [entry for entry in cooperative.roster.servers if entry.address.rpartition(":")[0] == host]
         for index, entry in enumerate(entries):
-            settings = {"data": f"../../data/{index}", "listen": entry.address.replace(host, "0.0.0.0", 1)}
+            listen = entry.address.replace(host, "0.0.0.0", 1)
+            settings = {"data": f"../../data/{index}", "listen": listen, "router": "off"}
             create_server(layout.server(index), cooperative.server_invitation(entry.name), settings)
     create_device(layout.home, Plan.load(folder).members[0], cooperative.roster_raw)
     layout.write_listing([entry.key.hex() for entry in entries])
