@@ -42,6 +42,7 @@ class Faults:
     def __init__(self, grid: LocalGrid, roster: Roster, phases: list[Phase], plan: Path) -> None:
         self._cooperative = Layout(plan).cooperative
         self.tally = Tally()
+        self._killed: list[int] = []
         self._grid, self._roster, self._phases = grid, roster, phases
         self._indexes = {bytes.fromhex(server["id"]): server["index"] for server in grid.servers}
         self._data = [Path(server["dir"]) for server in grid.servers]
@@ -85,6 +86,17 @@ class Faults:
             with Cooperative.open(self._cooperative) as cooperative:
                 cooperative.change_servers([replace(self._roster.by_key[key], retired=True) for key in gone], gone)
             tenfold("publish", self._cooperative / ROSTER_FILE, "--home", self._grid.home)
+
+    def kill_third(self, phase: Phase) -> None:
+        self._killed = self._here(shuffled(self._roster)[::3])
+        self._stop(self._killed, signal.SIGKILL)
+
+    def kill_all(self, phase: Phase) -> None:
+        self._killed = self._here(shuffled(self._roster))
+        self._stop(self._killed, signal.SIGKILL)
+
+    def start_killed(self, phase: Phase) -> None:
+        self._start(self._killed)
 
     def roll(self, phase: Phase) -> None:
         """Restart every server, a sixtieth of the grid at a time, without waiting for any to catch up."""

@@ -44,6 +44,16 @@ SCENARIOS = {
         Phase("revoked_30_s", 30, fault="revoke"),
         Phase("replacing", 270),
     ),
+    "restarts": (
+        *_START,
+        Phase("third_down", 10, fault="kill_third"),
+        Phase("third_starts", 30, fault="start_killed"),
+        Phase("third_back", 30),
+        Phase("all_down", 10, fault="kill_all"),
+        Phase("all_start", 30, fault="start_killed"),
+        Phase("all_back", 30),
+        Phase("after", 30),
+    ),
     "rolling": (*_START, Phase("rolling", 120, fault="roll"), Phase("after", 20)),
     # For three faults that come from outside, such as partitions or power cuts: at 40, 100 and 160 s, for 20 s each.
     "outside": (

@@ -13,6 +13,7 @@ from bench.scale.scenarios import Phase
 _BRIEF = {
     "save": "save",
     "busiest": "save_rank_to_1",
+    "saves/s": "saves_done_s",
     "read": "read",
     "lag": "start_lag",
     "servers": "server_cores",

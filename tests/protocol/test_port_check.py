@@ -2,13 +2,20 @@
 
 import asyncio
 import random
+import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from tenfold.protocol.wire.status_messages import Reached
+from tenfold.format.refusal import Reason
+from tenfold.net import names
+from tenfold.net.knock import Ports
+from tenfold.protocol.wire.status_messages import Reach, Reached
+from tenfold.server import status
 from tenfold.server.membership.port_check import FAILURES, PortCheck
 from tests.net.wire import wired
+from tests.simulation.world import simulated
 
 KEYS = [bytes([number]) for number in range(11)]
 CLOSED, OPEN, THREE_LIARS = dict.fromkeys(KEYS, False), dict.fromkeys(KEYS, True), dict.fromkeys(KEYS[1:4], False)
@@ -68,3 +75,36 @@ async def test_a_new_server_knows_at_once_and_one_that_stays_closed_seldom_asks_
     await asyncio.sleep(901)
     assert not peers.port.is_closed
     running.cancel()
+
+
+async def test_a_server_that_is_too_busy_to_answer_knocks_does_not_take_itself_for_closed():
+    class Busy(Peers):
+        async def ask_all(self, *arguments):
+            time.sleep(0.25)
+            return await super().ask_all(*arguments)
+
+    peers = Busy()
+    for _ in range(FAILURES):
+        await peers.port.check()
+    assert not (peers.port.is_closed or peers.port.failures)
+
+
+@simulated()
+async def test_a_peer_that_fell_behind_as_it_knocked_gives_no_verdict(world):
+    asker, peer = world.servers[:2]
+
+    async def knock(*_):
+        await asyncio.sleep(2)
+        return Ports(udp=False, tcp=False)
+
+    def verdict():
+        return asker.run(asker.server.peers.ask(peer.key, Reach(), 10))
+
+    with mock.patch.object(status, "knock", knock), mock.patch.object(names, "is_unanswered", return_value=False):
+        assert isinstance(await verdict(), Reached)
+        asking = asyncio.ensure_future(verdict())
+        await asyncio.sleep(0.5)
+        peer.pause()
+        await asyncio.sleep(2)
+        peer.resume()
+        assert (await asking).reason == Reason.BUSY

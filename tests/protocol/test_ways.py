@@ -1,13 +1,17 @@
 """A server's signed ways: nobody can forge them, and their loss on the way through release 0.5.0 shows."""
 
+import asyncio
 import random
+from unittest.mock import Mock
 
 import msgspec
 from msgspec.structs import replace
 
 from tenfold.format.crypto import Signer
+from tenfold.peers.contacts import Contacts
 from tenfold.protocol.membership.addresses import AddressBook, Move, Ways, introducers_of
 from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.wire.group_messages import News
 from tests.simulation.world import simulated
 
 SIGNERS = [Signer(random.Random(number).randbytes(32)) for number in range(200)]
@@ -57,3 +61,21 @@ async def test_a_device_brings_servers_the_moves_that_they_lack(world):
     file.device.grid.peers.groups.book.take_moves([move := Move.sign(away.identity.signer, 1, listed, listed)])
     await file.append(b"A")
     await world.until(lambda: all(one.server.membership.book.moves == {away.key: move} for one in world.servers[1:]))
+
+
+@simulated(servers=0, converges=False)
+async def test_books_that_never_agree_swap_moves_at_a_bounded_rate_and_three_cannot_take_every_turn(world):
+    moves = tuple(Move.sign(signer, 1, "listed:1", "moved:1") for signer in SIGNERS)
+    contacts, asked = Contacts(Mock(now=world.clock), Mock(), book_with(*moves), lambda: None), []
+
+    def send(key, request, on_reply):
+        asked.append(key)
+        on_reply(News(1, b"", moves, bytes(len(contacts.book.digests))))
+
+    contacts.send = send
+    for _ in range(300):
+        for signer in SIGNERS[:4]:
+            contacts.compare(signer.key, 1, 12345)
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.1)
+    assert len(asked) < 12 and SIGNERS[3].key in asked[:4]

@@ -1,10 +1,12 @@
 """Councillors are asked together with a round, and their answers prove as much as a poll after it."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tenfold.errors import OutcomeUnknownError, UnavailableError
+from tenfold.peers.round import Round
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Look, Propose, Write
@@ -133,3 +135,21 @@ async def test_an_acknowledgement_from_before_a_sleep_is_no_answer_to_the_poll(w
     world.calm()
     await asyncio.sleep(300)
     assert await office.read() == b"_O"
+
+
+@simulated(servers=21, group_bits=0)
+async def test_evidence_that_lapses_before_it_is_used_is_waited_for_again(world):
+    """As when a new view arrives between the answer that was enough and the task that it wakes."""
+    file = await known_file(world)
+    peers, verdicts = file.device.grid.peers, []
+
+    async def confirm(*_, **__):
+        await asyncio.sleep(1)
+        verdicts.append(True)
+        asking.signal.check()
+        await asyncio.sleep(1)
+        return False
+
+    asking = Round(peers, file.cap.index)
+    with mock.patch.multiple(peers.groups, confirm=confirm, are_poll=lambda *_, **__: verdicts and verdicts.pop()):
+        assert not await file.device.run(asking.are_surely_current())

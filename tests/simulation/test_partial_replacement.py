@@ -20,3 +20,15 @@ async def test_replacing_the_first_gives_the_others_no_new_grace(world):
     await file.append(b"A")
     witnesses = [server for server in world.servers if server not in lost and server.standing(file).witness]
     assert len(witnesses) == 10
+
+
+@simulated(servers=21, group_bits=0, seeds=range(2))
+async def test_a_lone_holder_gets_no_grace_if_saves_need_all_ten(world):
+    """With eight of the council away, no poll has three answers to spare."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(10)
+    holders = world.holders(file)
+    for server in [holders[4], *[one for one in world.servers if one not in holders][:7]]:
+        server.pause()
+    await asyncio.sleep(15)
+    await file.append(b"A")

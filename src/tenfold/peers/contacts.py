@@ -28,6 +28,8 @@ NEWS_TIMEOUT_S = 5.0
 NEWS_GAP_S = 1.0
 """The least time between two swaps of news with one server."""
 MAX_SWAPS = 4
+FEW_MOVES, MOVES_S = 32, 50
+"""While many servers move, no two books agree. A swap of more than a few moves is followed by a rest at this rate."""
 FETCH_S = 2.0
 """How long one server has to deliver a few changes, before another is asked for them too."""
 SLOW_BYTES_S = 60_000
@@ -56,7 +58,8 @@ class Contacts:
         self._exhausted: dict[bytes, tuple[int, int]] = {}
         """Both digests after a swap with a server of 0.5.0. They may differ by ways, which that cannot pass on."""
         self._fetching = asyncio.Lock()
-        self._offers_at = -math.inf
+        self._offers_at = self._moves_at = -math.inf
+        self._moves_from_at: dict[bytes, float] = {}
         self._tasks: dict[asyncio.Task[Any], None] = {}
         self.is_closed = self._outdated = False
 
@@ -95,7 +98,7 @@ class Contacts:
 
     def compare(self, key: bytes, serial: int, addresses: int) -> None:
         """Swap news in the background with a server whose roster or addresses differ."""
-        if self._exhausted.get(key) == (addresses, self.book.digest):
+        if self._exhausted.get(key) == (addresses, self.book.digest) or self._rests_from_moves(key):
             addresses = self.book.digest
         if self._differs(serial, addresses):
             now = self.host.now()
@@ -146,9 +149,20 @@ class Contacts:
     def _offers_to(self, serial: int) -> bool:
         return serial < self.book.roster.serial and bool(self.book.roster_raw) and self.host.now() >= self._offers_at
 
+    def _rests_from_moves(self, key: bytes) -> bool:
+        return self.host.now() < max(self._moves_at, self._moves_from_at.get(key, -math.inf))
+
+    def _pace_moves(self, key: bytes, count: int) -> None:
+        """Whoever caused a rest waits much longer, or three liars could take turns at causing them."""
+        if (rest_s := min((count - FEW_MOVES) / MOVES_S, NEWS_TIMEOUT_S)) > 0:
+            now = self.host.now()
+            self._moves_at = max(self._moves_at, now + rest_s)
+            self._moves_from_at[key] = now + 2 * MAX_SWAPS * rest_s
+
     def _return_moves(self, key: bytes, theirs: News, addresses: int) -> None:
         book, held = self.book, {(move.signature, move.is_whole or not theirs.digests) for move in theirs.moves}
         lacking = [move for move in book.differing(theirs.digests) if (move.signature, True) not in held]
+        self._pace_moves(key, len(theirs.moves) + len(lacking))
         if moves := tuple(move for move in lacking if (move.signature, move.is_whole) not in held):
             self.send(key, replace(spreading.question(book, 0), moves=moves), lambda _: None)
         elif not theirs.digests:

@@ -6,6 +6,7 @@ from importlib.metadata import version
 
 from msgspec.structs import replace
 
+from tenfold.base.lateness import Lateness
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net import names
@@ -169,8 +170,10 @@ class Reporter:
         try:
             if await names.is_unanswered((through or entry).address):
                 raise Refusal(Reason.BUSY, "this server's name server does not answer")
-            return Reached(
-                entry.address, *await knock(entry, peers.identity, through), through.key if through else None
-            )
+            with Lateness() as lateness:
+                ports = await knock(entry, peers.identity, through)
+                if lateness.is_behind and not all(ports):
+                    raise Refusal(Reason.BUSY, "this server is too busy to tell")
+            return Reached(entry.address, *ports, through.key if through else None)
         finally:
             self._knocks.take(entry.key, -1)

@@ -12,6 +12,7 @@ import contextlib
 import logging
 from collections.abc import Callable
 
+from tenfold.base.lateness import Lateness
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.net.knock import KNOCK_S
 from tenfold.protocol.file.reading import LIARS
@@ -30,8 +31,11 @@ FAILURES = 3
 
 
 async def reach(local: Local, peers: list[bytes], request: Reach) -> dict[bytes, Reached]:
-    """What each peer finds, unless it does not say."""
-    replies = await local.ask_all(peers, request, Reached, 2 * KNOCK_S)
+    """What each peer finds, unless it does not say, or may have failed only because this server was too busy."""
+    with Lateness() as lateness:
+        replies = await local.ask_all(peers, request, Reached, 2 * KNOCK_S)
+        if lateness.is_behind:
+            replies = {key: reply for key, reply in replies.items() if reply.by_tcp}
     return {key: reply for key, reply in replies.items() if reply.through == request.through}
 
 
