@@ -14,3 +14,38 @@ One machine gives each of 1,000 servers a thirtieth of a core, and has none left
 
 Release 0.4.0 needed 98 cores for its servers and 37 for its devices in the calm. A save now has two rounds, and the load is also to be doubled.
 So the smallest cluster that can answer has about 290 cores for servers and 130 for devices.
+
+## The first run on several machines
+
+1,000 servers on 36 machines of eight cores, and 2,000 devices in 112 processes on 16 more, at `ce25097c`. [scale.md](../docs/scale.md) has the conditions. The checker found no wrong answer in any part.
+
+**The storm.** Two of the devices' machines crashed on the first fault below, so their eighth of the record is missing. Of the other 990,000 saves, 12 failed and 6 ended as unknown. No read failed.
+
+| Phase | Save median / p99, ms | The busiest file | Below the 1,000 busiest | Servers' cores |
+|---|---|---|---|---|
+| Calm | 250 / 2,390 | 714 / 2,000 | 245 / 1,706 | 118 |
+| The first 21 s | 372 / 18,742 | 16,643 / 19,500 | 371 / 8,658 | 155 |
+| The next 105 s | 245 / 16,643 | 2,913 / 30,146 | 226 / 905 | 135 |
+| Servers return | 293 / 26,769 | 23,304 / 27,850 | 265 / 804 | 194 |
+| The revocation | 372 / 30,749 | 29,555 / 31,991 | 329 / 2,745 | 197 |
+| The next 189 s | 245 / 66,564 | 61,494 / 69,253 | 222 / 1,061 | 173 |
+
+One machine's devices were short of processor time in the calm, which raises that row. Revoked keys had lost their power in all but a thousandth of the groups after three minutes.
+When the load ended 97.7% of files had ten shares and the rest eight or nine; five minutes later 99.9% had ten.
+
+**Twice the peak**, on the 940 that were left: no save failed, and 11 reads were refused as overloaded. The p99 went from 1.3 to 21 s, through the busiest file. Below the 1,000 busiest it went from 853 to 1,195 ms.
+
+**Power cuts** of 5%, 36% and then all of the servers, at the peak. The first cost only time. When the second's servers came back, the grid collapsed: 1% of saves were confirmed.
+Five minutes after the third, every processor was still busy, although the devices had been paused for 100 s.
+
+## What it found
+
+| Fault | Cause | Cure |
+|---|---|---|
+| `InvalidStateError` from a save, three times | The answers were enough, and a new view made them too few again before the task woke. It then asked an unfinished poll for its result | Wait again |
+| Saves failed with "too few servers answered" | A 15% loss leaves about one council in 110 with under 14 of 21, and saves there need all ten holders. A lone absent holder had its 120 s of grace all the same, and a device gave up after 10 s. The simulator shows that; the run's own records do not say which groups failed | Such a device asks for the holder to be replaced now, and waits as it does for other stand-ins |
+| The collapse | Servers that had just started were too busy to answer a knock in 2 s, so 594 took themselves for closed. That made 2,700 moves. Each move that a server learned sent a beat to every neighbour, no two address books agreed, and every swap carried hundreds of moves. So all stayed busy | A process whose timers ran late gives and takes no bad verdict on a port. A move is shown to six neighbours. A large swap is followed by a rest |
+| 17 files stayed unavailable | A failed save on two holders could not be refuted, after slots had changed hands several times | See [doubts](bug-doubts-outlast-churn.md) |
+
+The three cures of the collapse were put on the running cluster together, so none has a figure of its own. After another cut of all servers, with the devices still paused,
+ten of twelve sampled servers had caught up after 70 s. Before, none of six had after four minutes.
