@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest import mock
 
 import pytest
 
@@ -52,6 +53,8 @@ async def test_it_lands_in_a_file_that_is_emptied_meanwhile_and_later_appends_fi
     theirs, data = await world.device().create(bytes(900_000)), random.Random(1).randbytes(1_200_000)
     file = await world.device().open(theirs.cap)
     file.device.set_line(20, 0.3)
+    # With the short first part of a striped save it would hear of the rival early, and need no gap.
+    world.patches.enter_context(mock.patch("tenfold.client.write.multipart.is_worth_it", return_value=after_s > 5))
     large = file.append(data)
     await asyncio.sleep(after_s)
     await theirs.truncate(0)

@@ -18,6 +18,8 @@ _TOLD = struct.Struct(">dd")
 
 
 class Cap:
+    burst_s = _BURST_S
+
     def __init__(self, bytes_s: float = math.inf) -> None:
         self.bytes_s = bytes_s
         self.free_at = -math.inf
@@ -28,7 +30,7 @@ class Cap:
         return self.bytes_s * _PIECE_S
 
     def charge(self, length: int, now: float) -> None:
-        self.free_at = min(max(self.free_at, now - _BURST_S) + length / self.bytes_s, now + _MOST_DEBT_S)
+        self.free_at = min(max(self.free_at, now - self.burst_s) + length / self.bytes_s, now + _MOST_DEBT_S)
 
     def tell(self, now: float) -> bytes:
         """The body of an echo."""

@@ -115,14 +115,16 @@ class Spool:
         files = self._files
         return b"".join([files[number].read(offset, length) for number, offset, length in _stripes(slot, count)])
 
-    async def plaintext(self, first: int, slot: int, count: int) -> bytes:
-        def unseal() -> bytes:
-            coded = self._coded(slot, count)
-            sealed = b"".join(coded[at : at + SEALED_BYTES] for at in range(0, len(coded), CODED_BYTES))
-            return chunks.unseal(self.key, first, sealed)
+    def _sealed(self, slot: int, count: int) -> bytes:
+        coded = self._coded(slot, count)
+        return b"".join(coded[at : at + SEALED_BYTES] for at in range(0, len(coded), CODED_BYTES))
 
+    async def sealed(self, slot: int, count: int) -> bytes:
+        return await self._host.offload(partial(self._sealed, slot, count))
+
+    async def plaintext(self, first: int, slot: int, count: int) -> bytes:
         await self.finish()
-        return await self._host.offload(unseal)
+        return await self._host.offload(lambda: chunks.unseal(self.key, first, self._sealed(slot, count)))
 
     def close(self) -> None:
         abandon(self._sealing)

@@ -75,6 +75,8 @@ class Uploads:
         key = _key(sender, header, share)
         if key in self._under_way:
             staging, timer = self._under_way[key]
+            if staging.header.session == header.session and staging.header.sequence > header.sequence:
+                raise Refusal(Reason.STALE, "the upload has gone on to a newer version")
             timer.cancel()
             staging.aim(header)
         elif self._places.has_room(sender):
