@@ -50,7 +50,7 @@ def all_records(coded: bytes, /) -> tuple[bytes, ...]:
     """`records` of every share."""
 
 def open_records(key: bytes, first: int, shares: tuple[tuple[int, bytes], ...], /) -> tuple[bytes, bytes]:
-    """`leaves`, `decode` and `unseal` in one pass. Raises ValueError unless the three shares lead to the same leaves.
+    """`leaves`, `decode` and `unseal` in one pass. Raises ValueError unless all ten pieces are one codeword.
 
     Returns the plaintext and those leaves. The plaintext means nothing until the leaves have been validated.
     """
