@@ -156,3 +156,31 @@ async def test_a_twin_that_seven_only_doubt_is_not_judged_lost_and_can_still_be_
     await asyncio.sleep(5)
     await (await world.device().open(file.cap)).append(b"!")
     assert await read_afresh(world, file.cap) == contents[higher] + b"!"
+
+
+@pytest.mark.parametrize("reached", [0, 4])
+@simulated()
+async def test_repair_keeps_up_the_version_that_readers_show_beneath_one_that_they_pass_over(world, reached):
+    file = await world.device().create(b"saved")
+    await asyncio.sleep(5)
+    hand, unrepaired = Hand(world, file), world.hold(Look, sources=world.servers)
+    shown = (await hand.look(hand.holders[0])).head
+    if reached:
+        unfinished = hand.sign(shown, b"unfinished", saved=shown.version)
+        for server in hand.holders[:reached]:
+            await hand.send(unfinished, server)
+        shown = unfinished.header
+    passed_over = hand.sign(shown, b"passed over")
+    for server in hand.holders[:3]:
+        await hand.send(passed_over, server)
+    for server in hand.holders:
+        assert await hand.claim(server, shown.sequence + 100, bytes(len(hand.session)))
+    unrepaired.release()
+    await asyncio.sleep(40)
+    assert await read_afresh(world, file.cap) == (content := b"unfinished" if reached else b"saved")
+    for server in (emptied := hand.holders[2:4]):
+        server.wipe()
+        server.start()
+        await asyncio.sleep(40)
+    assert await read_afresh(world, file.cap) == content
+    assert all([shown in (copy.header for copy in (await hand.look(server)).copies) for server in emptied])

@@ -58,6 +58,20 @@ def is_sound(answers: Sequence[Answer], header: Header) -> bool:
     return header.version == floor_of(answers) or outlasts_liars(sources(answers, header.version))
 
 
+def fallbacks(answers: Sequence[Answer], header: Header) -> list[Header]:
+    """The older versions whose shares a server gets before this one's, oldest first.
+
+    Beneath a higher claim, each copy that repair makes is late. Unless four knew the version in time, readers will pass
+    it over, however many shares it has. They then need an older one, which must not lose a share with each new holder.
+    """
+    if header.version <= floor_of(answers) or all(answer.claimed <= header.sequence for answer in answers):
+        return []
+    holders = [one for one in answers if one.counts and header.version in one.known]
+    if sum(header.id not in (*one.late, *one.unheld, *one.unsure) for one in holders) > LIARS or twinned(answers):
+        return []
+    return [older for older in reversed(candidates(answers)) if older.version < header.version]
+
+
 def can_keep(answer: Answer | None, header: Header) -> bool:
     """A server that has a newer version must refuse this one, unless that is a twin which has lost."""
     return answer is not None and all(
