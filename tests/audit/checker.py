@@ -69,7 +69,6 @@ class _File:
     def __init__(self, name, operations, skew_s):
         self.name, self.kind, self.skew_s = name, kind_of(name), skew_s
         self.disk_faults = [operation for operation in operations if operation.action in ("forget", "rot", "lie")]
-        self.repairs = [operation for operation in operations if operation.note.startswith(f"repair {name}:")]
         self.all = [operation for operation in operations if operation.file == name]
         self.writes = {operation.name: operation for operation in self.all if operation.action == "write"}
         self.saves, self.reads, self.follows, self.checks = map(self._done, ("write", "read", "follow", "check"))
@@ -94,11 +93,6 @@ class _File:
         return (Violation("false-past", *each) for each in false)
 
     def _forgotten(self):
-        """Unless a further disk was harmed when the file's last repair had warned that its versions were not back."""
-        for fault in self.disk_faults:
-            notes = [repair.note for repair in self.repairs if repair.end < fault.start]
-            if fault.action != "lie" and notes and "earlier versions" in notes[-1]:
-                return
         if self.kind == "page":
             omissions = past.omissions(self._done("history"), self.writes, self.skew_s)
             yield from (Violation("forgotten", *each) for each in omissions)

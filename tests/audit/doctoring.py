@@ -213,27 +213,21 @@ def count_two_shares_on_one_server(operations):
         server["id"] = "one"
 
 
-def recalled(operations, file):
-    """Its last history, in a record where no repair has warned."""
-    operations[:] = [each for each in operations if not each.note.startswith("repair ")]
-    return last(operations, file, "recalled")
-
-
 @breaks("forgotten")
 def drop_the_first_page_from_history(operations):
-    listing = recalled(operations, "page-0")
+    listing = last(operations, "page-0", "recalled")
     listing.versions = [listed for listed in listing.versions if listed[1] != [FIRST]]
 
 
 @breaks("forgotten")
 def drop_a_confirmed_page_from_history(operations):
-    listing, save = recalled(operations, "page-0"), last(operations, "page-0", "writable")
+    listing, save = last(operations, "page-0", "recalled"), last(operations, "page-0", "writable")
     listing.versions = [listed for listed in listing.versions if listed[1] != [save.name]]
 
 
 @breaks("forgotten")
 def leave_a_version_unreadable(operations):
-    recalled(operations, "sheet-0").outcome = "unavailable"
+    last(operations, "sheet-0", "recalled").outcome = "unavailable"
 
 
 @breaks("false-past")

@@ -80,3 +80,19 @@ async def test_work_that_a_save_waits_for_starts_at_once_and_starves_nothing(wor
     async with budget.outward.transfer(REQUEST_BYTES, ROUTINE, 0, 5):
         assert not pressed.done()
     pressed.cancel()
+
+
+@simulated(servers=0, converges=False)
+async def test_a_transfer_that_waits_for_credit_leaves_a_later_chore_its_minimum(world):
+    budget = budget_of(world, 1)
+
+    async def transfer(chore):
+        async with budget.inward.transfer(REQUEST_BYTES, ROUTINE, 0, 10, chore):
+            pass
+
+    await budget.turn(Chore.REPAIR, 1000)
+    waiting = asyncio.create_task(transfer(Chore.REPAIR))
+    await asyncio.sleep(0.1)
+    await transfer(Chore.HISTORY)
+    assert not waiting.done()
+    await waiting

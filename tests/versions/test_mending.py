@@ -4,13 +4,16 @@ import asyncio
 
 import pytest
 
+from tenfold.admin.overview import state_of
 from tenfold.client.api.health import repair
 from tenfold.errors import UnavailableError
 from tenfold.format.history import WHOLE, History
 from tenfold.format.sections import Tag
 from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, KeptHeaders, KeptVersions, Listed
 from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.status_messages import GetStatus
 from tenfold.server.history.keeper import SETTLE_S
+from tenfold.server.history.rebuilding import BATCH_VERSIONS, VERSIONS_AT_ONCE
 from tests.simulation.by_hand import Hand
 from tests.simulation.disk import SimDisk
 from tests.simulation.test_meddling_servers import always
@@ -211,3 +214,106 @@ async def test_repair_returns_only_once_the_earlier_versions_are_back_too(world,
     await world.until(lambda: all(server.server and server.server.membership.ready for server in emptied))
     await repair(grid.peers, file.cap.index)
     assert [await shelved(server, file) for server in emptied] == [3] * 3
+
+
+async def status_of(grid, server):
+    return await grid.peers.ask(server.key, GetStatus(), 5)
+
+
+async def empty_and_wait(grid, servers):
+    for server in servers:
+        server.wipe()
+        server.start()
+    await until_up(grid, servers)
+
+
+async def until_up(grid, servers):
+    """As a keeper does, who goes by what the servers say."""
+    async with asyncio.timeout(120):
+        for server in servers:
+            while state_of(await status_of(grid, server)) != "up":
+                await asyncio.sleep(0.05)
+
+
+@pytest.mark.parametrize("pause_s", [0, 2 * SETTLE_S])
+@on_device()
+async def test_the_next_disks_may_be_emptied_as_soon_as_the_last_are_said_to_be_up(world, grid, pause_s):
+    file, texts = await edited(world, grid)
+    await asyncio.sleep(pause_s)
+    for first in range(0, 10, 3):
+        await empty_and_wait(grid, world.servers[first : first + 3])
+    await power_cut(world)
+    assert await contents(file) == texts
+
+
+@on_device()
+async def test_many_versions_are_fetched_at_once(world, grid):
+    file = await grid.create(b"0")
+    for number in range(2 * BATCH_VERSIONS):
+        await file.replace(b"%d" % number * 5000)
+    await settled()
+    asked, emptied = set(), world.servers[0]
+    held = world.hold(Fetch, sources=[emptied], where=lambda fetch: fetch.kept and not asked.add(fetch.version))
+    emptied.wipe()
+    emptied.start()
+    await world.until(lambda: asked)
+    await asyncio.sleep(1)
+    assert len(asked) >= VERSIONS_AT_ONCE
+    held.release()
+    await asyncio.sleep(10)
+    assert await shelved(emptied, file) == 2 * BATCH_VERSIONS
+
+
+@on_device()
+async def test_a_server_without_its_earlier_versions_says_so_and_repair_fails_but_it_votes(world, grid):
+    file, _ = await edited(world, grid)
+    held = world.hold(GetKept, sources=(emptied := world.servers[:4]))
+    for server in emptied:
+        server.wipe()
+        server.start()
+    await asyncio.sleep(600)
+    status = await status_of(grid, emptied[0])
+    assert (state_of(status), status.ready, status.repairs_waiting) == ("catching up", True, 1)
+    await file.append(b"!")
+    with pytest.raises(UnavailableError, match="earlier ones are still missing on 4"):
+        await repair(grid.peers, file.cap.index)
+    held.release()
+    await repair(grid.peers, file.cap.index)
+    await asyncio.sleep(1)
+    assert state_of(await status_of(grid, emptied[0])) == "up"
+
+
+@on_device()
+async def test_a_version_that_cannot_be_had_holds_up_neither_older_ones_nor_the_keeper(world, grid):
+    file, _ = await edited(world, grid)
+    await settled()
+    lost = (await file.history())[2].header.id
+    world.hold(Fetch, where=lambda fetch: fetch.version == lost)
+    (emptied := world.servers[0]).wipe()
+    emptied.start()
+    await asyncio.sleep(600)
+    status = await status_of(grid, emptied)
+    assert (state_of(status), status.repairs_waiting, await shelved(emptied, file)) == ("up", 1, 2)
+
+
+@on_device()
+async def test_repair_finds_rot_in_earlier_versions(world, grid):
+    file, _ = await edited(world, grid)
+    await asyncio.sleep(600)
+    spoil(rotten := world.servers[0], "kept-0", 0.1)
+    await repair(grid.peers, file.cap.index)
+    assert await shelved(rotten, file) == 3
+
+
+@on_device(servers=11)
+async def test_a_server_has_not_left_while_its_successor_cannot_tell_which_versions_there_are(world, grid):
+    file, _ = await edited(world, grid)
+    await settled()
+    held = world.hold(GetKept, sources=world.servers)
+    leaver = world.holders(file)[0]
+    await leaver.run(leaver.server.membership.leave())
+    await asyncio.sleep(600)
+    assert (await status_of(grid, leaver)).owed_files == 1
+    held.release()
+    await world.until(lambda: not leaver.server.store.shares(file.cap.index), 600)
+    assert await shelved(world.holders(file)[0], file) == 3

@@ -211,6 +211,8 @@ def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Fi
             " If that does not help, members find the files with 'tenfold check -r', and 'tenfold revive' them from a"
             " copy"
         )
+    if lacking := sum(status.lacks_history for status in statuses if status):
+        yield _note(f"earlier versions have yet to reach {counted(lacking, 'server')}; replace no other disk meanwhile")
     ready = [status.ready for status in statuses if status]
     if not all(ready):
         text = f"{ready.count(False)} servers are catching up, and do not count until they have"
@@ -344,8 +346,10 @@ def _data_folder(server: ServerFolder) -> Finding:
 
 
 def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
-    if status.ready:
+    if status.is_caught_up:
         yield _ok("the server runs and has caught up")
+    elif status.ready:
+        yield _note("the server runs and counts, but is still fetching earlier versions of files")
     else:
         yield _note("the server runs, and does not count until it has caught up with its peers")
     if (losses := Losses.of([status])).warning:

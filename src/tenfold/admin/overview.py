@@ -178,7 +178,7 @@ def state_of(status: Status | None, retired: bool = False) -> str:
         return "left" if status.departing and not status.groups else "leaving"
     if status.failing_disk or status.unreachable:
         return "disk failing" if status.failing_disk else "unreachable"
-    return "up" if status.ready else "catching up"
+    return "up" if status.is_caught_up else "catching up"
 
 
 class Stocktake(NamedTuple):

@@ -75,7 +75,8 @@ async def _status(arguments: argparse.Namespace) -> None:
     statuses = await local.statuses(layout)
     for server, status in zip(listing.servers, statuses, strict=False):
         pid = running_pid(layout.server(server.index))
-        state = "stopped" if not pid else "silent" if not status else "ready" if status.ready else "catching up"
+        running = "silent" if not status else "ready" if status.is_caught_up else "catching up"
+        state = running if pid else "stopped"
         facts = {"running": bool(pid), "state": state, "used_bytes": status.used_bytes if status else None}
         servers.append(msgspec.structs.asdict(server) | {"pid": pid or server.pid} | facts)
     if arguments.json:

@@ -105,7 +105,7 @@ async def _when_ready(server: ServerFolder) -> Status:
     deadline = time.monotonic() + START_S
     while True:
         try:
-            if (status := await _ask_status(server)).ready:
+            if (status := await _ask_status(server)).is_caught_up:
                 return status
         except UnavailableError as error:
             if isinstance(error, _RestingError) or time.monotonic() > deadline:

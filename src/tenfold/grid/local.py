@@ -96,7 +96,7 @@ async def _until_ready(layout: Layout) -> list[Status]:
     with closing(census := _census(layout)):
         while True:
             answers = zip(asked, await census.statuses([waiting[index] for index in asked]), strict=True)
-            ready |= {index: status for index, status in answers if status and status.ready}
+            ready |= {index: status for index, status in answers if status and status.is_caught_up}
             waiting = {index: entry for index, entry in waiting.items() if index not in ready}
             if not waiting:
                 return list(ready.values())

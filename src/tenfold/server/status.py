@@ -121,6 +121,7 @@ class Reporter:
             complaints=complaints,
             traffic=self.traffic(),
             kept_bytes=store.archive.size,
+            lacks_history=repair.lacks_history,
         )
         return access.described(status) if access else status
 

@@ -110,6 +110,11 @@ class Archive:
     def size(self) -> int:
         return self.shelf.size + 2 * self._table_bytes
 
+    @property
+    def is_short(self) -> bool:
+        """Whether cards lead to more than some pack has."""
+        return any(size > self.shelf.sizes.get(pack, 0) for pack, size in self.live.items())
+
     # ---- Cards ----
 
     def card(self, index: bytes) -> Card | None:

@@ -97,6 +97,29 @@ class Shelf:
         data = blob[_FRAME.size :]
         return data, blob.startswith(_frame(index, data))
 
+    async def are_sound(self, index: bytes, places: Iterable[Place]) -> bool:
+        """Blobs that lie near each other take one read."""
+        left = sorted(set(places), reverse=True)
+        while left:
+            near = [first := left.pop()]
+            if first.offset + first.size > (written := self._written_bytes(first.pack)):
+                if not (await self.read(index, first))[1]:
+                    return False
+                continue
+            end = min(written, first.offset + JOB_BYTES)
+            while left and left[-1].pack == first.pack and left[-1].offset + left[-1].size <= end:
+                near.append(left.pop())
+            size = near[-1].offset + near[-1].size - first.offset
+            data = await self._volume.read(_name(first.pack), first.offset, size)
+            for place in near:
+                blob = data[place.offset - first.offset :][: place.size]
+                if not blob.startswith(_frame(index, blob[_FRAME.size :])):
+                    return False
+        return True
+
+    def _written_bytes(self, pack: int) -> int:
+        return self.sizes.get(pack, 0) - len(self._buffers.get(pack, b""))
+
     async def flush(self, *, sync: bool) -> None:
         """Writes what has been appended so far. Raises DiskFullError, and can then be repeated."""
         volume = self._volume

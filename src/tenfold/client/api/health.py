@@ -1,7 +1,6 @@
 """How many shares a file has, by proof and not by anyone's word, and asking its servers to restore them."""
 
 import asyncio
-import logging
 from functools import partial
 
 import msgspec
@@ -29,18 +28,14 @@ from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.features import HISTORY
-from tenfold.protocol.wire.history_messages import MendKept
+from tenfold.protocol.wire.history_messages import MAX_LISTED, KeptLacking, MendKept
 from tenfold.protocol.wire.messages import Done, Message, Pin, Pinned, Refused, Report
 from tenfold.protocol.wire.repair_messages import Hurry, Mend, Mending
-
-log = logging.getLogger(__name__)
 
 STALL_S = 25.0
 """A repair gives up after this long without progress."""
 _MEND_TIMEOUT_S = 15.0
 _PAUSE_S = 0.3
-_HISTORY_S = 5.0
-"""Many earlier versions can take far longer than a repair may, so it then only warns."""
 _SLOWEST_BYTES_S = 500_000
 
 
@@ -270,23 +265,33 @@ async def repair(peers: Peers, index: bytes) -> Health:
 
 
 async def _mend_history(inspection: _Inspection) -> None:
-    """Whoever waits for a repair before changing the next disk must know if the earlier versions are not back."""
-    peers, header = inspection.peers, inspection.header
+    """Whoever waits for a repair before changing the next disk waits for the earlier versions too."""
+    peers, header, now = inspection.peers, inspection.header, inspection.peers.host.now
     if not (header and header.history and header.history.kept != NO_NAME):
         return
-    deadline = peers.host.now() + _HISTORY_S
+    stall_s = STALL_S + header.size / _SLOWEST_BYTES_S
 
     async def is_mended(key: bytes) -> bool:
-        while (left_s := deadline - peers.host.now()) > 0:
-            if isinstance(await peers.ask(key, MendKept(header.index), left_s), Done):
+        lacking, falls, progressed_at, verify = MAX_LISTED, 0, now(), True
+        while now() < progressed_at + stall_s:
+            reply = await peers.ask(key, MendKept(header.index, verify), _MEND_TIMEOUT_S)
+            if isinstance(reply, Done):
                 return True
+            if isinstance(reply, KeptLacking) and reply.versions:
+                if reply.versions < lacking and falls < MAX_LISTED:
+                    falls, progressed_at = falls + 1, now()
+                lacking = reply.versions
+            verify &= not reply or (isinstance(reply, Refused) and reply.reason != Reason.INCOMPLETE)
             await asyncio.sleep(_PAUSE_S)
         return False
 
     holders = peers.groups.holders(header.index).servers
     keys = [key for key, share in inspection.offers if holders[share] == key]
     if failed := (await together(map(is_mended, keys), TOTAL_SHARES)).count(False):
-        log.warning("%d servers may still lack some of the file's earlier versions, and go on fetching them", failed)
+        raise UnavailableError(
+            f"the current version is repaired, but earlier ones are still missing on {failed} of the file's servers,"
+            " which go on trying to fetch them"
+        )
 
 
 def _whole_since(health: Health, sequence: int) -> set[Source]:

@@ -43,6 +43,8 @@ class MendKept(Message):
     """Get the earlier versions that this holder lacks. Answered by Done once it has all that it will take."""
 
     index: Key
+    verify: bool = False
+    """First read those that it has, for rot."""
 
 
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -71,5 +73,11 @@ class KeptDigests(Message):
     files: Annotated[list[tuple[Key, int]], msgspec.Meta(max_length=MAX_DIGESTS)]
 
 
+class KeptLacking(Message):
+    """It is still at work, so ask again. A falling number shows that it is getting somewhere."""
+
+    versions: Amount
+
+
 HistoryRequest = GetKept | GetKeptHeaders | CompareKept | MendKept
-HistoryReply = KeptVersions | KeptHeaders | KeptDigests
+HistoryReply = KeptVersions | KeptHeaders | KeptDigests | KeptLacking

@@ -185,6 +185,12 @@ class Status(Message):
     """The part of `used_bytes` that earlier versions take."""
     lacks_quotas: bool = False
     """It has yet to get the list that its roster names, and goes by an earlier one."""
+    lacks_history: bool = False
+    """It has yet to get earlier versions from before its start, or from before it took a slot. It votes meanwhile."""
+
+    @property
+    def is_caught_up(self) -> bool:
+        return self.ready and not self.lacks_history
 
 
 class GroupStatus(Record, frozen=True):

@@ -23,7 +23,8 @@ from tenfold.format.statements import Header
 from tenfold.protocol.file import keeping
 from tenfold.protocol.file.chunk_set import first_chunks
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.server.history.lists import KeptList, source_of
+from tenfold.protocol.membership.placement import Group
+from tenfold.server.history.lists import KeptList, digest_of, source_of
 from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.history.undo import difference
 from tenfold.server.membership import Membership
@@ -53,12 +54,14 @@ class Held(NamedTuple):
 class Keeper:
     """`on_gap` hears of a file that may have earlier versions which this server never held."""
 
-    def __init__(self, shares: Shares, membership: Membership, space: Space, on_gap: Callable[[bytes], None]) -> None:
+    def __init__(self, shares: Shares, membership: Membership, space: Space, on_gap: Callable[[bytes], object]) -> None:
         self._shares, self._space, self._on_gap = shares, space, on_gap
         self._membership = membership
         self._store, self._archive, self._host = shares.store, shares.store.archive, shares.peers.host
         self._waiting: dict[bytes, float] = {}
         """The files that are to be settled, each with when."""
+        self.left_to_settle: dict[bytes, int] = {}
+        """How many held copies, of each file that is being settled now."""
         self._hurried: dict[bytes, None] = {}
         self._settled: dict[tuple[bytes, bytes], None] = {}
         """By file and version, the holds that end once the archive is synced."""
@@ -131,6 +134,14 @@ class Keeper:
                 found[copy] = int.from_bytes(note) if note else None
         return sorted(map(Held._make, found.items()), key=lambda held: held.copy.header.version)
 
+    async def digests(self, group: Group) -> dict[bytes, int]:
+        """For each file, the digest of its whole versions, whether they are on the shelf or still held."""
+        found = {card.file: card.digest async for card in self._archive.cards(group.lo, group.hi)}
+        for index in filter(group.holds, self._waiting):
+            held = (copy.header.id for copy, ended_s in self.held(index) if ended_s is not None and not copy.missing)
+            found[index] = found.get(index, 0) ^ digest_of(one for one in held if (index, one) not in self._settled)
+        return found
+
     # ---- In the background ----
 
     def ask_for_room(self, size: int, for_repair: bool) -> asyncio.Event | None:
@@ -165,8 +176,12 @@ class Keeper:
     async def _pass(self) -> None:
         owners: dict[bytes, None] = {}
         for index in self._due(_BATCH_S):
+            is_hurried = index in self._hurried
             self._hurried.pop(index, None)
             del self._waiting[index]
+            if self._archive.is_changing(index) and not is_hurried:  # Repair may take long, and others must not wait.
+                self._queue(index)
+                continue
             try:
                 async with KeptList.changing(self._shares, index) as kept:
                     await self.settle(kept)
@@ -178,6 +193,8 @@ class Keeper:
                 self._waiting.setdefault(index, self._host.now() + self._settle_s)
             else:
                 owners[kept.stored.owner] = None
+                if not all(entry.is_whole for entry in kept.entries):
+                    self._on_gap(index)
             await asyncio.sleep(0)
         if self._host.now() >= self._reviewed_at + REVIEW_S:
             self._reviewed_at = self._host.now()
@@ -215,7 +232,10 @@ class Keeper:
             await self._store.durable(index)
             await kept.tidy(erased_below)
             if current or (state.final_deletion() and self._membership.seat(index).share == stored.share):
-                await self._put_away(kept, held, current)
+                try:
+                    await self._put_away(kept, held, current)
+                finally:
+                    self.left_to_settle.pop(index, None)
             else:  # The share has been handed over.
                 kept.entries.clear()
             if (newest := current.header if current else state.newest()) and newest.history:
@@ -249,7 +269,8 @@ class Keeper:
         if anchor and all(one.copy.header.id != anchor.header.id for one in held):
             held = [Held(anchor, None), *held]
         base = current
-        for copy, ended_s in reversed(held):
+        for done, (copy, ended_s) in enumerate(reversed(held)):
+            self.left_to_settle[kept.index] = len(held) - done
             ended_s = None if kept.find(copy.header.id) else ended_s
             try:
                 await self._undo(kept, copy, ended_s, base if base and base.header.chunks else None)

@@ -1,42 +1,49 @@
-"""Repairing, handing over and scrubbing earlier versions, with no key.
+"""Finding the files whose earlier versions this server lacks, and knowing when it has them all.
 
-Holders of a group compare digests of their lists: soon after the group changes, and then ever more rarely. For a file
-that differs, a holder asks for all lists and adopts what four have. It rebuilds only the chunks in which each version
-differs from the next that it has. All this waits until the current version is whole.
+Holders of a group compare digests of their lists: soon after the group changes, and then ever more rarely. A file that
+differs is *wanted* until `rebuilding.py` has got its versions, and is tried again at growing intervals.
+
+What the first comparison in a slot finds is the *backlog*: the versions from before this run or this tenure. Until that
+is on its disk the server tells its keeper that it is catching up, so that nobody empties the next disk too soon. It
+votes meanwhile. Only what cannot be had, or has been put off on purpose, is not waited for.
 """
 
 import asyncio
+import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
-from functools import partial
+from dataclasses import dataclass, field
+from typing import Protocol
 
-from tenfold.base.tasks import Tasks
-from tenfold.base.waiting import wait
-from tenfold.format import chunks, tree
-from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
+from tenfold.base.tasks import Tasks, until_one_ends
+from tenfold.base.waiting import together, wait
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Header
-from tenfold.peers.diff import Side
-from tenfold.peers.fetch import MiscodedError, decoded
 from tenfold.peers.gathering import FetchError
-from tenfold.peers.kept import KeptFetcher, Lists, Offer
 from tenfold.protocol.file import keeping
-from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
-from tenfold.protocol.file.keeping import Kept
-from tenfold.protocol.file.quorums import LIARS
-from tenfold.protocol.file.state import Copy
+from tenfold.protocol.file.danger import ROUTINE, SAVABLE
+from tenfold.protocol.file.quorums import WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import features
-from tenfold.protocol.wire.history_messages import BINS, DIGEST_BYTES, MAX_DIGESTS, CompareKept, KeptDigests, MendKept
+from tenfold.protocol.wire.history_messages import (
+    BINS,
+    DIGEST_BYTES,
+    MAX_DIGESTS,
+    CompareKept,
+    KeptDigests,
+    KeptLacking,
+    MendKept,
+)
 from tenfold.protocol.wire.messages import Done, Refused
-from tenfold.server.history.keeper import SETTLE_S, Keeper
-from tenfold.server.history.lists import Entry, KeptList
-from tenfold.server.history.space import NoRoomError, Space
-from tenfold.server.history.undo import Source, Undo, difference, stacked
-from tenfold.server.limits.budget import Chore
-from tenfold.server.membership import Membership
+from tenfold.server.history.keeper import REVIEW_S, SETTLE_S, Keeper
+from tenfold.server.history.lists import KeptList
+from tenfold.server.history.rebuilding import Rebuilder, Result, Shortfall
+from tenfold.server.history.space import Space
+from tenfold.server.limits.budget import REQUEST_BYTES, Chore
+from tenfold.server.membership import Membership, Seat
+from tenfold.server.repair.jobs import WORKERS
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DiskFullError, StoreError, Urgency
@@ -45,234 +52,301 @@ COMPARE_S = 5.0, 3600.0
 """A group's comparisons are twice as far apart each time, within these bounds."""
 MAX_WANTED = 1 << 15
 """A later comparison finds the rest."""
-HAND_OVER_TRIES = 8
+FUTILE_TRIES = 8
+"""Versions that so many tries in a row have not brought, with seven holders answering, hold nobody up any longer."""
+_BACKLOG_TICK_S = 0.5
 _ANSWER_S = 20.0
+_REPORT_S = 5.0
 _FILE_COST = 12
-_SYNCED_FILES = 64
+_MAX_RUNNING = 4 * WORKERS
+
+
+class CurrentShares(Protocol):
+    """What the repair of current versions, which goes first, has to say."""
+
+    def is_put_off(self, seat: Seat) -> bool: ...
+
+    def is_coming(self, index: bytes) -> bool: ...
+
+
+@dataclass(slots=True)
+class _Want:
+    since: float
+    due_at: float
+    """Infinite while it is queued."""
+    is_backlog: bool = False
+    again: bool = False
+    """There has been news since its last try began."""
+    verify: bool = False
+    verified_at: float = -math.inf
+    """Whoever asks again must not make it start over."""
+    futile: int = 0
+    shortfall: Shortfall = field(default_factory=Shortfall)
 
 
 class Mender:
+    current: CurrentShares
+
     def __init__(self, shares: Shares, membership: Membership, keeper: Keeper, space: Space) -> None:
-        self._shares, self._membership, self._keeper, self._space = shares, membership, keeper, space
+        self._shares, self._membership, self._keeper = shares, membership, keeper
         self._peers, self._store, self._archive = shares.peers, shares.store, shares.store.archive
-        self._wanted: dict[bytes, None] = {}
+        self._now = shares.peers.host.now
+        self._rebuilder = Rebuilder(shares, membership, keeper, space)
+        self._wanted: dict[bytes, _Want] = {}
+        self._due = asyncio.Queue[bytes]()
         self._compared: dict[Group, tuple[float, float]] = {}
-        """When each is next due, and the gap before that."""
+        """When each was last compared, and the gap until the next time."""
+        self._surveyed: set[tuple[Group, int]] = set()
+        """The slots whose backlog is known."""
+        self._comparing: Tasks[Group] = Tasks()
         self._running: Tasks[object] = Tasks()
-        self._mended: dict[bytes, asyncio.Future[bool]] = {}
+        self._mended: dict[bytes, asyncio.Future[Result]] = {}
+        self._unsynced: list[_Want] = []
         self._failures = Counter[bytes]()
         self._wake = asyncio.Event()
         membership.on_change(self._on_change)
         membership.on_roster(lambda _: self._wake.set())
 
-    def want(self, index: bytes) -> None:
-        if len(self._wanted) < MAX_WANTED:
-            self._wanted[index] = None
+    def want(self, index: bytes, *, is_backlog: bool = False) -> bool:
+        """False if too many are wanted."""
+        if index not in self._wanted and len(self._wanted) >= MAX_WANTED:
+            return False
+        want = self._want(index)
+        want.is_backlog |= is_backlog
+        want.again = True
+        if want.due_at < math.inf:
+            want.due_at = min(want.due_at, self._now() + COMPARE_S[0] * (not want.is_backlog))
+        return True
+
+    def _want(self, index: bytes) -> _Want:
+        return self._wanted.setdefault(index, _Want(self._now(), self._now() + COMPARE_S[0]))
+
+    @property
+    def waiting(self) -> int:
+        """How many files are in the backlog, or are known to lack versions."""
+        return sum(want.is_backlog or want.shortfall.versions > 0 for want in self._wanted.values())
+
+    @property
+    def is_behind(self) -> bool:
+        if features.HISTORY not in self._membership.roster.features:
+            return False
+        seats = {seat.group: seat.slot for seat in self._membership.held() if self._can_catch_up(seat)}
+        if not self._surveyed.issuperset(seats.items()) or any(want.is_backlog for want in self._unsynced):
+            return True
+        backlog = (index for index, want in self._wanted.items() if want.is_backlog and want.futile < FUTILE_TRIES)
+        return any(self._membership.seat(index).group in seats for index in backlog)
+
+    def _can_catch_up(self, seat: Seat) -> bool:
+        has_quorum = len(self._membership.present(seat.holders)) + 1 >= WRITE_QUORUM
+        return seat.witness and has_quorum and not self.current.is_put_off(seat)
 
     async def close(self) -> None:
+        await self._comparing.close()
         await self._running.close()
 
     def _on_change(self, group: Group) -> None:
-        self._compared.pop(group, None)
-
-    # ---- Finding what is missing ----
+        if group in self._compared:
+            last_at, gap_s = self._compared[group]
+            self._compared[group] = last_at, min(gap_s, COMPARE_S[0])
+        self._wake.set()
 
     async def run(self) -> None:
         with suppress(StoreError), self._store.working_for(Urgency.REPAIR):
             while features.HISTORY not in self._membership.roster.features:
                 self._wake.clear()
                 await self._wake.wait()
-            while True:
-                await asyncio.sleep(COMPARE_S[0])
-                for number, index in enumerate(list(self._wanted), 1):
-                    await self._membership.budget.turn(Chore.REPAIR, _FILE_COST, TOTAL_SHARES)
-                    self._wanted.pop(index)
-                    await self._start(index, ())
-                    if not (number % _SYNCED_FILES and self._wanted):
-                        with suppress(DiskFullError):
-                            await self._keeper.sync()
-                await self._compare_due()
+            await until_one_ends(self._plan(), *(self._work() for _ in range(WORKERS)))
 
-    async def _compare_due(self) -> None:
-        now = self._peers.host.now
-        self._compared = {seat.group: self._compared.get(seat.group, (0, 0)) for seat in self._membership.held()}
-        for group, (due_at, gap_s) in list(self._compared.items()):
-            if due_at <= now():
-                gap_s = min(max(2 * gap_s, COMPARE_S[0]), SETTLE_S if len(self._wanted) >= MAX_WANTED else COMPARE_S[1])
-                self._compared[group] = now() + gap_s, gap_s
-                bins = await self._bins(group)
-                for key in self._membership.present(self._membership.seat_of(group).holders).values():
-                    await self._compare(key, CompareKept(group, bins))
+    async def _plan(self) -> None:
+        synced_at = self._now()
+        while True:
+            self._wake.clear()
+            self._compare_due()
+            now = self._now()
+            for index, want in self._wanted.items():
+                if want.due_at <= now and index not in self._mended:
+                    want.due_at = math.inf
+                    self._due.put_nowait(index)
+            is_idle = self._due.empty() and not self._mended
+            if (count := len(self._unsynced)) and (is_idle or now >= synced_at + COMPARE_S[0]):
+                with suppress(DiskFullError):
+                    await self._keeper.sync()
+                synced_at = self._now()
+                del self._unsynced[:count]
+            await wait(self._wake, _BACKLOG_TICK_S if self.is_behind else COMPARE_S[0])
 
-    async def _compare(self, key: bytes, request: CompareKept) -> None:
+    async def _work(self) -> None:
+        while True:
+            want = self._wanted.get(index := await self._due.get())
+            if want and self._membership.seat(index).share in self._store.shares(index):  # Or else nobody is asked.
+                await self._membership.budget.turn(Chore.HISTORY, _FILE_COST, SAVABLE if want.is_backlog else ROUTINE)
+            if index in self._wanted:
+                await self._start(index, ())
+
+    # ---- Finding what is missing ----
+
+    def _compare_due(self) -> None:
+        now, seats = self._now(), self._membership.held()
+        self._compared = {seat.group: self._compared.get(seat.group, (now, COMPARE_S[0] / 2)) for seat in seats}
+        self._surveyed &= {(seat.group, seat.slot) for seat in seats}
+        for seat in seats:
+            last_at, gap_s = self._compared[seat.group]
+            is_due = now >= last_at + gap_s
+            if is_first := (seat.group, seat.slot) not in self._surveyed and self._can_catch_up(seat):
+                has_room = len(self._wanted) < MAX_WANTED // 2
+                is_due |= has_room and (gap_s < COMPARE_S[0] or now >= last_at + SETTLE_S)
+            elif gap_s < COMPARE_S[0] and not seat.witness:  # It is likely to be one soon.
+                is_due = now >= last_at + SETTLE_S
+            if is_due and seat.group not in self._comparing and len(self._comparing) < WORKERS:
+                self._compared[seat.group] = now, min(2 * gap_s, COMPARE_S[1])
+                self._comparing.start(seat.group, self._survey(seat, is_first))
+
+    async def _survey(self, seat: Seat, is_first: bool) -> None:
+        place, heard = (seat.group, seat.slot), {self._peers.key}
+        own = await self._keeper.digests(seat.group)
+        request = CompareKept(seat.group, _bins(own))
+        if is_first:
+            self._want_undermined(own)
+
+        async def ask(key: bytes) -> None:
+            if await self._compare(key, request, own, is_first):
+                heard.add(key)
+            if is_first and len(heard) >= WRITE_QUORUM:
+                self._surveyed.add(place)
+
+        await together(map(ask, self._membership.present(seat.holders).values()), TOTAL_SHARES)
+        self._wake.set()
+
+    def _want_undermined(self, files: Iterable[bytes]) -> None:
+        """A digest does not show that a pack is gone, or the copy on which a file's versions lie."""
+        verify = self._archive.is_short
+        for index in files:
+            if (verify or index in self._wanted or self.current.is_coming(index)) and self.want(index, is_backlog=True):
+                self._wanted[index].verify |= verify
+
+    async def _compare(self, key: bytes, request: CompareKept, own: Mapping[bytes, int], is_first: bool) -> bool:
+        """Whether every file that differs there is now wanted."""
         for _ in range(MAX_WANTED // MAX_DIGESTS * TOTAL_SHARES):
             if not isinstance(reply := await self._peers.ask(key, request, _ANSWER_S), KeptDigests):
-                return
-            for index, digest in reply.files:
-                if request.group.holds(index) and not ((card := self._archive.card(index)) and card.digest == digest):
-                    self.want(index)
+                return False
+            differing = (index for index, digest in reply.files if own.get(index, 0) != digest)
+            if not all(self.want(index, is_backlog=is_first) for index in differing if request.group.holds(index)):
+                return False
             if len(reply.files) < MAX_DIGESTS:
-                return
+                return True
             request = CompareKept(request.group, request.bins, reply.files[-1][0])
-
-    async def _bins(self, group: Group) -> bytes:
-        bins = [0] * BINS
-        async for card in self._archive.cards(group.lo, group.hi):
-            bins[card.file[-1]] ^= card.digest
-        return b"".join(digest.to_bytes(DIGEST_BYTES) for digest in bins)
+        return False
 
     async def compare(self, peer: Connection, request: CompareKept) -> KeptDigests:
         if peer.admission.role != Role.SERVER:
             raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
-        own, files = await self._bins(request.group), list[tuple[bytes, int]]()
-        if own != request.bins:
-            async for card in self._archive.cards(request.group.lo, request.group.hi):
-                part = slice(card.file[-1] * DIGEST_BYTES, (card.file[-1] + 1) * DIGEST_BYTES)
-                if card.file > request.after and own[part] != request.bins[part] and len(files) < MAX_DIGESTS:
-                    files.append((card.file, card.digest))
-        return KeptDigests(files)
+        own = await self._keeper.digests(request.group)
+        pairs = enumerate(zip(_bins(own), request.bins, strict=True))
+        differing = {at // DIGEST_BYTES for at, (one, other) in pairs if one != other}
+        files = (file for file in own.items() if file[0][-1] in differing and file[0] > request.after)
+        return KeptDigests(sorted(files)[:MAX_DIGESTS])
 
     async def scrub(self, index: bytes) -> tuple[int, Mapping[int, int]]:
         """Reads all that a file has on the shelf. Returns how many bytes those were, and what it uses now."""
+        kept = await KeptList.read(self._shares, index)
+        return await self._scrub(index, await kept.find_sound(), kept.used.total())
+
+    async def _verify(self, index: bytes) -> None:
+        """Unless there is rot, it does not wait for a file that is being settled."""
+        kept = await KeptList.read(self._shares, index)
+        self._membership.budget.spend(Chore.SCRUB, kept.used.total() / REQUEST_BYTES)
+        if len(sound := await kept.find_sound()) < len(kept.entries) or kept.is_worn:
+            await self._scrub(index, sound, 0)
+
+    async def _scrub(self, index: bytes, sound: set[bytes], size: int) -> tuple[int, Mapping[int, int]]:
         async with KeptList.changing(self._shares, index) as kept:
             await kept.tidy(keeping.erased_below(await self._store.load(index)))
             count = len(kept.entries)
             kept.check_anchor()
-            size = await kept.check()
+            size += await kept.check(sound=sound)
             if sum(entry.is_whole for entry in kept.entries) < max(1, count):
                 self.want(index)
         return size, kept.used
 
-    # ---- Handing over ----
+    # ---- For those who wait ----
 
     async def is_handed_over(self, index: bytes, share: int, holder: bytes) -> bool:
         """Before a share is freed. Versions that its new holder keeps failing to get do not hold that up for ever."""
         card = self._archive.card(index)
         if not ((card and card.share == share) or self._keeper.held(index)):
             return True
-        reply = await self._peers.ask(holder, MendKept(index), 2 * _ANSWER_S)
+        reply = await self._peers.ask(holder, MendKept(index), _ANSWER_S)
         self._failures[index] += isinstance(reply, Refused) and reply.reason != Reason.BUSY
-        if is_done := isinstance(reply, Done) or self._failures[index] >= HAND_OVER_TRIES:
+        if is_done := isinstance(reply, Done) or self._failures[index] >= FUTILE_TRIES:
             del self._failures[index]
         return is_done
 
-    async def mend_now(self, peer: Connection, request: MendKept) -> Done:
-        sender, group = peer.admission.key, self._membership.seat(request.index).group
-        if len(self._running) > _SYNCED_FILES:
+    async def mend_now(self, peer: Connection, request: MendKept) -> Done | KeptLacking:
+        index, sender = request.index, peer.admission.key
+        is_crowded = len(self._mended) >= _MAX_RUNNING or len(self._wanted) >= 2 * MAX_WANTED
+        if is_crowded and index not in self._mended:
             raise Refusal(Reason.BUSY, "too many files' earlier versions are being fetched")
-        ended = asyncio.Event()
-        mended = self._start(request.index, (sender,) * self._membership.roster.has_sat(sender, group))
+        has_sat = self._membership.roster.has_sat(sender, self._membership.seat(index).group)
+        want, ended = self._want(index), asyncio.Event()
+        want.verify |= request.verify and self._now() > want.verified_at + REVIEW_S
+        want.shortfall.is_demanded |= peer.admission.role != Role.SERVER
+        mended = self._start(index, (sender,) * has_sat)
         mended.add_done_callback(lambda _: ended.set())
-        await wait(ended, _ANSWER_S)
-        if not mended.done():
-            raise Refusal(Reason.BUSY, "its earlier versions are still being fetched")
-        if not mended.result():
+        await wait(ended, _REPORT_S)
+        result = mended.result() if mended.done() else None
+        if result is Result.FAILED and want.futile:
             raise Refusal(Reason.INCOMPLETE, "some of its earlier versions could not be fetched")
+        # Two servers that swap their shares must not wait for each other.
+        if not (result is Result.DONE or (result is Result.SWAPPING and peer.admission.role == Role.SERVER)):
+            return KeptLacking(want.shortfall.versions + self._keeper.left_to_settle.get(index, 0))
         await self._keeper.sync()
         return Done()
 
-    # ---- Mending one file ----
+    # ---- One try at one file ----
 
-    def _start(self, index: bytes, more_sources: tuple[bytes, ...]) -> asyncio.Future[bool]:
-        async def mend() -> None:
-            is_done = False
+    def _start(self, index: bytes, more_sources: tuple[bytes, ...]) -> asyncio.Future[Result]:
+        async def mend(want: _Want) -> None:
+            result, lacked = Result.FAILED, want.shortfall.versions
             try:
                 with suppress(FetchError, Refusal, DiskFullError, StoreError), self._store.working_for(Urgency.REPAIR):
-                    is_done = await self._mend(index, more_sources)
+                    result = await self._try(index, want, more_sources)
             finally:
-                self._mended.pop(index).set_result(is_done)
+                is_futile = result is Result.FAILED and want.shortfall.versions >= lacked
+                want.futile = want.futile + 1 if is_futile else 0
+                self._follow_up(index, want, result)
+                self._mended.pop(index).set_result(result)
 
         if index not in self._mended:
             self._mended[index] = asyncio.get_running_loop().create_future()
-            self._running.start(self._mended[index], mend())
+            self._running.start(self._mended[index], mend(self._wanted[index]))
         return asyncio.shield(self._mended[index])
 
-    async def _mend(self, index: bytes, more_sources: tuple[bytes, ...]) -> bool:
-        """Whether it has all that it will take."""
-        seat = self._membership.seat(index)
-        share, state = seat.share, await self._store.load(index)
-        if share is None or all(copy.share != share or copy.missing for copy in state.copies):
-            return False
-        lists = Lists(self._peers, index)
-        await lists.ask((*seat.holders, *self._membership.former(index), *more_sources))
-        if not all(offer.is_vouched for offer in lists.offers.values()):
-            await lists.ask(key for key in seat.stand_ins if key not in lists.replies)
-        own = await KeptList.read(self._shares, index)
-        whole = {entry.kept.id for entry in own.entries if entry.is_whole and own.stored.share == share}
-        whole |= {copy.header.id for copy, _ in self._keeper.held(index) if copy.share == share}
-        if not (offers := [offer for offer in lists.offers.values() if offer.is_vouched and offer.id not in whole]):
-            return lists.has_quorum
-        headers = await lists.headers(offers)
-        async with KeptList.changing(self._shares, index) as kept:
-            state = await self._store.load(index)
-            current = await self._keeper.settle(kept, share)
-            if kept.stored.share != share:
-                if state.final_deletion():
-                    kept.entries.clear()
-                return (
-                    True  # It first has to hand its own share over, and two such servers must not wait for each other.
-                )
-            if not current or current.missing or current.header.version < state.floor():
-                return False
-            with self._keeper.holding(current):
-                wanted = [
-                    one for one in headers if keeping.erased_below(state) <= one.sequence < current.header.sequence
-                ]
-                is_done = await self._take_all(kept, wanted, lists.offers, current)
-                kept.put()
-                return is_done
+    async def _try(self, index: bytes, want: _Want, more_sources: tuple[bytes, ...]) -> Result:
+        while True:
+            verify, want.verify, want.again = want.verify, False, False
+            if verify:
+                want.shortfall.until, want.verified_at = 0, self._now()
+                await self._verify(index)
+            result = await self._rebuilder.rebuild(index, want.shortfall, more_sources)
+            if not want.verify:
+                return Result.FAILED if result is Result.EARLY and not self.current.is_coming(index) else result
 
-    async def _take_all(self, kept: KeptList, headers: list[Header], offers: dict[bytes, Offer], current: Copy) -> bool:
-        is_done = True
-        for header in reversed(headers):
-            kept.stored.anchor = current.header.id
-            try:
-                if entry := kept.find(header.id):
-                    await self._fill(kept, entry, self._rebuilt(header, offers[header.id], current.share))
-                elif (ended_s := self._ended_s(kept, header, offers[header.id])) is not None:
-                    await self._adopt(kept, self._rebuilt(header, offers[header.id], current.share), ended_s, current)
-            except (MiscodedError, NoRoomError):
-                pass
-            except (FetchError, Refusal):
-                is_done = False
-        return is_done
+    def _follow_up(self, index: bytes, want: _Want, result: Result) -> None:
+        now, seat = self._now(), self._membership.seat(index)
+        is_absent = seat.share not in self._store.shares(index)
+        is_given_up = is_absent and (want.futile >= FUTILE_TRIES or self.current.is_put_off(seat))
+        if result is Result.DONE or seat.share is None or is_given_up:
+            del self._wanted[index]
+        elif not want.again or want.due_at == math.inf:
+            want.due_at = now + min(_BACKLOG_TICK_S + (now - want.since) / 4, COMPARE_S[not want.again])
+        if result is Result.DONE:
+            self._unsynced.append(want)
+            if want.again:
+                self.want(index)
 
-    def _ended_s(self, kept: KeptList, header: Header, offer: Offer) -> int | None:
-        """When the version was replaced, if it is to be adopted."""
-        now_s, age_s = kept.now_s, keeping.vouched_age_s(offer.ages_s)
-        version = Kept.of(header, now_s - (age_s or 0))
-        versions = sorted([version, *(entry.kept for entry in kept.entries)], key=lambda one: one.sequence)
-        at = versions.index(version)
-        next_us = versions[at + 1].time_us if versions[at + 1 :] else kept.stored.current_us
-        if version.expires_s <= now_s or keeping.is_lapsing(offer.ages_s, now_s - next_us // 10**6, version.days):
-            return None
-        size = sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1]
-        size += sum(entry.size for entry in kept.entries) - (kept.card.kept_bytes if kept.card else 0)
-        fits = len(versions) <= keeping.MAX_VERSIONS and self._space.has_room(header, size)
-        return version.ended_s if fits or keeping.guarded(versions, now_s) == at else None
 
-    async def _adopt(self, kept: KeptList, source: Source, ended_s: int, current: Copy) -> None:
-        header = source.side.header
-        later = next((entry for entry in kept.entries if entry.kept.sequence > header.sequence), None)
-        base = (await kept.view(later)).side if later else self._shares.side(current)
-        undo = await difference(source, base, first_chunks(MAX_CHUNKS), self._space.keeping(kept))
-        await kept.add(header, ended_s, base.header.id if base.header.chunks else b"", undo)
-
-    async def _fill(self, kept: KeptList, entry: Entry, source: Source) -> None:
-        undo = await kept.undo(entry)
-        if lost := ChunkSet.of(tree.span_of(node) for node, tip in undo.tips.items() if tip.is_lost):
-            filled = await difference(source, None, lost, self._space.keeping(kept))
-            await kept.amend(entry, Undo(stacked([filled, undo]).tips, undo.windows | filled.windows))
-
-    def _rebuilt(self, header: Header, offer: Offer, share: int) -> Source:
-        fetcher = KeptFetcher(self._peers, header, offer)
-        fetcher.thrifty = True
-        return Source(Side.of(fetcher), partial(self._records, fetcher, share))
-
-    async def _records(self, fetcher: KeptFetcher, share: int, first: int, count: int) -> bytes:
-        size, now = NEEDED_SHARES * count * RECORD_BYTES, self._peers.host.now()
-        try:
-            async with self._membership.budget.inward.transfer(size, TOTAL_SHARES, now, COMPARE_S[1]):
-                return chunks.records(chunks.encode(decoded(await fetcher.records(first, count), closed=True)), share)
-        except TimeoutError:
-            raise FetchError("other repairs have gone first for too long") from None
+def _bins(digests: Mapping[bytes, int]) -> bytes:
+    bins = [0] * BINS
+    for index, digest in digests.items():
+        bins[index[-1]] ^= digest
+    return b"".join(digest.to_bytes(DIGEST_BYTES) for digest in bins)

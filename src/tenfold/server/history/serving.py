@@ -23,13 +23,15 @@ from tenfold.server.history.undo import View
 from tenfold.server.serving.shares import Shares
 from tenfold.store.archive import Card
 
-_CACHED_VIEWS = 4
+_CACHED_VIEWS = 4, 64
+"""Repair reads many versions at once. More than the first number stay only while they are small."""
+_CACHED_ITEMS = 8192
 
 
 class KeptReads:
     def __init__(self, shares: Shares, keeper: Keeper) -> None:
         self._shares, self._keeper, self._archive = shares, keeper, shares.store.archive
-        self._views: dict[tuple[Card | None, bytes], View] = {}
+        self._views: dict[tuple[Card | None, bytes], tuple[KeptList, View]] = {}
 
     async def versions(self, peer: object, request: GetKept) -> KeptVersions:
         held, kept, entries = await self._all(request.index)
@@ -81,15 +83,21 @@ class KeptReads:
         return Hashes(b"".join(map((await view.hashes(request.nodes)).__getitem__, request.nodes)))
 
     async def _view(self, card: Card, version: bytes) -> View | None:
-        if not (view := self._views.pop((card, version), None)):
-            kept = await KeptList.read(self._shares, card.file)
+        views = self._views
+        if not (found := views.pop((card, version), None)):
+            kept = next((kept for (other, _), (kept, _) in views.items() if other == card), None)
+            kept = kept or await KeptList.read(self._shares, card.file)
             if not (entry := kept.find(version)):
                 return None
-            view = await kept.view(entry)
-        self._views[card, version] = view
-        if len(self._views) > _CACHED_VIEWS:
-            del self._views[next(iter(self._views))]
-        return view
+            found = kept, await kept.view(entry)
+            while len(views) >= _CACHED_VIEWS[self._cached_items() < _CACHED_ITEMS]:
+                del views[next(iter(views))]
+        views[card, version] = found
+        return found[1]
+
+    def _cached_items(self) -> int:
+        lists = {kept for kept, _ in self._views.values()}
+        return sum(len(kept.entries) for kept in lists) + sum(view.nodes for _, view in self._views.values())
 
     def _held(self, index: bytes, state: FileState) -> list[Held]:
         """With those still to be held: a reader can be given their successor before its notice has come here."""

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from tenfold.base.waiting import together
 from tenfold.format import chunks, tree, validate
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
@@ -76,6 +77,8 @@ class Source(NamedTuple):
     side: Side
     records: Callable[[int, int], Awaitable[bytes]]
     """Closed and validated."""
+    at_once: int = 1
+    """How many runs of records are worth asking for together."""
 
 
 def _below(node: Node, level: int) -> list[Node]:
@@ -122,10 +125,10 @@ async def difference(
                 await asyncio.sleep(0)  # What the disk has cached is read without a pause, and saves would wait.
             if node[0] == WINDOW_LEVEL:
                 undo.windows[node[1]] = hashed
-                for first, count in tree.merge((at, 1) for at in leaves):
-                    for whole in tree.cover(first, count):
-                        for part in _below(whole, min(whole[0], TIP_LEVEL)):
-                            await take(part, [leaves.pop(at) for _, at in _below(part, 0)])
+                wholes = [whole for span in tree.merge((at, 1) for at in leaves) for whole in tree.cover(*span)]
+                parts = (part for whole in wholes for part in _below(whole, min(whole[0], TIP_LEVEL)))
+                takes = (take(part, [leaves.pop(at) for _, at in _below(part, 0)]) for part in parts)
+                await together(takes, old.at_once)
         return leaves
 
     async def take(node: Node, leaves: list[bytes]) -> None:
@@ -168,6 +171,11 @@ class View:
             while level < tree.height(chunks.MAX_CHUNKS) and (level + 1, at >> 1) not in self._forks:
                 level, at = level + 1, at >> 1
                 self._forks.add((level, at))
+
+    @property
+    def nodes(self) -> int:
+        """How many it keeps in memory."""
+        return len(self._undo.tips) + len(self._known) + len(self._forks)
 
     async def records(self, first: int, count: int) -> tuple[bytes, bytes]:
         """Closed records and their proof."""

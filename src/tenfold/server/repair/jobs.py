@@ -62,6 +62,8 @@ class Job:
     """It has failed to mend a chunk that an unsaved version changed."""
     unrecoverable: bool = False
     """At its last try, every holder that is present answered, and three shares of the saved file could not be had."""
+    lacks_room: bool = False
+    """That is why its last try failed."""
     waited_at: float = -_FAR
     """When a member last waited for it."""
     failures: int = 0
@@ -254,6 +256,7 @@ class Jobs:
             job.outcome.set_result(failure)
             job.outcome = None
         job.failures = job.failures + 1 if failure else 0
+        job.lacks_room = bool(failure and failure.reason == Reason.DISK_FULL)
         if job.failures == 1:
             job.failing_since = self._now()
         if job.patch and not 0 < job.failures <= _FAILURES_WITH_PARTS:

@@ -13,6 +13,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
+from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S, MOMENT_S, cost_s
 from tenfold.protocol.file.danger import WAITED_FOR
 from tenfold.protocol.wire.messages import Message, Records, Refused
@@ -32,6 +33,20 @@ _BUSY_TRIES = 300
 _BUSY_PAUSE_S = 0.1
 _NOTHING = GetHeads(Range(MAX_RANGE_BITS, 0), [])
 """Every release answers this at once, in a few bytes and without its disk."""
+
+
+def time_soon(peers: Peers, transfers: Transfers, key: bytes) -> None:
+    """At a random moment, since a question that left with the requests would come back ahead of their replies."""
+    host, link = peers.host, peers.link(key)
+
+    def on_reply(asked_at: float, reply: Message | None) -> None:
+        if isinstance(reply, Heads):
+            transfers.flow.note_delay(key, max(0.0, host.now() - asked_at - link.least_s), host.now())
+
+    def ask() -> None:
+        link.send(_NOTHING, partial(on_reply, host.now()))
+
+    asyncio.get_running_loop().call_later(host.random.uniform(0, 2 * TIMING_GAP_S), ask)
 
 
 class BadVersionError(Exception):
@@ -119,7 +134,7 @@ class Intake:
             if offers := self._choose(span, good):
                 async with self._turn(len(offers) * count * RECORD_BYTES):
                     if self._transfers.take_timing():
-                        self._time_soon(self._peers.host.random.choice(offers).key)
+                        time_soon(self._peers, self._transfers, self._peers.host.random.choice(offers).key)
                     await asyncio.gather(*(self._ask(offer, span, good) for offer in offers))
                     if self._share in good:
                         return good[self._share]
@@ -133,19 +148,6 @@ class Intake:
                 await self._fetcher.find_sources(beyond=[offer[:2] for offer in self._gaps])
                 self._searched = True
         raise Refusal(Reason.BUSY, "the servers that have it are busy with files in more danger")
-
-    def _time_soon(self, key: bytes) -> None:
-        """At a random moment, since a question that left with the requests would come back ahead of their replies."""
-        host, link = self._peers.host, self._peers.link(key)
-
-        def on_reply(asked_at: float, reply: Message | None) -> None:
-            if isinstance(reply, Heads):
-                self._transfers.flow.note_delay(key, max(0.0, host.now() - asked_at - link.least_s), host.now())
-
-        def ask() -> None:
-            link.send(_NOTHING, partial(on_reply, host.now()))
-
-        asyncio.get_running_loop().call_later(host.random.uniform(0, 2 * TIMING_GAP_S), ask)
 
     async def _check_sources(self) -> None:
         """When one source has failed, the version may be going everywhere. Two shares of a portion would be wasted."""

@@ -1,0 +1,248 @@
+"""Getting the earlier versions of one file that this server lacks, with no key.
+
+A holder asks for all lists and adopts what four have. It rebuilds only the chunks in which each version differs from
+the next. Those are found from hashes alone, so many versions are fetched at once, each against a next that may itself
+still be on its way. They are put on the shelf in batches, newest first, so an interruption costs only one batch.
+"""
+
+import asyncio
+import enum
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cache
+from typing import NamedTuple
+
+from tenfold.base.waiting import together
+from tenfold.format import chunks, tree
+from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES
+from tenfold.format.refusal import Refusal
+from tenfold.format.statements import Header
+from tenfold.format.tree import Node
+from tenfold.peers.diff import Side
+from tenfold.peers.fetch import MiscodedError, decoded
+from tenfold.peers.gathering import FetchError
+from tenfold.peers.kept import KeptFetcher, Lists, Offer
+from tenfold.protocol.file import danger, keeping
+from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
+from tenfold.protocol.file.keeping import Kept
+from tenfold.protocol.file.quorums import LIARS
+from tenfold.protocol.file.state import Copy
+from tenfold.server.history.keeper import Keeper
+from tenfold.server.history.lists import Entry, KeptList
+from tenfold.server.history.space import NoRoomError, Space
+from tenfold.server.history.undo import Source, Undo, difference, stacked
+from tenfold.server.limits.budget import Chore
+from tenfold.server.membership import Membership
+from tenfold.server.repair.supply import time_soon
+from tenfold.server.serving.shares import Shares
+
+BATCH_VERSIONS = 32
+VERSIONS_AT_ONCE = 16
+"""Of one file."""
+_MAX_FETCHING = 4 * VERSIONS_AT_ONCE
+_BLOBS_AT_ONCE = 4
+_TURN_S = 3600.0
+
+
+class Result(enum.Enum):
+    DONE = enum.auto()
+    """It has all that it will take."""
+    EARLY = enum.auto()
+    """Its share of the current version has to come first."""
+    SWAPPING = enum.auto()
+    """Its shelf has another share, which it first has to hand over."""
+    UNHEARD = enum.auto()
+    """Too few holders answered to tell."""
+    FAILED = enum.auto()
+
+
+@dataclass(slots=True)
+class Shortfall:
+    """What the tries at one file have found so far."""
+
+    versions: int = 0
+    until: int = 0
+    """The highest number that was lacking at first. Were later ones waited for, a busy file would never be done."""
+    is_demanded: bool = False
+    """A member has asked for this very repair."""
+
+
+class _Adoptee(NamedTuple):
+    source: Source
+    kept: Kept
+    size: int
+
+
+class Rebuilder:
+    def __init__(self, shares: Shares, membership: Membership, keeper: Keeper, space: Space) -> None:
+        self._shares, self._membership, self._keeper, self._space = shares, membership, keeper, space
+        self._peers, self._store, self._budget = shares.peers, shares.store, membership.budget
+        self._turns = asyncio.Semaphore(_MAX_FETCHING)
+
+    async def rebuild(self, index: bytes, shortfall: Shortfall, more_sources: Sequence[bytes]) -> Result:
+        seat = self._membership.seat(index)
+        share, state = seat.share, await self._store.load(index)
+        if share is None or all(copy.share != share or copy.missing for copy in state.copies):
+            return Result.EARLY
+        lists = Lists(self._peers, index)
+        await lists.ask((*seat.holders, *self._membership.former(index), *more_sources))
+        if not all(offer.is_vouched for offer in lists.offers.values()):
+            await lists.ask(key for key in seat.stand_ins if key not in lists.replies)
+        result, tried = Result.DONE, set[bytes]()
+        own = await KeptList.read(self._shares, index)
+        if (anchor := own.anchor()) and anchor.missing:
+            result = await self._take(lists, [], share, shortfall)
+        # Putting held versions away can show that more are lost.
+        while result is Result.DONE and (offers := await self._lacking(lists, own, share, tried)):
+            tried.update(offer.id for offer in offers)
+            result = await self._take_all(lists, await lists.headers(offers), share, shortfall)
+        return result if lists.has_quorum else Result.UNHEARD
+
+    async def _take_all(self, lists: Lists, headers: list[Header], share: int, shortfall: Shortfall) -> Result:
+        shortfall.versions = len(headers)
+        if headers and lists.has_quorum:
+            shortfall.until = shortfall.until or headers[-1].sequence
+        result = Result.DONE
+        for end in range(len(headers), 0, -BATCH_VERSIONS):
+            batch = headers[max(0, end - BATCH_VERSIONS) : end]
+            if (found := await self._take(lists, batch[::-1], share, shortfall)) is not Result.DONE:
+                result = found
+        return result
+
+    async def _lacking(self, lists: Lists, own: KeptList, share: int, tried: set[bytes]) -> list[Offer]:
+        """A version that has only rotted here needs nobody to vouch for it."""
+        held = [copy for copy, ended_s in self._keeper.held(lists.index) if ended_s is not None]
+        if own.card != self._store.archive.card(lists.index):
+            own = await KeptList.read(self._shares, lists.index)
+        await self._store.load(lists.index)  # For its anchor.
+        if not own.anchor() and own.stored.anchor:
+            own.lose(own.stored.anchor)
+        is_whole = {entry.kept.id: entry.is_whole for entry in own.entries if own.stored.share == share}
+        is_whole = {copy.header.id: not copy.missing for copy in held if copy.share == share} | is_whole
+        offers = (offer for offer in lists.offers.values() if not (is_whole.get(offer.id) or offer.id in tried))
+        return [one for one in offers if one.is_vouched or (one.id in is_whole and len(one.by_server) >= NEEDED_SHARES)]
+
+    async def _take(self, lists: Lists, headers: list[Header], share: int, shortfall: Shortfall) -> Result:
+        """One batch, newest first."""
+        async with KeptList.changing(self._shares, lists.index) as kept:
+            state = await self._store.load(lists.index)
+            current = kept.anchor() if kept.stored.share == share else None
+            if not (headers and current and not current.missing and headers[0].sequence < current.header.sequence):
+                current = await self._keeper.settle(kept, share)
+            if kept.stored.share != share:
+                if state.final_deletion():
+                    kept.entries.clear()
+                return Result.SWAPPING
+            if not current or current.missing:
+                return Result.EARLY
+            result, adoptees, rotten = Result.DONE, list[_Adoptee](), list[tuple[Entry, Source]]()
+            for header in headers:
+                offer = lists.offers[header.id]
+                if header.sequence >= current.header.sequence:
+                    is_held = state.copy(header.id, share) and header.version >= state.floor()
+                    if header.sequence <= shortfall.until and not is_held:
+                        result = Result.EARLY
+                elif entry := kept.find(header.id):
+                    rotten.append((entry, self._source(header, offer, share, shortfall)))
+                elif header.sequence >= keeping.erased_below(state) and offer.is_vouched:
+                    adoptees += self._admitted(kept, self._source(header, offer, share, shortfall), offer, adoptees)
+            with self._keeper.holding(current):
+                kept.stored.anchor = current.header.id
+                filled = await together((self._fill(kept, *one, shortfall) for one in rotten), VERSIONS_AT_ONCE)
+                failed = filled.count(False) + await self._adopt(kept, adoptees, current, shortfall)
+                kept.put()
+        shortfall.versions -= len(headers) - len(rotten) - len(adoptees)
+        return Result.FAILED if failed else result
+
+    def _admitted(self, kept: KeptList, source: Source, offer: Offer, others: list[_Adoptee]) -> list[_Adoptee]:
+        """The version, if it is to be adopted besides those others."""
+        header, now_s = source.side.header, kept.now_s
+        present: list[Entry | _Adoptee] = [*kept.entries, *others]
+        version = Kept.of(header, now_s - (keeping.vouched_age_s(offer.ages_s) or 0))
+        versions = sorted([version, *(one.kept for one in present)], key=lambda one: one.sequence)
+        at = versions.index(version)
+        next_us = versions[at + 1].time_us if versions[at + 1 :] else kept.stored.current_us
+        if version.expires_s <= now_s or keeping.is_lapsing(offer.ages_s, now_s - next_us // 10**6, version.days):
+            return []
+        size = sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1]
+        added = size + sum(one.size for one in present) - (kept.card.kept_bytes if kept.card else 0)
+        fits = len(versions) <= keeping.MAX_VERSIONS and self._space.has_room(header, added)
+        return [_Adoptee(source, version, size)] if fits or keeping.guarded(versions, now_s) == at else []
+
+    async def _adopt(self, kept: KeptList, adoptees: list[_Adoptee], current: Copy, shortfall: Shortfall) -> int:
+        """Returns how many could not be had."""
+        coming = {one.kept.id: one for one in adoptees}
+
+        def base_of(version: Kept) -> bytes:
+            known = [*(entry.kept for entry in kept.entries), *(one.kept for one in coming.values())]
+            later = [(one.sequence, one.id) for one in known if one.sequence > version.sequence]
+            return min(later)[1] if later else current.header.id
+
+        async def fetch(one: _Adoptee, base_id: bytes) -> tuple[bytes, Undo] | Exception:
+            try:
+                async with self._turns:
+                    if entry := kept.find(base_id):
+                        base = (await kept.view(entry)).side
+                    else:
+                        base = coming[base_id].source.side if base_id in coming else self._shares.side(current)
+                    undo = await difference(one.source, base, first_chunks(MAX_CHUNKS), self._space.keeping(kept))
+            except (FetchError, Refusal, MiscodedError, NoRoomError) as error:
+                return error
+            shortfall.versions -= 1
+            return base_id if base.header.chunks else b"", undo
+
+        bases, failed = [base_of(one.kept) for one in adoptees], 0
+        fetched = await together(map(fetch, adoptees, bases), VERSIONS_AT_ONCE)
+        for one, planned, outcome in zip(adoptees, bases, fetched, strict=True):
+            if (base_id := base_of(one.kept)) != planned:  # The version after it could not be had.
+                shortfall.versions += not isinstance(outcome, Exception)
+                outcome = await fetch(one, base_id)
+            del coming[one.kept.id]
+            if isinstance(outcome, Exception):
+                failed += isinstance(outcome, FetchError | Refusal)
+            else:
+                await kept.add(one.source.side.header, one.kept.ended_s, *outcome)
+        return failed
+
+    async def _fill(self, kept: KeptList, entry: Entry, source: Source, shortfall: Shortfall) -> bool:
+        """False if it is worth another try."""
+        try:
+            async with self._turns:
+                undo = await kept.undo(entry)
+                if lost := ChunkSet.of(tree.span_of(node) for node, tip in undo.tips.items() if tip.is_lost):
+                    filled = await difference(source, None, lost, self._space.keeping(kept))
+                    await kept.amend(entry, Undo(stacked([filled, undo]).tips, undo.windows | filled.windows))
+        except (FetchError, Refusal, MiscodedError, NoRoomError) as error:
+            return not isinstance(error, FetchError | Refusal)
+        shortfall.versions -= 1
+        return True
+
+    def _source(self, header: Header, offer: Offer, share: int, shortfall: Shortfall) -> Source:
+        fetcher, asking = KeptFetcher(self._peers, header, offer), asyncio.Lock()
+        fetcher.thrifty = True
+        host, inward = self._peers.host, self._budget.inward
+        began_at = cache(host.now)  # So that versions finish one by one.
+        live = len({listed.share for listed in offer.by_server.values()})
+        by_danger = danger.rank(header.index, share, live, ())
+
+        def rank() -> int:
+            return min(by_danger, danger.SAVABLE - 1) if shortfall.is_demanded else by_danger
+
+        async def hashes(nodes: Sequence[Node]) -> dict[Node, bytes]:
+            async with asking:  # The version before it wants the same ones at the same time.
+                if not all(map(fetcher.find, nodes)):
+                    await self._budget.turn(Chore.HISTORY, 1, rank())
+                return await fetcher.hashes(nodes)
+
+        async def records(first: int, count: int) -> bytes:
+            size = NEEDED_SHARES * count * RECORD_BYTES
+            try:
+                async with inward.transfer(size, rank(), began_at(), _TURN_S, Chore.HISTORY):
+                    if inward.take_timing():
+                        time_soon(self._peers, inward, host.random.choice(fetcher.listed)[0])
+                    shares = await fetcher.records(first, count)
+            except TimeoutError:
+                raise FetchError("other repairs have gone first for too long") from None
+            return chunks.records(chunks.encode(decoded(shares, closed=True)), share)
+
+        return Source(Side(header, hashes), records, _BLOBS_AT_ONCE)
