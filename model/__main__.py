@@ -14,12 +14,15 @@ from model.setups import FULL, LARGER, SMALL
 MEMORY_BYTES = 4 << 30
 SETUPS = SMALL | FULL | LARGER
 SCRIPTED = "councillors forget"
-DOUBTS = "inherited doubts"
-LIAR = "doubts and a liar"
+DOUBTS = {
+    "merged doubts": partial(doubts.exhaust_doubts, 2, room=0, forgetful=2),
+    "doubts and a liar": partial(doubts.exhaust_doubts, 3, liar=True),
+    "inherited doubts": partial(doubts.exhaust_doubts, 3),
+}
 CHANGES = "absent servers"
 REACHES = "returning disks"
 RECALLS = "former holders"
-NAMES = [SCRIPTED, DOUBTS, LIAR, CHANGES, REACHES, RECALLS, *SETUPS]
+NAMES = [SCRIPTED, *DOUBTS, CHANGES, REACHES, RECALLS, *SETUPS]
 RULES = protocol.RULES | doubts.RULES | changes.RULES | reaches.RULES | recalls.RULES
 
 
@@ -32,19 +35,15 @@ def search(name, schedules, without=""):
         return reaches.exhaust_reaches(without)
     if name == RECALLS:
         return recalls.exhaust_recalls(without)
-    if name == DOUBTS:
-        return doubts.exhaust_doubts(3, without)
-    if name == LIAR:
-        return doubts.exhaust_doubts(3, without, liar=True)
+    if name in DOUBTS:
+        return DOUBTS[name](without)
     setup = SETUPS[name]._replace(without=without)
     return wander(setup, range(schedules)) if name in FULL else exhaust(setup)
 
 
 def break_rule(rule, names, schedules):
     for name in names:
-        if (name == SCRIPTED and rule not in ("steady", "margin")) or (name in (DOUBTS, LIAR)) != (
-            rule in doubts.RULES
-        ):
+        if (name == SCRIPTED and rule not in ("steady", "margin")) or (name in DOUBTS) != (rule in doubts.RULES):
             continue
         apart = {CHANGES: changes, REACHES: reaches, RECALLS: recalls}
         if any((name == own) != (rule in model.RULES) for own, model in apart.items()):

@@ -7,6 +7,7 @@ import asyncio
 import multiprocessing
 import os
 import sys
+from functools import partial
 
 from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
@@ -92,16 +93,20 @@ def run_tangle(seed):
     return world, world.run(script)
 
 
-def _failure(seed):
-    return [f"seed {seed}: {violation}"[:200] for violation in run_tangle(seed)[1][:1]]
+def _failure(run, seed):
+    return [f"seed {seed}: {violation}"[:200] for violation in run(seed)[1][:1]]
 
 
-if __name__ == "__main__":
+def run_many(run):
     first, count, jobs = (*map(int, sys.argv[1:]), len(os.sched_getaffinity(0)))[:3]
     failed = 0
     with multiprocessing.get_context("fork").Pool(jobs) as pool:
-        for lines in filter(None, pool.imap(_failure, range(first, first + count))):
+        for lines in filter(None, pool.imap(partial(_failure, run), range(first, first + count))):
             failed += 1
             print(*lines, flush=True)
     print(f"{failed} of {count} failed")
     sys.exit(bool(failed))
+
+
+if __name__ == "__main__":
+    run_many(run_tangle)

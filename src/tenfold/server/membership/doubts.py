@@ -13,8 +13,9 @@ from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership import refutation
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
+from tenfold.protocol.membership.refutation import Lineage
 from tenfold.protocol.membership.view import NO_SLOT, Tenure, View
-from tenfold.protocol.wire.group_messages import MAX_TAKEOVERS, AskHistory, Configuration, History, Past, Takeover
+from tenfold.protocol.wire.group_messages import AskHistory, Configuration, History, Past, Spell, Takeover
 from tenfold.server.membership.seat import Seat
 from tenfold.store.store import Store
 
@@ -38,11 +39,17 @@ class _Case(msgspec.Struct, array_like=True):
     takeovers: tuple[Takeover, ...] = ()
     hours: int = 0
     """For how long it has been asked about. Counted, because a wall clock can jump."""
+    spells: tuple[Spell, ...] = ()
+
+    @property
+    def lineage(self) -> Lineage:
+        return Lineage(self.takeovers, self.spells)
 
 
 def open_case(seat: Seat, header: Header) -> None:
     lost = _has_lost(seat, header.index, header.sequence)
-    _keep(seat.local.store, _Case(header.index, header.id, lost, (seat.debt,) if seat.debt else ()))
+    takeovers, spells = _owed(seat, header.index)
+    _keep(seat.local.store, _Case(header.index, header.id, lost, takeovers, spells=spells))
 
 
 def with_hearsay(seat: Seat, headers: Iterable[Header], state: FileState) -> FileState:
@@ -77,15 +84,14 @@ def takeover_of(seat: Seat, slot: int, tenure: Tenure) -> Takeover:
 def inherit(seat: Seat, new: Takeover) -> None:
     """Call it before becoming the holder, and after adopting or going into debt."""
     for case in _cases(seat):
-        others = [old for old in case.takeovers if (old.slot, old.tenure) != (new.slot, new.tenure)]
-        case.takeovers = (*others, new)[:MAX_TAKEOVERS]
+        case.takeovers, case.spells = case.lineage.after(new)
         _keep(seat.local.store, case)
 
 
 def forget(seat: Seat) -> None:
     """The disk is not the last that the server used, so the server may since have had any of these shares."""
     for case in _cases(seat):
-        case.lost = True
+        case.lost, case.takeovers, case.spells = True, (), ()
         _keep(seat.local.store, case)
 
 
@@ -107,16 +113,15 @@ async def history(seat: Seat, request: AskHistory) -> History:
     if state.floor() >= version or (listed and not seat.local.files.is_rotten(request.index)):
         return History(stamp, Past.MAYBE)
     if all(header.version != version for header in state.headers()):
-        if seat.debt:  # It may have yet to adopt the file.
-            return History(stamp, Past.MAYBE, (seat.debt,))
-        return History(stamp, Past.LOST if _has_lost(seat, request.index, request.sequence) else Past.NEVER)
+        past = Past.LOST if _has_lost(seat, request.index, request.sequence) else Past.NEVER
+        return _owed(seat, request.index).history(stamp, past)
     if listed or state.high == version:
         # Its share has rotted. A former holder may instead have handed it over.
         return History(stamp, Past.LOST if listed or seat.slot != NO_SLOT else Past.MAYBE)
     case = _case(store, request.index, request.version)
-    if not case or len(case.takeovers) == MAX_TAKEOVERS:
+    if not case:
         return History(stamp, Past.MAYBE)
-    return History(stamp, Past.LOST if case.lost else Past.NEVER, case.takeovers)
+    return case.lineage.history(stamp, Past.LOST if case.lost else Past.NEVER)
 
 
 def never_held(store: Store, state: FileState) -> list[bytes]:
@@ -127,7 +132,13 @@ def never_held(store: Store, state: FileState) -> list[bytes]:
 
 def _has_lost(seat: Seat, index: bytes, sequence: int) -> bool:
     """Whether this server could have had such a version and no longer know."""
-    return seat.kept == NO_SLOT or sequence < seat.since * ERA_SEQUENCES or index in seat.local.store.lost
+    is_blank = seat.kept == NO_SLOT and not seat.had_kept
+    return is_blank or sequence < seat.since * ERA_SEQUENCES or index in seat.local.store.lost
+
+
+def _owed(seat: Seat, index: bytes) -> Lineage:
+    """The tenures that it began before it had adopted the file, unless it no longer knows what it got in them."""
+    return Lineage() if index in seat.local.store.lost else seat.owed
 
 
 async def examine(seat: Seat) -> tuple[float, set[bytes]]:
@@ -165,13 +176,14 @@ async def _is_refuted(seat: Seat, header: Header, silent: set[bytes], *, overdue
     asked: set[bytes] = set()
     heard: dict[bytes, History] = {}
     while len(asked) < _MAX_ASKED:
-        keys = {key: None for each in refutation.configurations(holders, heard) for _, key in each if key not in asked}
+        keys = [key for key in refutation.to_ask(holders, heard) if key not in asked]
         if not keys:
             break
+        keys = sorted(keys, key=lambda key: key not in local.book.roster.by_key)[:_MAX_ASKED]  # A liar invents keys.
         asked.update(keys)
         replies = await local.ask_all(keys, request, History, POLL_TIMEOUT_S)
         heard |= {key: reply for key, reply in replies.items() if reply.stamp == view.stamp}
-        silent |= keys.keys() - replies.keys()
+        silent |= set(keys) - replies.keys()
         if refutation.is_refuted(holders, heard, local.book.roster.barred | (silent if overdue else set())):
             return True
         # Polls no longer reach a server that has left the council.
