@@ -17,7 +17,7 @@ SCRIPTED = "councillors forget"
 DOUBTS = {
     "merged doubts": partial(doubts.exhaust_doubts, 2, room=0, forgetful=2),
     "doubts and a liar": partial(doubts.exhaust_doubts, 3, liar=True),
-    "inherited doubts": partial(doubts.exhaust_doubts, 3),
+    "inherited doubts": partial(doubts.exhaust_doubts, 3, losses=1),
 }
 CHANGES = "absent servers"
 REACHES = "returning disks"
