@@ -28,7 +28,6 @@ async def test_no_save_fails_in_a_surge_of_twice_the_capacity(world):
     assert {kind for kind, _ in await offer(world, files, 2 * capacity(write_s), 30)} == {"Stat"}
 
 
-@known("on lines that lose and reorder packets, batches leave more slowly than edits come")
 @simulated(packets=True, converges=False)
 async def test_a_file_keeps_up_with_156_saves_a_second(world):
     rng, writer, size, waits_s = world.random, world.device(), 4 << 20, []

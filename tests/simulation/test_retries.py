@@ -1,10 +1,12 @@
 """A save takes no round that it does not need. Requests are counted, and nothing is timed."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.peers.survey import NO_HINT
 from tenfold.protocol.wire.messages import Announce, Fetch, Propose, Stored, Write
 from tests.simulation.world import simulated
 
@@ -29,9 +31,10 @@ async def spread(world, file):
     return holders
 
 
-@pytest.mark.parametrize("length", [100, 5 * CHUNK_BYTES])
+@pytest.mark.parametrize(("length", "is_foreseen"), [(100, True), (5 * CHUNK_BYTES, True), (100, False)])
 @simulated()
-async def test_an_edit_whose_fetch_overtakes_the_write_that_it_follows_keeps_the_claim(world, length):
+async def test_an_edit_whose_fetch_overtakes_the_write_that_it_follows_keeps_the_claim(world, length, is_foreseen):
+    """One whose place is known beforehand fetches from the saved version instead, and need not wait."""
     content = bytearray(world.random.randbytes(400 * CHUNK_BYTES))
     created = await world.device().create(bytes(content))
     file = await world.device().open(created.cap)
@@ -41,9 +44,11 @@ async def test_an_edit_whose_fetch_overtakes_the_write_that_it_follows_keeps_the
     slow = world.hold(Write, where=lambda write: len(write.runs[0][1]) > 50_000)
     saves = [file.write(0, b"L" * 64 * CHUNK_BYTES)]
     await world.until(lambda: slow.caught)
+    if not is_foreseen:
+        world.patches.enter_context(mock.patch("tenfold.client.api.file.hint_for", return_value=NO_HINT))
     saves.append(file.write(300 * CHUNK_BYTES + 1, b"s" * length))
     await asyncio.sleep(0.5)
-    assert len(headers) == (2 if length == 100 else 1)
+    assert len(headers) == (2 if is_foreseen else 1)
     slow.release()
     await asyncio.gather(*saves)
     assert (len(claims), len(headers)) == (0, 2)

@@ -8,9 +8,14 @@ its version, and be sent before that is confirmed.
         ▲  ▲                     │                 │
         │  └───── set_back ──────┴─────────────────┘         That strands every batch behind it, in whatever state.
         └──────── resume ─── STRANDED                        It follows the one ahead again, or waits to be first.
+
+When devices take turns, one turn carries all the edits that were queued as it began, in as many batches as they need.
+A turn of a fixed size would fall ever further behind once the wait for it had grown long enough. Later edits follow
+only while no rival is waiting.
 """
 
 import enum
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -24,7 +29,7 @@ from tenfold.protocol.file.saving import Attempts
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
 MAX_IN_FLIGHT = 4
-"""Unconfirmed versions of one session. With one more after a setback, they must stay below `twins.SPAN`."""
+"""Unconfirmed versions of one session. With one more in a turn, they must stay below `twins.SPAN`."""
 _MAX_BATCH = 256
 _MAX_BATCH_BYTES = WINDOW_BYTES // 2
 
@@ -73,6 +78,10 @@ class Line:
     def __init__(self) -> None:
         self.queue: deque[Edit] = deque()
         self.batches: list[Batch] = []
+        self.turn_at = -math.inf
+        """The edits that were queued by then share the present turn."""
+        self.gives_way = False
+        """A rival is waiting, or well may be, so other edits do not follow."""
 
     @property
     def is_full(self) -> bool:
@@ -83,14 +92,21 @@ class Line:
         batches = self.batches
         if not batches or batches[-1].state is not State.LEADING:
             return not batches
-        if self._is_resent:
+        if self.shares_turn(edit):
             return len(batches) <= MAX_IN_FLIGHT and edit.size <= _MAX_BATCH_BYTES and not edit.creates
-        return len(batches) < MAX_IN_FLIGHT and edit.may_follow
+        return len(batches) < MAX_IN_FLIGHT and edit.may_follow and not self.gives_way
 
     @property
-    def _is_resent(self) -> bool:
-        """The line has been overtaken. One more batch then takes all that has queued up, so that it needs no turn."""
-        return len(self.batches[0].attempts) > 1
+    def has_more_for_turn(self) -> bool:
+        """Whether some edits that share it have yet to be put into a batch."""
+        return bool(self.queue) and self.shares_turn(self.queue[0])
+
+    @property
+    def is_all_sent(self) -> bool:
+        return self.batches[-1].state in (State.SENT, State.LEADING) and not self.has_more_for_turn
+
+    def shares_turn(self, edit: Edit) -> bool:
+        return edit.queued_at <= self.turn_at
 
     def is_first(self, batch: Batch) -> bool:
         return self.batches[0] is batch
@@ -103,7 +119,7 @@ class Line:
 
         def may_go(edit: Edit) -> bool:
             """One that is still fetching would hold the others up, and can follow them."""
-            can_wait = edits and self.batches and edit.is_fetching and not self._is_resent
+            can_wait = edits and self.batches and edit.is_fetching and not self.shares_turn(edit)
             return self.has_room_for(edit) and not can_wait
 
         edits: list[Edit] = []
