@@ -88,9 +88,18 @@ async def in_a_loop(way, places, cap, kind, seconds):
     return writes
 
 
-async def as_planned(way, place, cap, writes):
+def stall(seconds):
+    """As a program does that has other work for half of the time."""
+    time.sleep(seconds)
+    loop = asyncio.get_running_loop()
+    loop.call_soon(loop.call_later, seconds, stall, seconds)  # By then the loop has read the clock again.
+
+
+async def as_planned(way, place, cap, writes, stall_s):
     async with WAYS[way](place, cap, "write") as save:
         start = await starting_time()
+        if stall_s:
+            stall(stall_s)
         for write in writes:
             write.began += start
         return await asyncio.gather(*(timed(save, write) for write in writes))

@@ -13,6 +13,7 @@ import contextlib
 import math
 import pickle
 import random
+import signal
 import subprocess
 import time
 
@@ -32,6 +33,8 @@ def add_options(parser):
     parser.add_argument("--households", type=int, default=20, help="each has one line, and one process for the API")
     parser.add_argument("--uplink", type=float, default=20, metavar="MBIT_S", help="scattered needs 34; try 1000")
     parser.add_argument("--rate", type=float, default=156, help="scattered edits a second")
+    parser.add_argument("--stall-ms", type=float, default=0, help="the editor has other work for so long at a time")
+    parser.add_argument("--away", type=int, default=0, help="servers that hang")
     parser.add_argument("--seconds", type=float, default=15)
     parser.set_defaults(servers=10)
 
@@ -69,7 +72,7 @@ class Sharers:
         with self._places(way, self.devices[:1], name) as places:
             writes = self._run(
                 [
-                    (self.first, "as_planned", way, places[self.first][0], cap, regular),
+                    (self.first, "as_planned", way, places[self.first][0], cap, regular, self.options.stall_ms / 1000),
                     (other, "from_new_devices", homes, cap, new),
                 ]
             )
@@ -126,10 +129,14 @@ class Sharers:
         for process, (_, *job) in zip(processes, jobs, strict=True):
             tell(process, job)
         assert all(process.stdout.readline() for process in processes)
-        start = time.monotonic() + 1
+        start, away = time.monotonic() + 1, [made.running[n] for n in range(self.options.away)]
+        for server in away:
+            server.send_signal(signal.SIGSTOP)
         for process in processes:
             tell(process, start)
         writes = [write for process in processes for write in pickle.load(process.stdout)]
+        for server in away:
+            server.send_signal(signal.SIGCONT)
         made.slow(False)
         return writes
 
