@@ -30,9 +30,9 @@ done within 12 hours. That costs about 10 kB a file, which the figures below do 
 | Processor time of both devices for one edit | 1.16, 1.01, 1.04 s | 0.18, 0.17, 0.17 s |
 | Memory | 142, 143, 142 MB | 78, 81, 81 MB |
 
-[The design page](../docs/folder-design.md#figures) has 50,000 files beside Syncthing. 100,000 were measured only without a grid.
+[The design page](../docs/folder-design.md#figures) has 100,000 files beside Syncthing. For that run both records were written by a script, to spare the first fetch, and Syncthing ran some minutes earlier, under more load.
 
-**What is left.** An edit takes 0.3 s against a target of 0.1. The benchmark edits a random file about eight levels down, so by count it is some 50 reads: opening the way on both devices, and each step's checks of every name on it. That was not profiled.
+**What was left then.** An edit takes 0.3 s against a target of 0.1. The benchmark edits a random file about eight levels down, so by count it is some 50 reads: opening the way on both devices, and each step's checks of every name on it. That was not profiled.
 Memory is 200 MB against 150: 47 for the program, 64 for the record, 38 for the scan and 13 for the grid's tree. A first fetch opens every directory, and takes up to 470 MB. A smaller cache of the lists' verdicts saved 7 MB, but cost 0.5 s a scan, and was dropped.
 
 ## Batches
@@ -54,4 +54,37 @@ at 20 Mbit/s with batches, and 130 only if small files are kept inside their dir
 
 One later run on uneven lines and hard disks (`--servers 15`, without `--easy`), at a load of about 45, took 56, 9.5 and 7.1 s.
 
-**Tests:** `tests/sync/test_resuming.py`, `test_histories.py` as for a large folder, and `tests/members/test_copier.py`.
+## A profile of one edit
+
+With 44,000 files, one run for each step, on a loaded machine:
+
+| Step | Memory after a start | Processor time of sender and receiver |
+|---|---|---|
+| Before | 185 MB | 0.27 s |
+| `a & b - c` copied all local paths in every plan; the grid's tree was built again for each level that was opened; the lists' verdicts in a plain table | 177 | 0.22 |
+| No cache for withdrawn lines where there are none; times, names and the index in fewer objects | 158 | 0.21 |
+| `malloc_trim` after much work | 137, and 145 after twenty edits | 0.20 |
+
+The rest of an edit is mostly its 55 reads, which check each name on the way before and after. Those are guards, so the target of 0.1 s stays missed.
+
+## Many names at once
+
+The receiver followed moves eight at a time, since their steps fell into the wrong lane. `trash restore` took its paths in turn, and each reads every directory and trash on its way.
+Now reads of one directory that are made together share one, and 256 names go at once. On a quiet machine, in turns, with uneven lines:
+
+| 200 files | Before | After |
+|---|---|---|
+| Moves | 10.1, 8.9, 9.7 s | 6.6, 6.5, 6.5 s |
+| Deletions | 4.2, 4.6, 4.8 s | 4.0, 5.5, 4.1 s |
+| Restores | Not run | 8.2, 8.5, 8.6 s, of which the command takes 7.5, 7.1, 7.7 |
+
+Half of a move's bytes are its verdict. One verdict for a batch would spare them, but a revived directory finds each move's verdict by a key that follows from the file.
+
+## `usage` and `trash list`
+
+Both read every directory and asked for its trash, which is 4,000 reads for 50,000 files. Stored totals would not help: servers already have the total, and what is missing is where the trashes are.
+A mark on the directories above would be wrong whenever the remover has only a cap further down, or runs 0.5.0. A list that may leave out what a colleague has removed is worse than a slow one, so `trash list` still walks, in 11 s.
+
+`usage` needs only a sum. It reads the member's own list of trashes, searches 64 directories for others, and says "at least" if there are more. That takes 0.6 s with an empty trash, and grows with the trash.
+
+**Tests:** `tests/members/test_many_names.py`, `tests/sync/test_resuming.py`, `test_histories.py` as for a large folder, and `tests/members/test_copier.py`.

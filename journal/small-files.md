@@ -44,6 +44,10 @@ An eavesdropper now learns a small file's size to 96 bytes.
 Every save of a directory waited in the uplink behind 96 files, about a second. Now 48 are sent at once, while 192 have their keys recorded. That was not measured apart from shared reads.
 With 5,000 files the folder did 49 a second overall, and about 65 while it had work queued. It runs dry because each level of new directories takes a plan, and a plan's reads wait in the same queue.
 
+On a quiet machine, in turns, 2,000 files reached the other folder in 56.7, 52.9 and 52.8 s before all this, and in 49.5, 46.5 and 52.4 s after, the last on a starved host. The bytes fell from 83 to 87 MB to 67, which the line carries in 27 s.
+So running dry is now the larger loss. [Sending only 24 files while directories are being made](patches/directories-first.patch) made it worse, 97 s against 71 under load: each level still took 3 s.
+Making a whole new tree's directories in one step has not been tried.
+
 fsspec's `put` now uses the copier: 32 kB and 49 files a second, against 79 kB and 18, in one run each. The mount and WebDAV do not. The kernel hands a mount one creation at a time for each directory,
 and WebDAV has one request for each file, which can be cancelled alone. Their edits that do overlap already share a save.
 
