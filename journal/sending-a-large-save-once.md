@@ -55,3 +55,22 @@ On a quiet machine, in three alternating runs, each with a new grid whose server
 | 20 Mbit/s, 4 MB | 6.2, 6.4, 6.2 | 3.8, 3.6, 4.1 | 1.68, 1.60, 1.70 | 3.4 |
 | 20 Mbit/s, 17 MB | 26.2, 26.1, 26.0 | 9.2, 9.2, 9.3 | 1.19, 1.18, 1.17 | 3.6 |
 | 100 Mbit/s, 60 MB | 19.4, 18.7, 19.4 | 14.7, 14.2, 15.3 | 1.94, 1.77, 1.97 | 3.3 |
+
+Small saves beside 21 MB in those runs, in ms. Each run had about 110 before and 40 after, since the large save ends sooner.
+
+| From | Median before | After | p99 before | After |
+|---|---|---|---|---|
+| The same household | 159, 164, 162 | 189, 192, 165 | 295, 273, 247 | 227, 223, 243 |
+| Another | 129, 130, 128 | 165, 177, 147 | 194, 194, 195 | 227, 205, 192 |
+
+So with hard disks their median rose by about 30 ms. With flash it did not (139 to 131, and 109 to 109), though the other household's p99 went from 151 to 191. The likely cause is that disks now get their shares three times as fast.
+
+Those runs came before the two cures for fast lines. With them, 17 MB took 9.6, 9.3 and 9.4 s, at 1.25, 1.21 and 1.26 bytes.
+At 1 Gbit/s, on a crowded machine, 70 MB took 6.8 to 8.9 s in twelve saves, against 6.3 to 9.2 in six before.
+
+## Open
+
+- Saves of a few megabytes miss 1.5, since about 1 MB of shares leaves while the line is measured.
+- Where lines jitter, coders back off and the device sends more itself. With a tenth of the field's packets late, 13 MB took 15 to 17 s at 2.2 to 2.7 bytes, where ten shares take 20.
+  With three closed servers, in a field almost as starved, it was 1.9 to 2.1.
+- The field's TCP is BBR. CUBIC on lossy lines between servers has not been tried.
