@@ -2,11 +2,13 @@
 
 import json
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from model import keepers as model
+from tenfold.admin.estate import Heir
 from tenfold.cli.main import main
 from tenfold.config import key_file
 from tenfold.config.cooperative import KEY_FILE, Cooperative, Offer
@@ -14,7 +16,9 @@ from tenfold.config.invitations import Invitation
 from tenfold.config.proposal import read_proposal
 from tenfold.config.trustees import code_of, read_code, read_trustees
 from tenfold.errors import RefusedError
-from tenfold.protocol.membership.keepers import Succession
+from tenfold.protocol.membership.enrolment import Enrolment
+from tenfold.protocol.membership.keepers import NO_TERM, Succession
+from tenfold.protocol.membership.takeover import Estate
 from tests.live_grid import own_loopback
 
 
@@ -45,9 +49,9 @@ def name_trustees(folder, codes=FIVE):
     return cooperative
 
 
-def propose(run, folder, *arguments):
+def propose(run, folder, *arguments, theft="--not-stolen"):
     """Returns a function by which a trustee signs."""
-    mark = run("coop", "propose", "cooperative/roster", "--not-stolen", "--dir", folder, *arguments).split()[-1]
+    mark = run("coop", "propose", "cooperative/roster", theft, "--dir", folder, *arguments).split()[-1]
     sign = "trustee", "sign", f"{folder}/succession.txt", "--fingerprint", mark
     return lambda at, code=0: run(*sign, "--dir", f"t{at}", code=code)
 
@@ -134,3 +138,23 @@ def test_a_code_leads_a_new_device_only_to_rightful_keepers():
     code = Invitation(None, succession=(0, model.NAMED.successions[0].digest))
     assert all(map(code.leads_to, (model.NAMED, *model.RIGHTFUL.values())))
     assert not any(map(code.leads_to, (model.FOUNDED, model.FORGED["own trustees"])))
+
+
+def test_a_trustee_signs_no_term_that_would_leave_no_room_for_another(run, tmp_path):
+    name_trustees(tmp_path / "cooperative")
+    assert "never be replaced" in propose(run, "for-life", "--term", NO_TERM - 1)(0, code=4)
+
+
+def test_an_old_roster_does_not_silently_drop_the_servers_that_now_hold_the_files(run, tmp_path, monkeypatch):
+    base = name_trustees(tmp_path / "cooperative").roster
+    sign = propose(run, "new", theft="--stolen=2020-01-01")
+    with Cooperative.open(tmp_path / "cooperative") as since:
+        since.admit([Offer(f"later{at}", f"{own_loopback()}:{at + 11}", 10**9, "") for at in range(20)])
+    keys = {key: key for key in base.by_key}
+    enrolment = Enrolment(since.identity().admission.raw, bytes(32), b"", 0, 0)
+    estate = Estate(keys, {}, frozenset(keys), {enrolment.member: [enrolment]}, undone=(since.roster,))
+    monkeypatch.setattr(Heir, "estate", mock.AsyncMock(return_value=estate))
+    said = run("coop", "take-over", sign(0), sign(1), sign(2), "--dir", "new", code=4)
+    assert "files could be lost" in said
+    assert "later19" in said
+    assert not (tmp_path / "new/roster").exists()

@@ -186,7 +186,9 @@ def test_a_lost_folder_is_replaced_and_so_is_its_successor(coop):
     wait_for(lambda: len(grid.holders(fresh)) == 10)
 
 
-def test_a_take_over_that_was_cut_off_is_finished_although_a_thief_has_split_the_groups_since(coop, monkeypatch):
+def test_a_take_over_that_was_cut_off_is_finished_although_a_thief_has_split_the_groups_since(
+    coop, monkeypatch, capsys
+):
     grid, old = coop.grid, coop.keeper
     unused, cap = coop.run("invite", "Late").text, grid.cli("put", "-", stdin=b"minutes").text
     grid.kill(9)
@@ -196,6 +198,7 @@ def test_a_take_over_that_was_cut_off_is_finished_although_a_thief_has_split_the
     new, codes = coop.propose("new", old / "roster", "--stolen", next_second(), "--members", old / "members.json")
     monkeypatch.setattr(Heir, "publish", mock.Mock(side_effect=library.UnavailableError("cut off")))
     assert main(["coop", "take-over", *codes, "--dir", str(new)]) == 3
+    assert "or a new invitation: Late." in capsys.readouterr().out
     with Cooperative.open(old) as thief:
         thief.keep_split(1)
     coop.publish()
@@ -216,3 +219,18 @@ def test_a_take_over_that_was_cut_off_is_finished_although_a_thief_has_split_the
     for index in 9, 10:
         tenfold("server", "status", "--wait", "--dir", grid.settings_folder(index))
     assert tenfold("get", cap, "--home", late).text == "minutes"
+
+
+def test_take_over_names_the_servers_that_it_leaves_out_and_runs_from_only_one_copy(coop):
+    grid, old = coop.grid, coop.keeper
+    coop.name_trustees()
+    coop.enrol(grid.home)
+    new, codes = coop.propose("new", old / "roster", "--stolen", next_second())
+    copy = shutil.copytree(new, coop.path / "copy")
+    grid.add(1)
+    grid.kill(9)
+    said = coop.take_over(new, codes, range(9))
+    assert "admitted since, and are shut out: server-10." in said
+    assert "'tenfold coop rekey NAME --server': server-9." in said
+    assert b"already taken over" in coop.run("take-over", *codes, "--force", folder=copy, code=4).stderr
+    assert not (copy / "roster").exists()

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,16 +14,19 @@ from tenfold.errors import RefusedError, TenfoldError
 from tenfold.format.authors import author_of, make_credit
 from tenfold.format.deed import Pass, Role, make_deed
 from tenfold.format.refusal import Reason
+from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.addresses import AddressBook, Move
+from tenfold.protocol.membership.editions import MAX_REBUILT_BYTES, Edition
 from tenfold.protocol.membership.keepers import Succession, first_serial
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity, ServerKeys
 from tenfold.protocol.membership.takeover import first_roster
 from tenfold.protocol.wire.features import PROTOCOL_5
-from tenfold.protocol.wire.group_messages import News, Poll
+from tenfold.protocol.wire.group_messages import Changes, News, Poll
 from tenfold.protocol.wire.keeper_messages import Enrol, GetEnrolments, PutInherited
 from tenfold.protocol.wire.messages import Look, Refused
 from tenfold.protocol.wire.status_messages import Leave
+from tenfold.server.server import Server
 from tests.simulation.machines import SimDevice, outcome
 from tests.simulation.test_stolen_keys import seizures, view_on
 from tests.simulation.world import COOPERATIVE, identity, simulated
@@ -308,3 +312,31 @@ async def test_a_servers_id_is_not_inherited_as_a_members(world):
     await enrol(thief := device_of(world, Identity(server.signer, admission, own=signer("thief"))))
     await take_over(world, world.roster)
     assert isinstance(await ask(thief, world.roster.servers[0], Leave()), Refused)
+
+
+@simulated(packets=True, converges=False)
+async def test_servers_that_followed_a_thief_to_other_addresses_are_listed_where_they_are(world):
+    for server in world.servers:
+        server.kill()
+    with mock.patch("tests.simulation.machines.Server", lambda *given: Server(*given[:-2], None, given[-1])):
+        for server in world.servers:  # With no address in its settings, as is usual.
+            server.start()
+        await world.until(lambda: all(server.server for server in world.servers))
+    device, stolen_at_s = await prepare(world)
+    base = world.roster
+    wrong = [f"{server.ip}:9" for server in world.servers]
+    world.amend(servers=tuple(replace(one, address=wrong[at - 1]) for at, one in enumerate(base.servers)))
+    await publish(world, device)
+    await take_over(world, base, stolen_at_s)
+    assert [one.address for one in world.roster.servers] == [one.address for one in base.servers]
+    await world.device().create(b"saved")
+
+
+@simulated(packets=True, converges=False)
+async def test_a_stranger_cannot_have_a_server_unfold_patches(world, monkeypatch):
+    nobody = signer("nobody")
+    stranger = device_of(world, Identity(nobody, Pass.issue(nobody, Role.MEMBER, nobody.key)))
+    monkeypatch.setattr(spreading, "rebuilt", unfold := mock.Mock(wraps=spreading.rebuilt))
+    news = News(first_serial(1), changes=Changes(bytes(8), None, 0, (Edition(bytes(MAX_REBUILT_BYTES)).whole,)))
+    assert await ask(stranger, replace(world.roster.servers[0], keys=ServerKeys(1)), news)
+    assert not unfold.call_count

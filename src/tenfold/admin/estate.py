@@ -6,12 +6,13 @@ stranger, and each request carries the successions.
 
 import asyncio
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from tenfold.admin.census import ENOUGH_FOR_NEWS, Census
+from tenfold.base.tasks import stop
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file.reading import LIARS
@@ -19,12 +20,14 @@ from tenfold.protocol.membership.addresses import AddressBook, introducers_of
 from tenfold.protocol.membership.enrolment import MAX_MEMBERS, Enrolment, Inherited, believed
 from tenfold.protocol.membership.keepers import NO_TERM, Successions
 from tenfold.protocol.membership.roster import Roster, ServerEntry, ServerKeys
-from tenfold.protocol.membership.takeover import Estate
+from tenfold.protocol.membership.takeover import Estate, councils_of
 from tenfold.protocol.wire import keeper_messages as asked
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.messages import Message, Refused
 
 LARGE_AT_ONCE = 8
+STRAGGLERS_S = 60.0
+"""How long the last servers get for their enrolments, once they are so few that all may be lying."""
 _MOST_ENROLMENTS = 4 * MAX_MEMBERS
 _SMALL_PAGE = 96
 """So many enrolments still travel in datagrams."""
@@ -51,7 +54,7 @@ class Heir:
                 self._book.take_moves(news.moves)
         for by_own_key in (True, False)[: 1 + trusting]:
             await self._find(by_own_key=by_own_key, moved=True)
-        if len(self._objections) > LIARS:
+        if self._one_is_honest(self._objections):
             [(why, _)] = Counter(self._objections.values()).most_common(1)
             raise RefusedError(f"nothing was changed: {len(self._objections)} servers refuse this keeper: {why!r}")
         return {key: answer.own_key for key, answer in self._answers.items() if answer.own_key}
@@ -60,11 +63,10 @@ class Heir:
         own_keys, roster = await self.own_keys(trusting=stolen_at_s is None), self._book.roster
         if len(self._answers) <= LIARS:
             raise UnavailableError(f"only {len(self._answers)} servers answered; nothing was changed")
-        lists = zip(self._found, await asyncio.gather(*map(self._enrolments, self._found.values())), strict=True)
-        reports = {key: enrolments for key, enrolments in lists if enrolments is not None}
+        reports = await self._reports()
         return Estate(
             own_keys=own_keys,
-            addresses={key: answer.address for key, answer in self._answers.items()},
+            addresses={key: server.address for key, server in self._found.items()},
             registrars=frozenset(reports),
             enrolments=believed(reports, roster, await self._inherited(), stolen_at_s),
             undone=await self._undone(),
@@ -75,7 +77,9 @@ class Heir:
     @property
     def bits(self) -> int:
         """How far the groups have split, by more servers than can be lying."""
-        return max(sorted(answer.bits for answer in self._answers.values())[:-LIARS], default=0)
+        told = {key: answer.bits for key, answer in self._answers.items()}
+        claims = sorted({*told.values()}, reverse=True)
+        return next((bits for bits in claims if self._one_is_honest({key for key in told if told[key] >= bits})), 0)
 
     async def publish(self, book: AddressBook, inherited: Inherited) -> list[bytes]:
         """Returns the servers that have the roster. They pass it on faster than this does."""
@@ -95,6 +99,10 @@ class Heir:
         first = [book.roster.by_key[server.key] for server in servers if server.key in takers][: LIARS + 1]
         await asyncio.gather(*(self._census.offer(book, server) for server in first))  # For the list of quotas.
         return takers
+
+    def _one_is_honest(self, servers: Collection[bytes]) -> bool:
+        """Three may lie in every council, and so many more than three in a large grid."""
+        return any(sum(key in servers for key in keys) > LIARS for keys in councils_of(self._book.roster))
 
     def _open(self) -> list[ServerEntry]:
         """A large message to a closed server may need a relay, which a stranger does not get."""
@@ -119,6 +127,16 @@ class Heir:
     async def _ask_large(self, server: ServerEntry, request: Message) -> Message | None:
         async with self._turns:
             return await self._census.ask(server, request, for_roster=True)
+
+    async def _reports(self) -> dict[bytes, list[Enrolment]]:
+        tasks = {key: asyncio.create_task(self._enrolments(server)) for key, server in self._found.items()}
+        try:
+            while self._one_is_honest(awaited := {key: task for key, task in tasks.items() if not task.done()}):
+                await asyncio.wait(awaited.values(), return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait(tasks.values(), timeout=STRAGGLERS_S)
+            return {key: found for key, task in tasks.items() if task.done() and (found := task.result()) is not None}
+        finally:
+            await stop(tasks.values())
 
     async def _enrolments(self, server: ServerEntry) -> list[Enrolment] | None:
         found: list[Enrolment] = []

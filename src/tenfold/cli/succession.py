@@ -50,7 +50,7 @@ def add_succession_verbs(verbs: Verbs) -> None:
     take_over = verbs.add("take-over", _take_over, "become the keeper, with three trustees' signatures")
     take_over.add_argument("codes", nargs="+", metavar="CODE", help="from 'tenfold trustee sign', or files with them")
     take_over.add_argument(
-        "--force", action="store_true", help="even if members would be missed, saves fail, or rosters be undone"
+        "--force", action="store_true", help="even if members or servers would be shut out, or rosters be undone"
     )
 
 
@@ -137,16 +137,22 @@ async def _take_over(arguments: argparse.Namespace) -> None:
         with locked(path):
             if not (path / ROSTER_FILE).exists():
                 estate = await heir.estate(proposal.succession.stolen_at_s)
+                if any(one.keeper == proposal.signer.key for one in estate.undone):
+                    raise RefusedError(
+                        "nothing was changed: this key has already taken over, from another copy of this folder. Go on"
+                        " with that copy. If it is lost, propose again in a new folder, with a server's roster"
+                    )
                 if not arguments.force:
                     _check_whole(estate, proposal)
                 before.take_over(successions, estate)
         with Cooperative.open(path) as cooperative:
-            if not estate:
+            if estate:
+                _say_estate(cooperative, base, estate)
+            else:
+                print("An earlier run has signed the roster. 'tenfold coop trustees' names the members that it lacks.")
                 await heir.own_keys(trusting=proposal.succession.stolen_at_s is None)
                 cooperative.keep_split(heir.bits)
         takers = await heir.publish(cooperative.book, Inherited(read_bounded(path / INHERITED_FILE)))
-    if estate:
-        _say_estate(cooperative, base, estate)
     for server in cooperative.roster.servers:
         if server.keys.later and not (server.keys.own or server.key in cooperative.roster.barred):
             print(f"{server.name} is shut out until its volunteer has {write_invitation(cooperative, server.name)}.")
@@ -167,6 +173,12 @@ def _check_whole(estate: Estate, proposal: Proposal) -> None:
             f"nothing was changed: this would undo the servers' roster {max(one.serial for one in estate.undone)},"
             f" since it goes on from roster {base.serial}. Propose again with the newest, or add --force"
         )
+    if estate.may_lose_files(base):
+        raise RefusedError(
+            f"nothing was changed: files could be lost, since these servers were admitted after roster {base.serial}"
+            f" and would be shut out: {_admitted_since(estate, base)}. If the rightful keeper admitted them, propose"
+            " again with a roster that has them. If they are the thief's, add --force"
+        )
     if estate.may_miss_members(base):
         silent = [one.name for one in base.placement.servers if one.key not in estate.registrars]
         raise UnavailableError(
@@ -186,10 +198,23 @@ def _check_whole(estate: Estate, proposal: Proposal) -> None:
         )
 
 
+def _admitted_since(estate: Estate, base: Roster) -> str:
+    """A thief may have chosen their names."""
+    names = (one.name if one.name.isprintable() else "" for one in estate.admitted_since(base))
+    return _some([name[:80] or "?" for name in names])
+
+
 def _say_estate(cooperative: Cooperative, base: Roster, estate: Estate) -> None:
     roster = cooperative.roster
     if estate.undone:
         print(f"All that was signed after roster {base.serial} is undone.")
+    if dropped := _admitted_since(estate, base):
+        print(f"These servers were admitted since, and are shut out: {dropped}.")
+    if silent := [one.name for one in base.placement.servers if one.keys.own and one.key not in estate.own_keys]:
+        print(
+            "These did not answer to their own keys. Any that is running has lost that key, and needs"
+            f" 'tenfold coop rekey NAME --server': {_some(silent)}."
+        )
     if unlisted := [one.name for one in base.servers if roster.by_key[one.key].keys.own != one.keys.own]:
         print(f"These servers' own keys were not in the roster, and are taken on their word: {_some(unlisted)}.")
     _say_members(cooperative, estate)

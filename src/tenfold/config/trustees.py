@@ -15,7 +15,7 @@ from tenfold.config.records import read_record, write_record
 from tenfold.config.text import parse_name, read_text
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.crypto import KEY_BYTES, Signer
-from tenfold.protocol.membership.keepers import TRUSTEES, Succession, Trustee
+from tenfold.protocol.membership.keepers import MAX_SUCCESSIONS, NO_TERM, TRUSTEES, Succession, Trustee
 
 KEY_FILE = "trustee-key.json"
 NOTES_FILE = "trustee.json"
@@ -84,6 +84,11 @@ def sign_succession(path: Path, succession: Succession) -> Succession:
         notes, signer = read_record(path / NOTES_FILE, _Notes), read_key(path / KEY_FILE).signer
         terms = [one.term for one in notes.signed if one.cooperative == succession.cooperative]
         if succession not in notes.signed:
+            if succession.term > (most := max(terms, default=0) + MAX_SUCCESSIONS):
+                raise RefusedError(
+                    f"nothing was signed: term {succession.term} is too far ahead. Terms end at {NO_TERM - 1}, and the"
+                    f" keeper of the last could never be replaced. It must be proposed again, with at most {most}"
+                )
             if succession.term in terms:
                 raise RefusedError(
                     f"nothing was signed: you have signed another succession for term {succession.term}. To outrank"

@@ -14,6 +14,7 @@ secret that they made on joining.
 import bisect
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from statistics import mode
 from typing import Annotated, Self
 
 import msgspec
@@ -83,6 +84,7 @@ def believed(
     """By member, oldest first, the enrolments that count among those which each server has reported.
 
     `inherited` is the roster's own list. It has settled the enrolments of earlier terms, which may be a thief's.
+    The pass and the badge, which give a rebuilt list its quotas and names, are those that most servers have.
     """
     heard: defaultdict[tuple[bytes, bytes], dict[bytes, Enrolment]] = defaultdict(dict)
     for server, enrolments in reports.items():
@@ -94,8 +96,9 @@ def believed(
     found: defaultdict[bytes, list[Enrolment]] = defaultdict(list)
     for (member, own_key), by_server in heard.items():
         copies = sorted(by_server.values(), key=lambda one: one.time_s)
+        admission, badge = mode((one.admission, one.badge) for one in copies)
         if inherited.has(member, own_key):
-            found[member].append(msgspec.structs.replace(copies[len(copies) // 2], time_s=0))
+            found[member].append(Enrolment(admission, own_key, badge, copies[len(copies) // 2].term, 0))
         elif len(copies) > LIARS:
-            found[member].append(copies[LIARS])
+            found[member].append(msgspec.structs.replace(copies[LIARS], admission=admission, badge=badge))
     return {member: sorted(own, key=lambda one: one.time_s) for member, own in found.items()}

@@ -5,7 +5,7 @@ Groups stay split, features stay on, and a server that a thief has got into a vi
 """
 
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -28,7 +28,7 @@ class Estate(msgspec.Struct, frozen=True):
 
     own_keys: Mapping[bytes, bytes] = {}
     addresses: Mapping[bytes, str] = {}
-    """Of all that answered. They take the place of the moves that old keys have signed."""
+    """Where each server answered, in place of the moves that old keys have signed. Its own word may be a thief's."""
     registrars: frozenset[bytes] = frozenset()
     """Those that gave all their enrolments."""
     enrolments: Mapping[bytes, list[Enrolment]] = {}
@@ -43,8 +43,17 @@ class Estate(msgspec.Struct, frozen=True):
 
     def may_miss_members(self, base: Roster) -> bool:
         """Whether so many of some council were silent that an enrolment there may not have been heard of enough."""
-        councils = map(base.placement.councillors, Group(0, 0).at(base.placement.bits))
-        return any(enough_of(len(keys)) - len({*keys} - self.registrars) <= LIARS for keys in councils)
+        return any(enough_of(len(keys)) - len({*keys} - self.registrars) <= LIARS for keys in councils_of(base))
+
+    def admitted_since(self, base: Roster) -> list[ServerEntry]:
+        """The servers that only the undone rosters list, and that will be shut out."""
+        later = {one.key: one for roster in self.undone for one in roster.placement.servers}
+        return [one for key, one in later.items() if key not in base.by_key]
+
+    def may_lose_files(self, base: Roster) -> bool:
+        """Whether some group has been handed so far to those servers that too few of its holders would stay."""
+        councils = (keys for roster in self.undone for keys in councils_of(roster))
+        return any(sum(key not in base.by_key for key in keys[:TOTAL_SHARES]) > LIARS for keys in councils)
 
     def would_stop_saves(self, base: Roster) -> bool:
         """Whether some group needs the servers that have no own key, and so will be shut out."""
@@ -54,6 +63,10 @@ class Estate(msgspec.Struct, frozen=True):
             can_save(one, kept) and len(kept.intersection(one.members[:TOTAL_SHARES])) >= WRITE_QUORUM
             for one in councils
         )
+
+
+def councils_of(roster: Roster) -> Iterator[tuple[bytes, ...]]:
+    return map(roster.placement.councillors, Group(0, 0).at(roster.placement.bits))
 
 
 def with_key(server: ServerEntry, key: bytes, serial: int, own: bytes | None = None) -> ServerEntry:

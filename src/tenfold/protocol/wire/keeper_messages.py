@@ -7,7 +7,6 @@ from typing import Annotated
 
 import msgspec
 
-from tenfold.protocol.membership.addresses import Address
 from tenfold.protocol.membership.enrolment import Badge, Enrolment, Marks
 from tenfold.protocol.membership.keepers import KeeperTerm, Key, Successions
 from tenfold.protocol.membership.view import Number
@@ -29,7 +28,6 @@ class GetKeys(Message):
 
 class OwnKeys(Message):
     own_key: Key | None
-    address: Address
     roster: Number
     roster_mark: bytes
     bits: Number

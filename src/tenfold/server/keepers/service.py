@@ -2,6 +2,8 @@
 
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
@@ -53,6 +55,9 @@ class Keepers:
         return Refused(Reason.BUSY, "the cooperative's keeper has changed", roster=roster.serial)
 
     async def _swap_news(self, peer: Connection, request: News) -> Message:
+        """A roster counts only if it comes whole. With patches, 500 bytes from anyone would be 16 MB to check."""
+        if request.changes:
+            request.changes = replace(request.changes, roster=(), quotas=())
         reply = await self._connections.handlers[News](peer, request)
         return News(self._membership.roster.serial) if peer.welcome is Welcome.STRANGER else reply
 
@@ -91,9 +96,7 @@ class Keepers:
         self._check_keeper(peer, request.successions)
         membership, own = self._membership, self._identity.own
         roster, in_views = membership.roster, tuple(membership.in_views())
-        return asked.OwnKeys(
-            own.key if own else None, membership.address, roster.serial, roster.mark, roster.placement.bits, in_views
-        )
+        return asked.OwnKeys(own.key if own else None, roster.serial, roster.mark, roster.placement.bits, in_views)
 
     async def _get_news(self, peer: Connection, request: asked.GetNews) -> News:
         self._check_keeper(peer, request.successions)
