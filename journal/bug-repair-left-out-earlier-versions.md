@@ -38,6 +38,8 @@ Putting old files back into data folders then showed lists whose digests were ri
 
 ## Left
 
+- The long audit can now run out of patience instead. With seed 305 and a load of 60, `repair` once gave up three times on a busy directory, so a server now reports its progress on all files together.
+  In the next run a fifth of all datagrams were being lost, and three servers each needed more than the 240 s allowed to fetch 250 MB. They did finish. While members are served, the window can narrow to one transfer.
 - A source does not charge these reads to its outward budget. Only its bandwidth limit holds them.
 - A source stacks the undos of a chain of small edits again for each version. It stops early only once they cover the file.
 - One chunk that cannot be had stops its whole version.

@@ -298,9 +298,14 @@ class Mender:
             raise Refusal(Reason.INCOMPLETE, "some of its earlier versions could not be fetched")
         # Two servers that swap their shares must not wait for each other.
         if not (result is Result.DONE or (result is Result.SWAPPING and peer.admission.role == Role.SERVER)):
-            return KeptLacking(want.shortfall.versions + self._keeper.left_to_settle.get(index, 0))
+            return KeptLacking(want.shortfall.versions if result else self._versions_in_hand())
         await self._keeper.sync()
         return Done()
+
+    def _versions_in_hand(self) -> int:
+        """Of all files, since they share the line and the disk. One that waits behind the others has not stalled."""
+        fetched = sum(self._wanted[index].shortfall.versions for index in self._mended)
+        return fetched + sum(self._keeper.left_to_settle.values())
 
     # ---- One try at one file ----
 
