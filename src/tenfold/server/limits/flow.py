@@ -7,6 +7,7 @@ as well. A source may be late for reasons of its own, so the best of several cou
 """
 
 import math
+from collections.abc import Callable
 
 NARROWEST_BYTES = 160 << 10
 WIDEST_BYTES = 6 << 20
@@ -21,6 +22,8 @@ _TIMED_SOURCES = 4
 _TIMED_FOR_S = 1.0
 _GROWTH_BYTES = 48 << 10
 _CUT = 0.8
+_CROWDED_PART = 0.2
+"""Of the limit, while uploads wait for it too. Repair may be fetching, three times over, what they are bringing."""
 
 
 class Flow:
@@ -28,6 +31,8 @@ class Flow:
 
     def __init__(self, limit_bytes_s: int | None, now: float, *, inward: bool) -> None:
         self.moved_bytes = 0
+        self.is_crowded: Callable[[], bool] = bool
+        self._started_at = -math.inf
         self._limit_bytes_s = limit_bytes_s
         self._window_bytes = 4 * NARROWEST_BYTES
         self._spare_bytes: float = NARROWEST_BYTES if inward else WIDEST_BYTES
@@ -68,10 +73,14 @@ class Flow:
             return math.inf
         if pressing or not self._limit_bytes_s:
             return -math.inf
-        return self._paid_at + min(size, NARROWEST_BYTES) / self._limit_bytes_s
+        paid_at = self._paid_at + min(size, NARROWEST_BYTES) / self._limit_bytes_s
+        if self.is_crowded():
+            return max(paid_at, self._started_at + size / (_CROWDED_PART * self._limit_bytes_s))
+        return paid_at
 
     def start(self, size: int, now: float, *, pressing: bool) -> None:
         self._flying_bytes[pressing] += size
+        self._started_at = now
         self.charge(size, now)
 
     def end(self, size: int, took_s: float, *, pressing: bool) -> None:
