@@ -1,21 +1,24 @@
 """A volunteer's monthly limit on traffic: it is planned for, it is kept, and reaching it loses nothing."""
 
 import asyncio
+import bisect
 import json
 import os
 import random
 import re
 import time
+from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
 
-from tenfold.config.settings import parse_settings
+from tenfold.config.settings import SMALLEST_TRAFFIC_BYTES, parse_settings
 from tenfold.errors import BadInputError
-from tenfold.net.meter import meter
-from tenfold.server.limits.allowance import IDLE_BYTES_S, Month, Used, plan
+from tenfold.net.meter import Meter, meter
+from tenfold.server.limits.allowance import IDLE_BYTES_S, Month, Used, next_midnight_s, plan
 from tenfold.server.limits.traffic import TRAFFIC_FILE, TrafficAccount
 from tests.live_grid import tenfold, wait_for
 
@@ -38,8 +41,8 @@ def test_a_limit_is_read_as_people_write_it(text):
 @pytest.mark.parametrize(
     ("line", "complaint"),
     [
-        ("traffic = 29 GB", "needs 30 GB a month"),
-        ("traffic = 500", "needs 30 GB a month"),
+        ("traffic = 99 GB", "needs 100 GB a month"),
+        ("traffic = 500", "needs 100 GB a month"),
         ("traffic = 10 Mbit/s", "not a size"),
         ("renewal = 31", "from 1 to 28"),
         ("renewal = first", "from 1 to 28"),
@@ -50,49 +53,71 @@ def test_a_limit_that_no_server_could_keep_is_refused(line, complaint):
         settings(line)
 
 
-def live_a_month(limit_bytes, small_bytes_s, wanted_bytes_s):
-    """Returns what was used, and for what parts of the month the server was slowed and rested."""
-    month, used, slowed, rested = Month.around(at(2027, 1, 9), 1), Used(), 0, 0
-    steps = range(month.start_s, month.end_s, step_s := 60)
-    for now_s in steps:
-        if rested or (planned := plan(limit_bytes, used, month, now_s)).is_spent:
-            rested += 1
-            used.stream_bytes += used.resting_bytes_s * step_s
-            continue
-        wanted = wanted_bytes_s((now_s - month.start_s) // 86400)
-        moved = min(wanted, 2 * (planned.bulk_bytes_s or wanted))
-        slowed += moved < wanted
-        used.running_s += step_s
-        used.datagram_bytes += small_bytes_s * step_s
-        used.stream_bytes += moved * step_s
-    return used.total_bytes, slowed / len(steps), rested / len(steps)
+def live_a_month(limit_bytes, small_bytes_s, bulk_bytes_s=lambda day: 0):
+    """Returns what was used, the minutes for which the server was slowed, and those for which it rested, by day."""
+    month, slowed, rested = Month.around(at(2027, 1, 9), 1), 0, Counter()
+    account = TrafficAccount(Path("nowhere"), settings(f"traffic = {int(limit_bytes)}"), lambda: now_s)
+    with mock.patch.object(Meter, "take", lambda _: moved.pop() if moved else (0, 0)):
+        moved = []
+        for now_s in range(month.start_s, month.end_s, 60):
+            day, planned = (now_s - month.start_s) / 86400, account.plan()
+            if planned.is_spent:
+                rested[int(day)] += 1
+                moved.append(((2000 + small_bytes_s(day) / 4) * 60, 0))
+                continue
+            bulk = min(wanted := bulk_bytes_s(day), 2 * (planned.bulk_bytes_s or wanted))
+            slowed += bulk < wanted
+            account._used.running_s += 60
+            moved.append((small_bytes_s(day) * 60, bulk * 60))
+        return account.figures().used_bytes, slowed, rested
 
 
-def test_endless_repair_is_slowed_so_that_the_server_lasts_the_month():
-    used_bytes, _, rested = live_a_month(1000 * GB, 100_000, lambda day: 10**7)
-    assert 970 * GB < used_bytes < 1000 * GB and not rested
+@pytest.mark.parametrize(
+    ("limit_bytes", "small_bytes_s"),
+    [
+        (1000 * GB, lambda day: 100_000),
+        (1000 * GB, lambda day: 100_000 if day < 30 else 180_000),
+        (SMALLEST_TRAFFIC_BYTES, lambda day: IDLE_BYTES_S),
+        (340 * GB, lambda day: 100_000),
+    ],
+    ids=["steady", "a busy last day", "the smallest limit", "little to spare"],
+)
+def test_endless_repair_is_slowed_so_that_the_server_lasts_the_month(limit_bytes, small_bytes_s):
+    used_bytes, _, rested = live_a_month(limit_bytes, small_bytes_s, lambda day: 10**7)
+    assert 0.98 * limit_bytes - small_bytes_s(0) * 86400 < used_bytes < limit_bytes and not rested
 
 
 def test_bursts_that_fit_the_limit_are_not_slowed():
-    assert live_a_month(1000 * GB, 100_000, lambda day: 1_500_000 * (day % 7 == 0))[1:] == (0, 0)
+    assert live_a_month(1000 * GB, lambda day: 100_000, lambda day: 1_500_000 * (day % 7 < 1))[1:] == (0, {})
+
+
+def test_a_busy_hour_on_the_first_day_puts_no_server_to_rest():
+    assert not live_a_month(100 * GB, lambda day: 3_500_000 if day < 1 / 24 else IDLE_BYTES_S)[2]
+
+
+@pytest.mark.parametrize("excess", [1.1, 1.5, 2])
+def test_servers_whose_limit_is_too_low_run_for_hours_every_day(excess):
+    used_bytes, _, rested = live_a_month(500 * GB, lambda day: excess * 500 * GB / (31 * 86400))
+    assert used_bytes <= 500 * GB and 0 < max(rested.values()) <= 22 * 60
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_no_demand_takes_a_server_over_its_limit(seed):
+def test_a_server_keeps_its_limit_unless_calls_in_vain_would_take_most_of_it(seed):
     draw = random.Random(seed)
-    limit_bytes, days = 30 * GB * 100 ** draw.random(), [10 ** draw.uniform(2, 7) for _ in range(31)]
-    assert live_a_month(limit_bytes, IDLE_BYTES_S * 200 ** draw.random(), days.__getitem__)[0] <= limit_bytes
+    limit_bytes, days = 100 * GB * 30 ** draw.random(), [10 ** draw.uniform(2, 7) for _ in range(31)]
+    small_bytes_s = (seed + 1) / 4 * limit_bytes / (31 * 86400)
+    assert live_a_month(limit_bytes, lambda day: small_bytes_s, lambda day: days[int(day)])[0] <= limit_bytes
 
 
 async def test_the_count_outlasts_restarts_and_wrong_clocks_and_ends_on_the_day_of_renewal(tmp_path):
     def account():
-        return TrafficAccount(tmp_path, settings("traffic = 30 GB\nrenewal = 15"), lambda: now_s)
+        return TrafficAccount(tmp_path, settings("traffic = 100 GB\nrenewal = 15"), lambda: now_s)
 
     now_s, first = at(2026, 12, 20), account()
-    meter.stream_bytes += 30 * GB
+    meter.stream_bytes += 100 * GB
     await first.keep()
     now_s, second = at(1970, 1, 1), account()
-    assert second.figures().used_bytes > 30 * GB
+    assert second.figures().used_bytes > 100 * GB
     now_s = at(2027, 1, 14, 23, 59)
     assert second.plan().is_spent and second.figures().renews_s == at(2027, 1, 15)
     now_s = at(2027, 1, 15)
@@ -109,16 +134,24 @@ def traffic_of(grid, index):
     return json.loads(own_status(grid, index, "--json").stdout)["traffic"]
 
 
-def limit(grid, index, text, used_bytes=None):
+def limit(grid, index, text, spare_bytes=None):
     """Of a stopped server."""
     folder = grid.settings_folder(index)
     others = re.sub("(?m)^(traffic|renewal) =.*", "", (folder / "server.conf").read_text())
     day = (datetime.now(UTC).day + 13) % 28 + 1
     (folder / "server.conf").write_text(f"{others}\ntraffic = {text}\nrenewal = {day}\n")
-    if used_bytes:
-        left_s = Month.around(time.time(), day).end_s - time.time()
-        used = Used(time.time(), stream_bytes=int(used_bytes - Used().resting_bytes_s * left_s))
+    if spare_bytes:
+        month = Month.around(now_s := time.time(), day)
+        spent_bytes = bisect.bisect(
+            range(100 * GB), False, key=lambda size: plan(100 * GB, Used(stream_bytes=size), month, now_s).is_spent
+        )
+        used = Used(now_s, stream_bytes=spent_bytes - spare_bytes)
         (folder / TRAFFIC_FILE).write_bytes(msgspec.json.encode(used))
+
+
+@pytest.fixture
+def within_one_day():
+    wait_for(lambda: next_midnight_s(time.time()) - time.time() > 300, 400)
 
 
 def test_a_server_counts_what_it_moves_and_slows_down_when_it_is_ahead(make_grid):
@@ -127,17 +160,17 @@ def test_a_server_counts_what_it_moves_and_slows_down_when_it_is_ahead(make_grid
     grid.cli("put", "-", stdin=os.urandom(30_000_000))
     wait_for(lambda: traffic_of(grid, 0)["used_bytes"] - before > 10_000_000)
     grid.kill(0)
-    limit(grid, 0, "100 GB", 90 * GB)
+    limit(grid, 0, "100 GB", GB)
     grid.start(0)
     text = own_status(grid, 0).text
-    assert re.search(r"Traffic +8\d.* GB of 100 GB used in the month until .*needs at least", text)
+    assert re.search(r"Traffic +[78]\d.* GB of 100 GB used in the month until .*needs at least", text)
     assert "slowed to 10 kB/s" in text
     began_at, before = time.monotonic(), traffic_of(grid, 0)["used_bytes"]
     grid.cli("put", "-", stdin=os.urandom(30_000_000))
     assert traffic_of(grid, 0)["used_bytes"] - before < 3_000_000 + 30_000 * (time.monotonic() - began_at)
 
 
-def test_servers_that_reach_their_limit_under_load_rest_and_lose_nothing(make_grid):
+def test_servers_that_reach_their_limit_under_load_rest_and_lose_nothing(within_one_day, make_grid):
     def append_until_saves_stop():
         code = grid.cli("append", cap, "-", stdin=(line := os.urandom(30_000)), code=None).returncode
         assert code in (0, 3, 5)
@@ -148,13 +181,13 @@ def test_servers_that_reach_their_limit_under_load_rest_and_lose_nothing(make_gr
     cap = grid.cli("put", "-", stdin=(first := os.urandom(2_000_000))).text
     grid.command("down")
     for index in range(7):
-        limit(grid, index, "100 GB", 99 * GB - 400_000)
+        limit(grid, index, "100 GB", 400_000)
     grid.start(*range(10))
     wait_for(append_until_saves_stop, 600)
     resting = [index for index in range(7) if "resting" in grid.log(index)]
     assert grid.cli("append", cap, "-", stdin=b"never", code=None).returncode in (3, 5)
     wait_for(lambda: re.search(f"server-{resting[0]} +down, out of traffic", grid.cli("status", code=3).text))
-    assert "this month's traffic is used up on server-" in grid.cli("doctor", code=1).text
+    assert "today's traffic is used up on server-" in grid.cli("doctor", code=1).text
     assert re.search("State +resting", own_status(grid, resting[0], code=3).text)
     assert b"raise 'traffic'" in tenfold("server", "leave", "--dir", grid.settings_folder(resting[0]), code=3).stderr
 
@@ -162,7 +195,7 @@ def test_servers_that_reach_their_limit_under_load_rest_and_lose_nothing(make_gr
     for index in range(7):
         limit(grid, index, "1 TB")
     grid.start(*range(7))
-    assert json.loads(own_status(grid, 0, "--json", "--wait").stdout)["traffic"]["used_bytes"] > 90 * GB
+    assert json.loads(own_status(grid, 0, "--json", "--wait").stdout)["traffic"]["used_bytes"] > 75 * GB
     grid.forget()
     assert (content := grid.cli("get", cap).stdout).startswith(first)
     assert [content.count(line) for line in confirmed] == [1] * len(confirmed)

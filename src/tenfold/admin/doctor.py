@@ -86,8 +86,8 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
                 yield finding
             if resting := [server for server in servers if server.key in census.resting]:
                 yield _note(
-                    f"this month's traffic is used up on {_names(resting, NAMED_SERVERS)}. The shares there are kept:"
-                    " wait for the next month, or have the volunteers raise 'traffic', and do not use --gone"
+                    f"today's traffic is used up on {_names(resting, NAMED_SERVERS)}. The shares there are kept:"
+                    " wait for midnight UTC, or have the volunteers raise 'traffic', and do not use --gone"
                 )
             if nameless := [server for server in servers if server.key in census.nameless]:
                 yield _note(f"no name server answers for {_names(nameless, NAMED_SERVERS)}, which may well be up")

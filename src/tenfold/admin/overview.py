@@ -46,7 +46,7 @@ class ServerLine(msgspec.Struct):
     charges: Charges | None = None
     """What four or more of its fellow holders hold against it."""
     resting: bool = False
-    """It is down until its month of traffic ends."""
+    """It is down for lack of traffic."""
 
     @classmethod
     def of(cls, server: ServerEntry, status: Status | None, silent_s: int | None = None) -> Self:

@@ -15,8 +15,8 @@ from tenfold.errors import BadInputError
 SETTINGS_FILE = "server.conf"
 SMALLEST_DISK_BYTES = 10**6
 SMALLEST_BANDWIDTH_BYTES_S = 10**4
-SMALLEST_TRAFFIC_BYTES = 30 * 10**9
-"""Upkeep alone takes nearly half of that."""
+SMALLEST_TRAFFIC_BYTES = 100 * 10**9
+"""Upkeep, and repair that is slowed as far as it can be, take two thirds of that."""
 LAST_RENEWAL_DAY = 28
 
 

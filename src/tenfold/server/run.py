@@ -76,7 +76,7 @@ async def _rest(
     with _listening(folder.settings.listen):
         listener = await Host().listen(folder.settings.listen, with_secret(folder.path).identity(), turn_away)
     with closing(listener):
-        log.warning("this month's traffic is used up; resting until the next")
+        log.warning("out of traffic; resting at least until midnight UTC")
         on_listening()
         await until_one_ends(stop.wait(), traffic.until_renewed())
 
@@ -84,7 +84,7 @@ async def _rest(
 async def _serve(
     folder: ServerFolder, traffic: TrafficAccount, stop: asyncio.Event, on_listening: Callable[[], None]
 ) -> bool:
-    """Returns whether it stopped because the month's traffic is spent."""
+    """Returns whether it stopped because it is out of traffic."""
     settings = folder.settings
     folder.check_mounted()
     stalls = Stalls()

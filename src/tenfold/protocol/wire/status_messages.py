@@ -14,7 +14,7 @@ from tenfold.protocol.wire.message import Message
 MAX_USAGE_MEMBERS = 8192
 MAX_EXAMPLES = 3
 MAX_COMPLAINTS = 256
-OUT_OF_TRAFFIC = "the server has used up this month's traffic, and rests until the next"
+OUT_OF_TRAFFIC = "the server is out of traffic, and rests at least until midnight UTC"
 """The detail with which it then turns every session away."""
 ROUTER_OFF, ROUTER_SILENT = "off", "silent"
 

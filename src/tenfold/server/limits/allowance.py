@@ -4,7 +4,11 @@ Small saves, small reads and upkeep go by datagrams, and cannot be slowed withou
 *needs* what those come to. The rest of the limit is for streams: repair, large transfers and relaying.
 
 Those run freely while each day that remains would still get three quarters of an even part. Otherwise they are held to
-the rate at which the rest lasts. If the limit is spent all the same, the server rests.
+the rate at which the rest lasts, with a day's need to spare.
+
+If small traffic alone is too much, the server *rests*, but only until midnight in UTC: a quarter of an even part is
+held back for each later day. Servers with like limits run out together, so they also wake together, and for some hours
+of every day their files can be read and saved.
 """
 
 from datetime import UTC, datetime
@@ -21,8 +25,8 @@ _CALLED_BYTES_S, _CALLED_PART = 2000, 0.25
 _MARGIN = 0.01
 """Of the limit, for what the meter misses: repeated segments, the last second, and what a crash forgets."""
 _HEAD_START = 0.25
-_LEAST_SAMPLE_S = 86400
-"""One busy hour says little of a month."""
+_EVERY_DAY = 0.25
+DAY_S = 86400
 
 
 class Month(NamedTuple):
@@ -53,26 +57,36 @@ class Used(msgspec.Struct):
 
     @property
     def needed_bytes_s(self) -> float:
-        return max(IDLE_BYTES_S, self.datagram_bytes / max(self.running_s, _LEAST_SAMPLE_S))
+        return self.small_bytes_s(DAY_S)
 
     @property
     def resting_bytes_s(self) -> float:
         """Fellows go on calling a server that rests, and so do devices. This is held back for the rest of the month."""
-        return _CALLED_BYTES_S + _CALLED_PART * self.needed_bytes_s
+        return _CALLED_BYTES_S + _CALLED_PART * self.small_bytes_s(5 * DAY_S)
+
+    def small_bytes_s(self, least_sample_s: float) -> float:
+        """One busy hour says little of a month."""
+        return max(IDLE_BYTES_S, self.datagram_bytes / max(self.running_s, least_sample_s))
 
 
 class Plan(NamedTuple):
     is_spent: bool = False
+    """For today."""
     bulk_bytes_s: int | None = None
     """The limit for streams, each way. None while there is traffic to spare."""
 
 
 def plan(limit_bytes: int, used: Used, month: Month, now_s: float) -> Plan:
     usable_bytes, month_s, left_s = limit_bytes * (1 - _MARGIN), month.end_s - month.start_s, month.end_s - now_s
-    left_bytes = usable_bytes - used.total_bytes
-    even_bytes_s, lasting_bytes_s = (
-        rate - used.needed_bytes_s for rate in (usable_bytes / month_s, left_bytes / left_s)
-    )
-    if lasting_bytes_s > max(0, (1 - _HEAD_START) * even_bytes_s):
+    left_bytes, even_bytes_s = usable_bytes - used.total_bytes, usable_bytes / month_s
+    needed_bytes_s = used.small_bytes_s(60)  # Streams can spend their head start in a month's first hour.
+    lasting_bytes_s = (left_bytes - needed_bytes_s * (left_s + DAY_S)) / left_s
+    if lasting_bytes_s > max(2 * LEAST_BYTES_S, (1 - _HEAD_START) * (even_bytes_s - needed_bytes_s)):
         return Plan()
-    return Plan(left_bytes <= used.resting_bytes_s * left_s, max(LEAST_BYTES_S, int(lasting_bytes_s / 2)))
+    later_days_s = month.end_s - next_midnight_s(now_s)
+    held_bytes = used.resting_bytes_s * left_s + _EVERY_DAY * even_bytes_s * later_days_s
+    return Plan(left_bytes <= held_bytes, max(LEAST_BYTES_S, int(lasting_bytes_s / 2)))
+
+
+def next_midnight_s(now_s: float) -> float:
+    return (now_s // DAY_S + 1) * DAY_S

@@ -20,7 +20,7 @@ from tenfold.config.settings import Settings
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.meter import meter
 from tenfold.protocol.wire.status_messages import OUT_OF_TRAFFIC, Traffic
-from tenfold.server.limits.allowance import Month, Plan, Used, plan
+from tenfold.server.limits.allowance import Month, Plan, Used, next_midnight_s, plan
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +44,8 @@ class TrafficAccount:
         self._path, self._wall_s = folder / TRAFFIC_FILE, wall_s
         self._limit_bytes, self._first_day = settings.traffic_bytes, settings.renewal_day
         self._started_at = self._kept_at = system.now()
-        self._used, self._is_spent = Used(), False
+        self._used = Used()
+        self._rests_until_s: float | None = None
         try:
             self._used = msgspec.json.decode(self._path.read_bytes(), type=Used)
         except FileNotFoundError:
@@ -54,11 +55,12 @@ class TrafficAccount:
         self._kept_bytes = self._used.total_bytes
 
     def plan(self) -> Plan:
-        """Once the limit is spent, it stays so until the month ends."""
+        """Once the limit is spent, it stays so until the day ends."""
         month = self._count(now_s := self._wall_s())
         planned = plan(self._limit_bytes, self._used, month, now_s) if self._limit_bytes else Plan()
-        self._is_spent |= planned.is_spent
-        return planned._replace(is_spent=self._is_spent)
+        if planned.is_spent or self._rests_until_s != next_midnight_s(now_s):
+            self._rests_until_s = next_midnight_s(now_s) if planned.is_spent else None
+        return planned._replace(is_spent=bool(self._rests_until_s))
 
     def figures(self) -> Traffic:
         slowed_to, month = self.plan().bulk_bytes_s, self._count(self._wall_s())
@@ -77,7 +79,7 @@ class TrafficAccount:
             self._used.running_s += system.now() - began_at
 
     async def until_renewed(self) -> None:
-        while self._is_spent:
+        while self.plan().is_spent:
             await self._pause()
 
     async def keep(self) -> None:
@@ -101,10 +103,10 @@ class TrafficAccount:
         """A machine without a clock of its own starts in the past. Its being set right must not begin a new month."""
         month = Month.around(now_s, self._first_day)
         if self._used.counted_s < month.start_s:
-            self._used, self._is_spent = Used(), False
+            self._used = Used()
         used, (datagram_bytes, stream_bytes) = self._used, meter.take()
         used.counted_s = now_s if system.now() > self._started_at + _KEEP_S else max(now_s, used.counted_s)
-        if self._is_spent:  # Calls in vain must not swell the estimate of what a running server needs.
+        if self._rests_until_s:  # Calls in vain must not swell the estimate of what a running server needs.
             datagram_bytes, stream_bytes = 0, datagram_bytes + stream_bytes
         used.datagram_bytes += datagram_bytes
         used.stream_bytes += stream_bytes
