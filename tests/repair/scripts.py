@@ -7,6 +7,7 @@ from tenfold.client.api import health
 from tenfold.format.deed import Role
 from tenfold.protocol.file import recovery
 from tenfold.protocol.wire.messages import Records
+from tenfold.server.audit import auditor
 from tenfold.server.limits.overload import urgency_of
 from tenfold.store.arm import Urgency
 from tests.history.convergence import eventually
@@ -68,10 +69,14 @@ async def rot(world, server, inside):
 
 
 class Traffic:
-    """Counts what servers send each other for `audits`, or else for everything but those."""
+    """Counts what servers send each other for `audits`, or else for everything but those.
+
+    In that case what passes for an audit still counts, if it is larger or more frequent than audits are.
+    """
 
     def __init__(self, world, *, audits=False):
         self._counts_audits, self._audits = audits, set()
+        self._began_at, self._excused = asyncio.get_running_loop().time(), Counter()
         self.messages = Counter()
         self.received_bytes = Counter()
         """By server, heartbeats aside."""
@@ -81,10 +86,18 @@ class Traffic:
         self._network = world.network
         world.network.taps.append(self)
 
+    def _is_audit(self, source, request):
+        is_marked = urgency_of(request, Role.SERVER) is Urgency.AUDIT
+        if self._counts_audits or not is_marked:
+            return is_marked
+        self._excused[asked := (source, type(request))] += 1
+        turns = 1 + (asyncio.get_running_loop().time() - self._began_at) // auditor.GAP_S
+        return self._excused[asked] <= turns and getattr(request, "count", 0) <= auditor.CHUNKS
+
     def __call__(self, end, number, body):
         if number and end.local in self._servers and end.remote in self._servers:
             kind = kind_of(body)
-            if kind in ("Pin", "Fetch") and urgency_of(decode(end, body), Role.SERVER) is Urgency.AUDIT:
+            if kind in ("Pin", "Fetch") and self._is_audit(end.local, decode(end, body)):
                 self._audits |= {(end, number), (end.peer, number)}
             if ((end, number) in self._audits) != self._counts_audits:
                 return body
