@@ -66,6 +66,9 @@ SERVERS = "name,address,disk\nnew,127.0.0.1:20,1 TB\n"
         ("admit", SERVERS + "S1,127.0.0.1:21,1 TB\n", "already a server named 's1'"),
         ("retire", "name\ns1\ns99\n", "line 3: the roster has no server named 's99'"),
         ("retire", "name;gone\ns1;perhaps\n", "line 2: under 'gone', write yes or no"),
+        ("retire", "name,stolen\ns1,yes\n", "yes or no under 'stolen'"),
+        ("retire", "name,retire\ns1,yes\ns2,no\n", "every row"),
+        ("revoke", "name,left\nIda,yes\nKit,no\n", "every row"),
         ("retire", "name\ns1\ns2\ns3\n", "fewer than 10"),
     ],
 )
@@ -85,6 +88,15 @@ def test_servers_are_admitted_and_retired_by_the_table_in_one_roster_each(keeper
     roster = reopened(keeper).roster
     assert (roster.serial, len(roster.servers), roster.revoked) == (3, 14, (roster.servers[1].key,))
     assert [server.name for server in roster.servers if server.retired] == ["s1", "s2", "s3"]
+
+
+def test_admitting_a_table_again_writes_the_invitations_that_a_killed_run_did_not(keeper):
+    keeper.admit([offer("new", 20)])
+    assert "new.txt" in by_table(keeper, "admit", SERVERS).text
+    tenfold(
+        "server", "join", keeper.path / "invitations/new.txt", "--dir", "own", "--data", "d", cwd=keeper.path.parent
+    )
+    by_table(keeper, "admit", SERVERS, code=4)
 
 
 def test_raising_everyone_lowers_nobody_and_counts_for_later_members(keeper):

@@ -17,7 +17,7 @@ from tenfold.admin.upgrades import check_enough_have
 from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.passphrase import add_passphrase_option, chosen_passphrase
-from tenfold.cli.signed import say_signed, write_invitation
+from tenfold.cli.signed import invitation_path, say_signed, write_invitation
 from tenfold.cli.succession import add_succession_verbs, ask_own_keys
 from tenfold.cli.table import print_table
 from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, Cooperative, Offer
@@ -184,6 +184,9 @@ def _admit_new_rows(cooperative: Cooperative, offers: list[Offer]) -> None:
                 f" {offer.address} another name, or if it has moved, run 'tenfold coop change'"
             )
     if not new:
+        staying = (offer for offer in offers if not listed[offer.name.casefold()].retired)
+        if unwritten := [offer for offer in staying if not invitation_path(cooperative, offer.name).exists()]:
+            return write_invitations(cooperative, unwritten)  # An earlier run may have been cut short.
         raise RefusedError("nothing was changed: the roster already lists every server in the table")
     cooperative.admit(new)
     write_invitations(cooperative, new)
@@ -357,7 +360,9 @@ async def _revoke(arguments: argparse.Namespace) -> None:
     if not (arguments.names or arguments.table):
         raise BadInputError("name the members to revoke, or give a table of them with --table")
     async with _informed(arguments) as cooperative:
-        listed = _members_in(cooperative, members_table(arguments.table)) if arguments.table else []
+        if table := arguments.table and members_table(arguments.table):
+            table.check_all_meant("revoke")
+        listed = _members_in(cooperative, table) if table else []
         cooperative.revoke(*arguments.names, *(member.name for member in listed))
     say_signed(cooperative)
 

@@ -15,11 +15,15 @@ def say_signed(cooperative: Cooperative) -> None:
     print("to any member's device and run 'tenfold publish' on it.")
 
 
-def write_invitation(cooperative: Cooperative, name: str) -> Path:
-    make_folder(folder := cooperative.path / "invitations", 0o700)
+def invitation_path(cooperative: Cooperative, name: str) -> Path:
     stem = re.sub(r"[^\w-]", "_", name)
     if stem != name:
         stem += "." + cooperative.server(name).key[:4].hex()
-    code = cooperative.server_invitation(name).code()
-    write_private(path := folder / f"{stem}.txt", textwrap.fill(code, 100).encode() + b"\n")
+    return cooperative.path / "invitations" / f"{stem}.txt"
+
+
+def write_invitation(cooperative: Cooperative, name: str) -> Path:
+    path, code = invitation_path(cooperative, name), cooperative.server_invitation(name).code()
+    make_folder(path.parent, 0o700)
+    write_private(path, textwrap.fill(code, 100).encode() + b"\n")
     return path

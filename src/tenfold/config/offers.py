@@ -71,7 +71,9 @@ def read_leavers(path: Path, server: Callable[[str], ServerEntry], *, are_gone: 
             raise BadInputError(f"under 'gone', write yes or no in place of {cells['gone']!r}")
         return server(_unrepeated(_name(cells["name"]), names, "server one row")), is_gone
 
-    return dict(Table(path, ["name"], ["gone"]).parse(row))
+    table = Table(path, ["name"], ["gone"])
+    table.check_all_meant("retire")
+    return dict(table.parse(row))
 
 
 def parse_contact(text: str) -> str:

@@ -18,6 +18,7 @@ SEPARATORS = ",;\t|"
 
 _WORKBOOKS = b"PK\3\4", b"\xd0\xcf\x11\xe0"
 """How .xlsx and .ods files start, and .xls files."""
+_TICKS = {"yes", "no", "y", "n", "true", "false", "x"}
 _HEADING = re.compile(r"\W*(?P<column>[a-z]+)[^\w(\[]*(?:[(\[](?P<note>[^()]*)[)\]]\W*)?")
 _MAIL = re.compile(r"\b(e-?)?mail([ _-]?address(es)?)?")
 
@@ -73,6 +74,17 @@ class Table:
         if unknown and column not in self._columns:
             with self._on_line(self._heading_line):
                 raise BadInputError(f"if {' or '.join(unknown)} is the {column}, name it {column}; if not, {otherwise}")
+
+    def check_all_meant(self, verb: str) -> None:
+        """A column of yes and no may be meant to pick some rows, or to say how to treat them."""
+        for at, heading in enumerate(self._heading):
+            cells = {cell for _, row in self._rows if row[at:] and (cell := row[at].strip().casefold())}
+            if cells and cells <= _TICKS and not self._columns[at]:
+                with self._on_line(self._heading_line):
+                    raise BadInputError(
+                        f"this would {verb} every row, and ignore the yes or no under {heading!r}. Keep only the rows"
+                        f" that are meant, and remove that column; the columns that count are {','.join(self._known)}"
+                    )
 
     def with_column(self, heading: str, cells: Sequence[str | None]) -> str:
         """The table as text, with one more column. Rows whose cell is None are left out."""
