@@ -58,6 +58,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ or $labels.server $labels.instance }} has an old roster. It may be cut off, or need an upgrade."
+      - alert: QuotasNotSpreading
+        expr: tenfold_lacks_quotas == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ or $labels.server $labels.instance }} goes by old quotas. Publish the roster file from the cooperative's folder."
   - name: tenfold-server
     rules:
       - alert: ServerDown

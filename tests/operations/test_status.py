@@ -165,6 +165,8 @@ def complaining(fault):
         ([complaining("proofs")] * 4, {"FailedAudits": 1}),
         ([complaining("answers")] * 4, {"ServerUnreliable": 1}),
         ([{"traffic": Traffic(5, 9, 10)}, {"traffic": Traffic(5, 11, 10)}], {"TrafficWillRunOut": 1}),
+        ([{"roster": 10**9}] * 3, {}),
+        ([{"lacks_quotas": True}], {"QuotasNotSpreading": 1}),
         ([None] * 2, {"ServerDown": 2}),
         ([None] * 6, {"ServerDown": 6, "GridUnavailable": 1}),
         ([None] * 12, {"GridUnavailable": 1}),

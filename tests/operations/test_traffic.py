@@ -200,3 +200,19 @@ def test_servers_that_reach_their_limit_under_load_rest_and_lose_nothing(within_
     assert (content := grid.cli("get", cap).stdout).startswith(first)
     assert [content.count(line) for line in confirmed] == [1] * len(confirmed)
     wait_for(lambda: len(grid.holders(cap)) == 10)
+
+
+def test_joining_with_less_bandwidth_than_a_grid_needs_is_refused(tmp_path):
+    result = tenfold("server", "join", "-", "--data", "d", "--dir", "s", "--bandwidth", "50 kB/s", code=2, cwd=tmp_path)
+    assert b"needs at least 1 Mbit/s" in result.stderr and not any(tmp_path.iterdir())
+
+
+def test_limits_that_are_too_low_show_to_the_volunteer_and_the_keeper(make_grid):
+    grid = make_grid()
+    grid.kill(0)
+    limit(grid, 0, "1 TB\nbandwidth = 2 Mbit/s")
+    used = Used(time.time(), 86400, datagram_bytes=450_000 * 86400)
+    (grid.settings_folder(0) / TRAFFIC_FILE).write_bytes(msgspec.json.encode(used))
+    grid.start(0)
+    assert re.search(r"needs at least [34]\d\d\S* kB/s.*raise 'bandwidth'", own_status(grid, 0, "--wait").text)
+    assert "Traffic will run out on server-0" in grid.cli("status").text

@@ -1,6 +1,7 @@
 """Patches, envelopes and the list of quotas, with what a liar or a bad disk can make of them."""
 
 import random
+from itertools import product
 
 import pytest
 import zstandard
@@ -31,9 +32,10 @@ def test_every_earlier_edition_is_led_to_the_last_and_recent_ones_cheaply(size):
 def test_patches_that_are_damaged_misplaced_or_swollen_are_refused():
     old = random.Random(0).randbytes(5000)
     (patch,) = Edition(old).then(old + b"more").patches_from(Edition(old).name)
-    third = Edition(bytes(MAX_REBUILT_BYTES // 3 + 1)).whole
+    too_many = [Edition(bytes(MAX_REBUILT_BYTES // 9 + 1)).whole] * 9
+    too_large = [Edition(bytes(MAX_REBUILT_BYTES // 7)).whole]
     unsized = zstandard.ZstdCompressor(write_content_size=False).compress(b"x" * 100)
-    for base, patches in (old[::-1], [patch]), (old, [patch[:-1]]), (old, [b""]), (old, [third] * 3), (old, [unsized]):
+    for base, patches in (old[::-1], [patch]), *product([old], ([patch[:-1]], [b""], too_many, too_large, [unsized])):
         with pytest.raises(Refusal):
             rebuilt(base, patches)
 

@@ -3,10 +3,13 @@
 import asyncio
 import random
 from collections import Counter
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from tenfold.admin.overview import take_overview
+from tenfold.admin.status_page.render import verdict
 from tenfold.client.api.usage import own_usage
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.deed import Role
@@ -157,6 +160,7 @@ async def test_a_roster_without_its_list_revokes_at_once_and_the_earlier_quotas_
         await quota_seen(world.device())
     statuses = await with_census(world.device(), lambda census, own: census.all_statuses(own))
     assert all(status.lacks_quotas for status in statuses.values())
+    assert "quotas have yet to reach s0 and 9 more" in verdict(await with_census(world.device(), take_overview))[1]
     assert await with_census(world.device(), lambda census, _: census.offer(book, world.roster.servers[0]))
     await world.until(lambda: are_current(world), 20)
 
@@ -238,3 +242,18 @@ async def test_the_earlier_quotas_outlast_a_restart_with_an_old_key_folder(world
     await world.until(lambda: server.server)
     book = server.server.membership.book
     assert book.lacks_quotas and book.quota_of(MEMBER, 0) == 1000
+
+
+@simulated()
+async def test_false_patches_cannot_keep_a_server_busy_or_hold_up_others_news(world):
+    async def pester():
+        changes = Changes(b"", None, 0, (Edition(bytes(1 << 20)).whole,))
+        for _ in range(50):
+            await thief.grid.peers.ask(world.servers[0].key, News(99, changes=changes), 1)
+
+    thief = world.device("thief")
+    with mock.patch.object(spreading, "rebuilt", wraps=spreading.rebuilt) as rebuilt:
+        await thief.run(pester())
+    assert rebuilt.call_count == 1
+    book = revoke(world, THIEF)
+    assert await with_census(world.device(), lambda census, _: census.offer(book, world.roster.servers[0]))

@@ -374,6 +374,8 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
             yield _problem(f"the disk has not finished a write for {stalled_s} s")
     if status.traffic and (shortage := traffic.shortage(status.traffic)):
         yield _problem(shortage)
+    if status.traffic and (narrowness := traffic.narrowness(status.traffic, server.settings.bandwidth_bytes_s)):
+        yield _note(narrowness)
     if status.twin_address:
         yield _problem(f"another machine runs with this server's key, at {status.twin_address}; stop one of the two")
     if status.failing_disk:

@@ -5,6 +5,7 @@ A figure has one name in both, so the same alert rules serve a volunteer and the
 
 from collections.abc import Iterator, Mapping
 
+from msgspec.structs import replace
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -45,6 +46,8 @@ class GridCollector(Collector):
         merged: dict[str, Metric] = {}
         for line in grid.servers:
             status, labels = self._statuses[line.id], {"server": line.name, "id": line.id[:16]}
+            if status and status.roster > grid.roster:  # A made-up number would raise the alert for everyone else.
+                status = replace(status, roster=grid.roster)
             for one in *_seen_by_others(line), *(_own(status) if status else ()):
                 family = merged.get(one.name) or merged.setdefault(
                     one.name, Metric(one.name, one.documentation, one.type)
@@ -76,6 +79,7 @@ def _own(status: Status) -> Iterator[Metric]:
         ("unreachable", "1 while other servers cannot connect to its port.", status.unreachable),
         ("failing_disk", "1 once its disk has lost several shares that it had fetched again.", status.failing_disk),
         ("roster_serial", "The number of the newest roster that it has.", status.roster),
+        ("lacks_quotas", "1 while it lacks that roster's list of quotas.", status.lacks_quotas),
         ("used_bytes", "Disk in use.", status.used_bytes),
         ("kept_bytes", "The part of that which earlier versions take.", status.kept_bytes),
         ("disk_bytes", "Disk that it may use in all.", status.disk_bytes),

@@ -10,6 +10,7 @@ from tenfold.admin.census import Census
 from tenfold.admin.clocks import show_offset
 from tenfold.admin.groups import Blockage, Losses, count_unrecoverable, is_hung, what_is_full
 from tenfold.admin.suspects import Charges, find_suspects
+from tenfold.admin.traffic import shortage
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
@@ -47,6 +48,10 @@ class ServerLine(msgspec.Struct):
     """What four or more of its fellow holders hold against it."""
     resting: bool = False
     """It is down for lack of traffic."""
+    short_of_traffic: bool = False
+    """Its monthly limit is below what it needs."""
+    lacks_quotas: bool = False
+    """It goes by those of an earlier roster."""
 
     @classmethod
     def of(cls, server: ServerEntry, status: Status | None, silent_s: int | None = None) -> Self:
@@ -57,6 +62,8 @@ class ServerLine(msgspec.Struct):
         line.introducers, line.handicaps = tuple(one.name for one in introducers_of(server)), server.handicaps
         if status:
             line.release, line.features, line.damage_found = status.release, status.features, status.damage_found
+            line.lacks_quotas = status.lacks_quotas
+            line.short_of_traffic = bool(status.traffic and shortage(status.traffic))
         elif silent_s is not None:
             line.down_since = datetime.now(UTC).replace(microsecond=0) - timedelta(seconds=silent_s)
         return line

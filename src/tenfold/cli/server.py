@@ -23,7 +23,7 @@ from tenfold.cli.table import print_table
 from tenfold.config.members import read_members
 from tenfold.config.running import running_pid
 from tenfold.config.server import KEY_REPLACED, ServerFolder, create_server, load_server, mount_point_of, rekey_server
-from tenfold.config.settings import SETTINGS, SETTINGS_FILE, default_listen
+from tenfold.config.settings import SETTINGS, SETTINGS_FILE, check_new_bandwidth, default_listen
 from tenfold.config.units import show_size
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
@@ -62,6 +62,7 @@ def add_server(parser: argparse.ArgumentParser) -> None:
 
 
 def _join(arguments: argparse.Namespace) -> None:
+    check_new_bandwidth(arguments.bandwidth or "unlimited")
     invitation = read_invitation(arguments.code, Role.SERVER)
     keys = invitation.keys
     entry = Roster.verify(invitation.roster, keys.cooperative).by_key[keys.identity().key]
@@ -153,6 +154,8 @@ async def _status(arguments: argparse.Namespace) -> None:
     )
     if status.traffic and (shortage := traffic.shortage(status.traffic)):
         print(f"\nIn this grid, {shortage}.")
+    if status.traffic and (narrowness := traffic.narrowness(status.traffic, rate)):
+        print(f"\nIn this grid, {narrowness}.")
     if (losses := Losses.of([status])).warning:
         print(f"\nOn this server, {losses.warning}" if losses.headline else f"\n{losses.warning}")
 

@@ -9,7 +9,7 @@ import msgspec
 from tenfold.admin.census import Census
 from tenfold.admin.groups import counted, has_no_room, no_room_advice
 from tenfold.admin.overview import Overview, Stocktake, take_stock
-from tenfold.admin.status_page.render import verdict
+from tenfold.admin.status_page.render import verdict, warnings
 from tenfold.admin.status_page.serve import serve
 from tenfold.cli.options import add_home, checked
 from tenfold.cli.table import print_table
@@ -65,7 +65,9 @@ def _print(grid: Overview) -> None:
         disk = "" if server.state == "down" else f"{show_size(server.used_bytes)} of {show_size(server.disk_bytes)}"
         rows.append((server.name, server.standing, server.zone, server.address, disk, server.release, server.contact))
     print_table(rows)
-    print(f"\n{verdict(grid)[1]}.")
+    print()
+    for sentence in dict.fromkeys([verdict(grid)[1], *warnings(grid)]):
+        print(f"{sentence}.")
     if advice := grid.losses.advice:
         print(advice)
     if filled := [server.name for server in grid.servers if has_no_room(server.used_bytes, server.disk_bytes)]:

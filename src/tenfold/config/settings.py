@@ -15,6 +15,8 @@ from tenfold.errors import BadInputError
 SETTINGS_FILE = "server.conf"
 SMALLEST_DISK_BYTES = 10**6
 SMALLEST_BANDWIDTH_BYTES_S = 10**4
+NEEDED_BANDWIDTH_BYTES_S = 125_000
+"""A new server must give this much. One that was set up with less still starts, since its shares are needed."""
 SMALLEST_TRAFFIC_BYTES = 100 * 10**9
 """Upkeep, and repair that is slowed as far as it can be, take two thirds of that."""
 LAST_RENEWAL_DAY = 28
@@ -54,8 +56,20 @@ def _parse_bandwidth(text: str) -> int | None:
     if text.lower() == "unlimited":
         return None
     if (rate := parse_rate(text)) < SMALLEST_BANDWIDTH_BYTES_S:
-        raise BadInputError(f"{text!r} is too slow to repair anything; write 'unlimited' for no limit")
+        raise _too_slow(text)
     return rate
+
+
+def check_new_bandwidth(text: str) -> None:
+    if 0 < (_parse_bandwidth(text) or 0) < NEEDED_BANDWIDTH_BYTES_S:
+        raise _too_slow(text)
+
+
+def _too_slow(text: str) -> BadInputError:
+    return BadInputError(
+        f"{text!r} is too slow: a grid needs at least {NEEDED_BANDWIDTH_BYTES_S * 8e-6:g} Mbit/s of each server, since"
+        " large saves wait for it and small ones cannot be slowed; to bound a month's total, set 'traffic'"
+    )
 
 
 def _parse_traffic(text: str) -> int | None:

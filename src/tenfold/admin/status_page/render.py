@@ -1,5 +1,6 @@
 """Turns an overview into HTML. The template escapes every value, and the page has no scripts."""
 
+from collections.abc import Iterator
 from datetime import datetime
 
 import jinja2
@@ -87,7 +88,15 @@ def verdict(overview: Overview) -> tuple[str, str]:
         return "short", f"{counted(busy, 'server')} not ready"
     if wrong := [server.name for server in overview.servers if server.clock_ahead_s]:
         return "short", f"The date is wrong on {_some(wrong)}"
-    return "good", "All is well"
+    return next((("short", warning) for warning in warnings(overview)), ("good", "All is well"))
+
+
+def warnings(overview: Overview) -> Iterator[str]:
+    """Of what harms no file yet."""
+    if short := [server.name for server in overview.servers if server.short_of_traffic]:
+        yield f"Traffic will run out on {_some(short)}; have the monthly limit raised"
+    if lacking := [server.name for server in overview.servers if server.lacks_quotas]:
+        yield f"The newest quotas have yet to reach {_some(lacking)}; if that lasts, publish the cooperative's roster"
 
 
 def _some(names: list[str]) -> str:

@@ -18,6 +18,8 @@ from tenfold.format.refusal import Reason, Refusal
 
 NAME_BYTES = 8
 MAX_STEPS = 64
+MAX_EDITION_BYTES = 2 << 20
+"""Each must fit one message."""
 MAX_REBUILT_BYTES = 16 << 20
 """What one series of patches may unfold to in all, since a few bytes can unfold to many."""
 
@@ -68,7 +70,7 @@ def rebuilt(raw: bytes, patches: Sequence[bytes]) -> bytes:
     room = MAX_REBUILT_BYTES
     try:
         for patch in patches:
-            if not 0 <= zstandard.frame_content_size(patch) <= room:
+            if not 0 <= zstandard.frame_content_size(patch) <= min(room, MAX_EDITION_BYTES):
                 raise Refusal(Reason.MALFORMED, "these changes unfold to too much")
             raw = zstandard.ZstdDecompressor(_dictionary(raw)).decompress(patch)
             room -= len(raw)
