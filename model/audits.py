@@ -6,7 +6,8 @@ Between any two messages the file may be saved or deleted, the slot handed over,
 other shares put out of reach, and the auditor cut off.
 
 Two things are assumed of time. An auditor that is connected hears within an hour of a save or a move. And a holder that
-is reminded while there are shares to rebuild from has its own with a reminder to spare.
+is reminded while there are shares to rebuild from has its own with a reminder to spare. That is false of a
+version that was coded wrongly, which `tests/simulation/test_audits.py` tries instead.
 
 A second search has a holder that has lost the share, and answers whatever it likes. It must always be blamed.
 """

@@ -9,18 +9,25 @@ import pytest
 from tenfold.admin.census import Census
 from tenfold.admin.overview import take_overview
 from tenfold.admin.status_page.render import render, verdict
+from tenfold.format import tree
+from tenfold.format.chunks import CHUNK_BYTES, SALT_BYTES
 from tenfold.format.refusal import Reason
+from tenfold.format.statements import Notice
 from tenfold.protocol.audit.naming import DAY_S, Fault, named
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import Fetch, Pin, Pinned, Records, Refused
+from tenfold.protocol.wire.messages import Announce, Fetch, Pin, Pinned, Records, Refused, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.status_messages import Complaint, Conduct
 from tenfold.server.audit import auditor, logbook
 from tenfold.server.repair import scrub
 from tenfold.store.arm import Urgency
+from tests.format import reference
 from tests.repair.scripts import MIB, Traffic, record, restored
 from tests.repair.test_rot import healed
+from tests.simulation.by_hand import Hand
 from tests.simulation.taps import decode, kind_of
+from tests.simulation.test_meddling_servers import always
+from tests.simulation.test_miscoded_versions import two_faced
 from tests.simulation.world import simulated
 
 A_DAYS_AUDITS = int(DAY_S / auditor.GAP_S)
@@ -277,3 +284,29 @@ async def test_an_audit_never_takes_the_disk_from_a_waiting_sync(world):
     assert not traffic.records_out[busy]
     await asyncio.gather(auditing, *syncing)
     assert traffic.records_out[busy]
+
+
+@simulated(converges=False)
+async def test_a_writer_cannot_frame_a_holder_with_a_version_that_nobody_can_rebuild(world, hurried):
+    file = await world.device().create(b"_")
+    hand, key = Hand(world, file), file.cap.read_cap().read_key
+    coded = [reference.code(reference.seal(key, at, bytes(CHUNK_BYTES), b"s" * SALT_BYTES)) for at in range(40)]
+    coded[17] = two_faced(key, 17)
+    root = tree.fold(tree.cover_hashes(0, b"".join(leaf for leaf, _ in coded)), 40)
+    header = hand.sign((await hand.look(hand.holders[0])).head, bytes(40 * CHUNK_BYTES), root=root).header
+    for share, server in enumerate(hand.holders[:9]):
+        runs = [(0, b"".join(records[share] for _, records in coded))]
+        assert (await hand.ask(server, Write(0, header.raw, None, share, runs, [], b""))).acknowledged
+    for server in hand.holders:
+        await hand.ask(server, Announce(Notice.sign(file.cap.signer, header.version).raw))
+    await asyncio.sleep(200)
+    assert (await overview(world)).audits > 1000
+    assert not accused(world)
+
+
+@pytest.mark.parametrize("chunk", [0, 1])
+@simulated(converges=False)
+async def test_calling_a_sound_version_miscoded_is_no_excuse(world, hurried, chunk):
+    lose(world, world.servers[4], [await world.device().create(b"text")], claims=False)
+    always(world.servers[4], Supply, Refused(Reason.BAD_PROOF, missing=[(chunk, 1)]))
+    await world.until(lambda: named(complaints(world), Fault.PROOFS), 600)

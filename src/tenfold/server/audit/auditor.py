@@ -6,27 +6,35 @@ Each server is audited about as often as it audits, 3,360 times a week. If it ha
 A holder that does not prove the chunks, and does not fail either, owes them. It is asked again every hour, and reminded
 to fetch that share ahead of its other repairs. A day's reminders in vain count as a failure. An hour counts only if the
 holder was present and most others proved the same chunks, so that it had shares to rebuild from and this server was
-not cut off. Debts are kept only in memory, and end when the file or the slot changes.
+not cut off. Debts are kept only in memory, and end when the file or the slot changes. Nobody can rebuild a share
+that its writer coded wrongly, so a debt also ends if the holder can point to such a chunk.
 """
 
 import asyncio
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, NEEDED_SHARES
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
 from tenfold.net.cap import LEAST_BYTES_S
+from tenfold.peers.fetch import Fetcher
+from tenfold.peers.gathering import FetchError
 from tenfold.peers.peers import Peers
+from tenfold.protocol.file.danger import SAVABLE
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.file.summary import is_current
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.wire.repair_messages import Mend
+from tenfold.protocol.wire.messages import Refused
+from tenfold.protocol.wire.repair_messages import Mend, Supply
 from tenfold.protocol.wire.status_messages import Conduct
 from tenfold.protocol.wire.sync_messages import Range
 from tenfold.server.audit.challenge import TIMEOUT_S, Outcome, challenge, shows_newer
 from tenfold.server.membership import Membership
+from tenfold.server.repair.supply import BadVersionError, Intake
 from tenfold.store.store import Store, StoreError, Urgency
 
 log = logging.getLogger(__name__)
@@ -137,11 +145,27 @@ class Auditor:
             was_steady = membership.attendance.was_steady(debt.key, began_at, ended_at)
             if was_steady and [*outcomes.values()].count(Outcome.PROVED) >= _OTHER_PROOFS:
                 if debt.reminders >= REMINDERS + header.chunks * CHUNK_BYTES // (3600 * LEAST_BYTES_S):
-                    return await self._conclude(debt, Outcome.FAILED)
+                    return None if await self._is_miscoded(debt) else await self._conclude(debt, Outcome.FAILED)
                 debt.reminders += 1
                 await peers.ask(debt.key, Mend(header.index, debt.share, awaited=False), TIMEOUT_S)
         debt.due_at = self._host.now() + REMINDER_S
         self._debts.append(debt)
+
+    async def _is_miscoded(self, debt: _Audit) -> bool:
+        """Whether the holder names a chunk that this server cannot rebuild for it either."""
+        peers, header = self._peers, debt.header
+        reply = await peers.ask(debt.key, Supply(header.index, header.id, debt.share, *debt.span, SAVABLE), TIMEOUT_S)
+        match reply:
+            case Refused(reason=Reason.BAD_PROOF, missing=[(chunk, _)]) if 0 <= chunk < header.chunks:
+                holders = self._membership.present(self._membership.seat(header.index).holders)
+                sources = [(key, share) for share, key in holders.items() if key != debt.key]
+                fetcher = Fetcher(peers, header, sources)
+                fetcher.listed = sources.copy()
+                intake = Intake(fetcher, (), debt.share, self._membership.budget.inward, lambda: SAVABLE)
+                with suppress(BadVersionError, FetchError, Refusal):
+                    return not await intake.records(chunk, 1)
+                return True
+        return False
 
     async def _conclude(self, audit: _Audit, outcome: Outcome) -> None:
         index = audit.header.index

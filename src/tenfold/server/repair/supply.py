@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from tenfold.base.waiting import Signal
 from tenfold.format import chunks, tree, validate
-from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
+from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
@@ -51,6 +51,9 @@ def time_soon(peers: Peers, transfers: Transfers, key: bytes) -> None:
 
 class BadVersionError(Exception):
     """Valid shares of the version do not re-encode to its leaves, so its writer coded it wrongly."""
+
+    def __init__(self, chunk: int) -> None:
+        self.chunk = chunk
 
 
 class Fetched(NamedTuple):
@@ -244,6 +247,7 @@ class Intake:
         sealed = chunks.decode(*((share, fetched.run.records) for share, fetched in good.items()))
         records = chunks.records(coded := chunks.encode(sealed), self._share)
         run, header, proved, proof, _ = next(iter(good.values()))
-        if validate.leaves_of(records, self._share) != run.leaves:
-            raise BadVersionError
+        if (leaves := validate.leaves_of(records, self._share)) != run.leaves:
+            differs_at = next(at for at, byte in enumerate(leaves) if byte != run.leaves[at])
+            raise BadVersionError(run.first + differs_at // HASH_BYTES)
         return Fetched(Run(run.first, records, run.leaves), header, proved, proof, coded)
