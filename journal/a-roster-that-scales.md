@@ -65,3 +65,8 @@ Two changes miss the aim, and each comes once. The first change of servers in a 
 group, 15 kB. A table of revocations costs 34 bytes a row.
 
 It costs one more dependency, and an invitation for a server grows by the list, to 1.5 MB with 40,000 different quotas.
+
+## False patches were cheap to send
+
+A patch of 534 bytes that unfolded to 16 MB took a server 51 ms to refuse, and any member could send it without a pause. No edition may now be larger than a message, which leaves about 3 ms,
+and after false news a sender's patches are ignored for a second. One server that claimed a huge roster number also raised `RosterNotSpreading` for all others; the grid's metrics now give none above the signed one.

@@ -53,3 +53,11 @@ has begun still delays a sync that comes during it: a few seeks in three minutes
 
 The rules' tests had always been skipped for lack of `promtool`. Run often, they found that the alert for half of the servers being down failed 4 times in 14:
 Prometheus's `avg` is a running mean in no fixed order, and came out a little over 0.5.
+
+## A writer could frame a holder
+
+The model assumes that a share can be rebuilt whenever others prove theirs. A member can sign ten pieces that are not one codeword, and give them to nine holders.
+In the simulator the tenth then failed its fellows' audits. Re-encoding the audited chunks would not do, since one bad chunk anywhere stops the repair, and taking the holder's word would excuse every loss.
+So the holder names the chunk, and the auditor tries to rebuild that one before it counts the debt as a failure. A holder of 0.5.0 names none, and can still be framed so.
+
+The tests of repair's traffic had come to ignore whatever was marked as an audit, so a flood of those would have passed. They now excuse one audit of four chunks for each server and turn.

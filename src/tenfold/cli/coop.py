@@ -259,6 +259,7 @@ def _invite_new_rows(cooperative: Cooperative, table: Table, quota_bytes: int | 
                 print(f"{row.name} is taken to be the member {member.name}.")
         if old := len(rows) - len(new) - len(_revoked(cooperative, members)):
             print(f"{len(new):,} invited. Members already: {counted(old, 'row')}, left out, with quotas unchanged.")
+            print("If they have yet to get their codes, 'tenfold coop code --table' prints those.")
 
 
 async def _code(arguments: argparse.Namespace) -> None:
