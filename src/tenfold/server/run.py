@@ -64,21 +64,19 @@ async def _run(folder: ServerFolder, on_listening: Callable[[], None]) -> None:
         except ForgottenError as error:
             log.error("the store is damaged; reopening it to fetch what was lost", extra={"cause": str(error)})
             folder = load_server(folder.path)
-        finally:
-            await traffic.keep()
     log.info("stopped")
 
 
 async def _rest(
     folder: ServerFolder, traffic: TrafficAccount, stop: asyncio.Event, on_listening: Callable[[], None]
 ) -> None:
-    await traffic.keep()
     with _listening(folder.settings.listen):
         listener = await Host().listen(folder.settings.listen, with_secret(folder.path).identity(), turn_away)
     with closing(listener):
         log.warning("out of traffic; resting at least until midnight UTC")
         on_listening()
         await until_one_ends(stop.wait(), traffic.until_renewed())
+    await traffic.keep()
 
 
 async def _serve(
@@ -107,6 +105,7 @@ async def _serve(
             settings.address,
             folder.settings.bandwidth_bytes_s,
         )
+        stack.push_async_callback(traffic.keep)  # Not before now: a start that is refused changes no file.
         stack.push_async_callback(server.close)
         server.reporter.traffic = traffic.figures
         server.membership.book.take_moves(move for move in read_moves(folder.path) if move.key != folder.entry.key)
