@@ -36,8 +36,12 @@ Seconds from the start of an emptied server until it has every version, in the s
 
 Putting old files back into data folders then showed lists whose digests were right, but whose anchor was gone or empty. Those now count as backlog too.
 
+One more run lost a version that was saved just as three disks were emptied, amid lost datagrams. A script gave the same error: a holder that missed a version's successor never saw it named, and dropped it.
+So a version that seven had acknowledged could be kept by four. A holder now keeps a whole save that it knew to be saved, named or not. The audit's record was gone by then, so that this was its cause is only likely.
+
 ## Left
 
+- Other kept versions, and a whole save whose notice was missed too, can still be on fewer than seven holders until repair has run, some seconds later.
 - The long audit can now run out of patience instead. With seed 305 and a load of 60, `repair` once gave up three times on a busy directory, so a server now reports its progress on all files together.
   In the next run a fifth of all datagrams were being lost, and three servers each needed more than the 240 s allowed to fetch 250 MB. They did finish. While members are served, the window can narrow to one transfer.
 - A source does not charge these reads to its outward budget. Only its bandwidth limit holds them.

@@ -10,7 +10,7 @@ from tenfold.errors import UnavailableError
 from tenfold.format.history import WHOLE, History
 from tenfold.format.sections import Tag
 from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, KeptHeaders, KeptVersions, Listed
-from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.messages import Fetch, Look, Write
 from tenfold.protocol.wire.status_messages import GetStatus
 from tenfold.server.history.keeper import SETTLE_S
 from tenfold.server.history.rebuilding import BATCH_VERSIONS, VERSIONS_AT_ONCE
@@ -317,3 +317,20 @@ async def test_a_server_has_not_left_while_its_successor_cannot_tell_which_versi
     held.release()
     await world.until(lambda: not leaver.server.store.shares(file.cap.index), 600)
     assert await shelved(world.holders(file)[0], file) == 3
+
+
+@on_device()
+async def test_a_version_that_was_just_replaced_outlasts_three_lost_disks(world, grid):
+    file = await grid.create(b"0")
+    await asyncio.sleep(5)
+    holders, unrepaired = world.holders(file), world.hold(Look, sources=world.servers)
+    for text, missing in (b"1", holders[7:]), (b"2", holders[4:7]), (b"3", holders[:1]):
+        missed = world.hold(Write, targets=missing)
+        await file.replace(text)
+        await asyncio.sleep(0.3)
+        missed.lift()
+    await asyncio.sleep(1)
+    unrepaired.release()
+    await empty_and_wait(grid, holders[:3])
+    await settled()
+    assert await contents(file) == [b"0", b"1", b"2", b"3"]

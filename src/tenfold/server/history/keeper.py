@@ -63,6 +63,8 @@ class Keeper:
         self.left_to_settle: dict[bytes, int] = {}
         """How many held copies, of each file that is being settled now."""
         self._hurried: dict[bytes, None] = {}
+        self._overtaken: dict[bytes, bytes] = {}
+        """By file, a copy that was saved. The notice of a save that this server missed has replaced its own."""
         self._settled: dict[tuple[bytes, bytes], None] = {}
         """By file and version, the holds that end once the archive is synced."""
         self._wake = asyncio.Event()
@@ -83,6 +85,10 @@ class Keeper:
 
     def note(self, index: bytes, old: FileState, new: FileState) -> None:
         if not (leaving := [copy for copy in old.copies if not new.copy(copy.header.id, copy.share)]):
+            if new.notice is not old.notice and old.copies and old.copies[0].header.version == old.floor():
+                self._overtaken[index] = old.floor().id
+                if len(self._overtaken) > MAX_WAITING_FILES:
+                    del self._overtaken[next(iter(self._overtaken))]
             if (not old.copies or old.copies[-1].missing) and new.copies and not new.copies[-1].missing:
                 history = new.copies[-1].header.history
                 if history and history.kept != NO_NAME:
@@ -90,7 +96,7 @@ class Keeper:
             return
         if not (before := leaving[0].header.history or leaving[-1].header.history):
             return
-        self._hold(index, leaving, new.headers(), new.floor().id)
+        self._hold(index, leaving, new.headers(), new.floor().id, self._overtaken.pop(index, b"") or old.floor().id)
         after = new.copies[0].header.history if new.copies else None
         if not after or after.since != before.since:
             if index in self._waiting or self._archive.card(index):
@@ -106,10 +112,13 @@ class Keeper:
                 raise Refusal(Reason.BUSY, "this server is behind with putting earlier versions away")
             self._space.admit_rewrite(head, keeping.displaced_chunks(head, header, added_chunks) * RECORD_BYTES)
 
-    def _hold(self, index: bytes, leaving: Sequence[Copy], others: list[Header], floor_id: bytes) -> None:
+    def _hold(
+        self, index: bytes, leaving: Sequence[Copy], others: list[Header], floor_id: bytes, old_floor_id: bytes = b""
+    ) -> None:
         kept, card = keeping.to_keep([*(copy.header for copy in leaving), *others], floor_id), self._archive.card(index)
         for copy in leaving:
-            if copy.header in kept:
+            is_replaced = copy.header.id == old_floor_id != floor_id
+            if copy.header in kept or (is_replaced and any(keeping.is_surely_named(copy.header, h) for h in others)):
                 holds = self._store.hold(index, copy.header.id, max(0, self._host.wall_us() // 10**6).to_bytes(8))
                 self._queue(index, hurried=holds >= HURRIED_HOLDS)
             elif card and copy.header.id.startswith(card.anchor):
