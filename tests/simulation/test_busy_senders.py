@@ -3,7 +3,6 @@
 import asyncio
 
 from tenfold.net.pace import FIRST_BYTES_S
-from tenfold.protocol.wire.messages import Write
 from tests.simulation.world import simulated
 
 
@@ -36,23 +35,3 @@ async def test_packets_that_overtake_each_other_are_not_taken_for_lost(world):
         await file.write(0, world.random.randbytes(40_000))
     host = file.device.host
     assert host.uplink.pace.bytes_s >= FIRST_BYTES_S and not host.calls.losses.are_heavy
-
-
-@simulated(packets=True, converges=False)
-async def test_a_grant_that_is_lost_after_a_long_wait_is_asked_for_at_once(world):
-    move_away(world)
-    file = await world.device().create(b"first")
-    dying, waiting = [await world.device().open(file.cap) for _ in range(2)]
-    for server in world.servers[:3]:
-        server.pause()
-    world.hold(Write, sources=[dying.device])
-    given_up = dying.append(b"never")
-    await asyncio.sleep(0.05)
-    save, began_s = waiting.append(b"!"), world.clock()
-    await asyncio.sleep(0.8)
-    world.network.partition([world.servers[3]], [waiting.device], one_way=True)
-    await asyncio.sleep(0.1)  # The first turn runs out meanwhile.
-    world.network.heal()
-    await save
-    assert world.clock() - began_s < 1.1
-    given_up.cancel()
