@@ -57,11 +57,12 @@ def report(phase, times_s):
     times_s.clear()
 
 
-def fill(top, count):
+def fill(top, count, *, symlinks):
     for number in range(count // 2):
         for directory in top / "flat", top / f"tree/{number // 50}":
             directory.mkdir(parents=True, exist_ok=True)
-            (directory / f"{number}.txt").write_text(str(number))
+            file = directory / f"{number}.txt"
+            (file.symlink_to if symlinks and number >= 50 and number % 10 else file.write_text)(str(number))
 
 
 def measure(address, top):
@@ -82,11 +83,12 @@ def measure(address, top):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--files", type=int, default=100_000)
+    parser.add_argument("--symlinks", action="store_true", help="for nine names in ten, to spare the servers' disks")
     parser.add_argument("--scratch", type=Path)
     arguments = parser.parse_args()
     with fresh_grid(10, arguments.scratch) as grid:
         user = grid.folder.parent
-        fill(top := user / "Tenfold", arguments.files)
+        fill(top := user / "Tenfold", arguments.files, symlinks=arguments.symlinks)
         for command in (
             ("alias", "create", "home"),
             ("mkdir", "-p", "home:tree/0/gone"),

@@ -88,8 +88,8 @@ def test_a_name_in_a_notification_is_neither_script_nor_markup(system, platform)
         assert "$(x)" not in " ".join(command[:-2])
 
 
-def test_a_need_is_notified_once_even_if_it_comes_and_goes(system):
+def test_a_need_is_notified_if_it_lasts_and_once_even_if_it_comes_and_goes(system):
     start, notifier = system("linux"), Notifier()
-    for titles in ("a", "a", "", "a", "abc"):
+    for titles in ["x"] * 3 + ["a"] * 5 + ["x"] + ["a"] * 5 + ["abc"] * 5:
         notifier.tell(Need(title, "Do this.") for title in titles)
     assert [call.args[0][-2] for call in start.call_args_list] == ["Tenfold: a", "Tenfold: b, and 1 more"]

@@ -11,7 +11,6 @@ from tenfold.base.tasks import Tasks
 from tenfold.client.api.grid import Grid, connect
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.records import read_record, write_record
-from tenfold.errors import BadInputError
 from tenfold.frontends.app.folder import RunningFolder
 from tenfold.frontends.app.listings import Listings
 from tenfold.frontends.app.needs import Notifier, needs_of
@@ -52,17 +51,15 @@ class RunningDevice:
         self._stack.push_async_callback(tasks.close)
         self._stack.push_async_callback(self.space.close)
 
-    def add_folder(self, place: str, top: Path, *, is_paused: bool) -> None:
-        if str(top) in self.folders:
-            raise BadInputError(f"{top} is synced already; choose another folder")
+    def add_folder(self, place: str, top: Path) -> None:
         self.settings.folders[str(top)] = place
-        self.folders[str(top)] = RunningFolder(self.home, place, top, is_paused=is_paused)
+        self.folders[str(top)] = RunningFolder(self.home, place, top)
         self.save()
 
     async def remove_folder(self, folder: RunningFolder) -> None:
         del self.settings.folders[str(folder.top)], self.folders[str(folder.top)]
-        await folder.close()
         self.save()
+        await folder.close()
 
     def save(self) -> None:
         write_record(self.home / _SETTINGS_FILE, self.settings)

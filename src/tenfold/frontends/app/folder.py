@@ -1,14 +1,18 @@
-"""One synced folder, kept running. Whatever would end `tenfold sync` is shown, and the folder is tried again."""
+"""One synced folder, kept running. Whatever would end `tenfold sync` is shown, and the folder is tried again.
+
+It has a thread of its own. On the pages' loop, a large first upload would hold up each page for seconds.
+"""
 
 import asyncio
 import logging
 from pathlib import Path
 
-from tenfold.base.tasks import stop
+from tenfold.base.tasks import until_one_ends
 from tenfold.client.api.grid import connect
+from tenfold.client.api.loop_thread import LoopThread
 from tenfold.errors import TenfoldError
 from tenfold.frontends.app.rendering import explained
-from tenfold.frontends.sync.choices import Choices, read_choices
+from tenfold.frontends.sync.choices import read_choices
 from tenfold.frontends.sync.copies import check_not_bare
 from tenfold.frontends.sync.health import LOOKING, Health, State, state_of
 from tenfold.frontends.sync.running import LOOK_S, sync
@@ -20,11 +24,13 @@ _RETRY_S = 10.0
 
 
 class RunningFolder:
-    def __init__(self, home: Path, place: str, top: Path, *, is_paused: bool = False) -> None:
+    def __init__(self, home: Path, place: str, top: Path) -> None:
         self.place, self.top, self._home = place, top, home
         self._failure: Health | None = None
-        self._has_begun, self._must_pause = False, is_paused
-        self._task = asyncio.create_task(self._keep_syncing())
+        self._has_begun = False
+        self._thread, self._stop = LoopThread(), asyncio.Event()
+        work = until_one_ends(self._keep_syncing(), self._stop.wait())
+        self._ended = asyncio.run_coroutine_threadsafe(work, self._thread.loop)
 
     def status(self) -> Status:
         """What an earlier run left never passes for all being saved."""
@@ -42,7 +48,9 @@ class RunningFolder:
         return status
 
     async def close(self) -> None:
-        await stop([self._task])
+        self._thread.loop.call_soon_threadsafe(self._stop.set)
+        await asyncio.wrap_future(self._ended)
+        await asyncio.to_thread(self._thread.close)
 
     async def _keep_syncing(self) -> None:
         while True:
@@ -52,18 +60,13 @@ class RunningFolder:
                     await asyncio.sleep(LOOK_S)
                 # A folder tells its connection which trash to spare and which changes to log, so each has its own.
                 async with connect(self._home) as grid:
-                    await sync(
-                        grid, grid.path(self.place), self.top, self._begin, self._choose if self._must_pause else None
-                    )
+                    await sync(grid, grid.path(self.place), self.top, self._begin)
             except Exception as error:  # The other folders go on.
                 if (failure := _health_after(error)) != self._failure:
                     is_bug = not isinstance(error, TenfoldError | OSError)
                     log.warning("%s is not synced: %s", self.top, failure.cause, exc_info=is_bug)
                 self._failure = failure
             await asyncio.sleep(_RETRY_S)
-
-    def _choose(self, choices: Choices) -> None:
-        choices.is_paused, self._must_pause = True, False
 
     def _begin(self) -> None:
         self._failure, self._has_begun = None, True

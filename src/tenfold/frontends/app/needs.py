@@ -16,6 +16,8 @@ from tenfold.frontends.sync.trees import TOP
 
 _MOST = 20
 """Of each kind, in one folder. Further ones show as these are settled."""
+_LOOKS = 4
+"""A need is notified once it has lasted for so many. A laptop that has just woken is offline for a moment."""
 _FORGET_S = 600.0
 """A need that comes back sooner, as on a bad line, raises no second notification."""
 
@@ -79,10 +81,13 @@ def _of_whole(top: Path, status: Status) -> Need | None:
 class Notifier:
     def __init__(self) -> None:
         self._seen_at: dict[tuple[str, str], float] = {}
+        self._looks: dict[tuple[str, str], int] = {}
 
     def tell(self, needs: Iterable[Need]) -> None:
         """Raises one notification for all that are new."""
         now, current = system.now(), {(need.title, need.address): need for need in needs}
+        self._looks = {key: self._looks.get(key, 0) + 1 for key in current}
+        current = {key: need for key, need in current.items() if self._looks[key] >= _LOOKS}
         self._seen_at = {key: at for key, at in self._seen_at.items() if at > now - _FORGET_S}
         if new := [need for key, need in current.items() if key not in self._seen_at]:
             more = f", and {len(new) - 1} more" * (len(new) > 1)

@@ -14,6 +14,7 @@ from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.choices import changing_choices, directory_in, read_choices
+from tenfold.frontends.sync.copies import check_not_bare
 from tenfold.frontends.sync.health import printable
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.releasing import release
@@ -58,10 +59,21 @@ async def add(visit: Visit) -> web.Response:
     if place.root == HOME and HOME not in await visit.grid.aliases.all():
         await visit.grid.aliases.provide(HOME)
     await place.entry()
-    visit.device.add_folder(str(place), top, is_paused=bool(visit["choose"]))
+    if str(top) in visit.device.folders:
+        raise BadInputError(f"{top} is synced already; choose another folder")
+    if visit["choose"]:
+        check_not_bare(top, visit.device.home)
+        _make(top)
+        with changing_choices(top) as choices:
+            choices.is_paused = True
+    visit.device.add_folder(str(place), top)
     if visit["choose"]:
         return visit.go("keep", folder=top)
     return visit.go("", f"Whatever you put in {top} is now saved to Tenfold.")
+
+
+def _make(top: Path) -> None:
+    (top / OWN_FOLDER).mkdir(0o700, parents=True, exist_ok=True)
 
 
 def _local(visit: Visit) -> Path:
@@ -145,7 +157,7 @@ async def ask_to_refill(visit: Visit) -> web.Response:
 
 @pages("POST", "refill")
 async def refill(visit: Visit) -> web.Response:
-    (visit.folder.top / OWN_FOLDER).mkdir(0o700, parents=True, exist_ok=True)
+    _make(visit.folder.top)
     return visit.go("")
 
 
