@@ -9,6 +9,7 @@ import os
 import re
 import subprocess
 import sys
+import urllib.parse
 import urllib.request
 
 import pytest
@@ -144,6 +145,44 @@ def test_webdav(device, directory, unused_tcp_port):
             output = server.communicate(timeout=120)[0]
         assert (server.returncode, output) == (0, b"")
     assert (directory / "f").open().read() == AWKWARD
+
+
+def test_the_app_syncs_and_starts_at_login(device, shared_grid, tmp_path):
+    """The device's HOME, and on Windows its Wine prefix, are the test's own."""
+
+    def address():
+        return file.read_text() if (file := device.home / "app.address").exists() else ""
+
+    def ask(page, body=None):
+        request = urllib.request.Request(address() + page, body, {"Origin": address().rsplit("/", 2)[0]})
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return response.read()
+
+    def syncs(name):
+        (tmp_path / name).write_bytes(AWKWARD)
+        wait_for(lambda: name.encode() in ask(f"files?at={alias}:"), 120, 0.5)
+        wait_for(lambda: b"All is saved" in ask(""), 120, 0.5)
+        return ask(f"download?at={alias}:{name}") == AWKWARD
+
+    shared_grid.cli("alias", "create", alias := type(device).__name__)
+    with device.start(*device.tenfold, "app", "--no-browser") as app:
+        assert (greeting := app.stdout.readline()).startswith(b"Open "), greeting + app.stdout.read()
+        try:
+            assert ask("static/app.js") and ask("static/app.css")
+            ask(f"add-folder?at={alias}:", urllib.parse.urlencode({"top": device.path(tmp_path)}).encode())
+            assert syncs("first.txt")
+            assert b'aria-checked="true"' in ask("login", b"on=1")
+        finally:
+            ask("quit", b"")
+        assert (app.communicate(timeout=120)[0], app.returncode) == (b"", 0)
+    if isinstance(device, Windows):
+        before, [shortcut] = address(), (device.folder / "wine/drive_c/users").glob("*/AppData/**/Startup/*.lnk")
+        device.script("import os, sys; os.startfile(sys.argv[1])", shortcut)
+        wait_for(lambda: address() != before, 120)
+        try:
+            assert syncs("second.txt")
+        finally:
+            ask("quit", b"")
 
 
 def test_a_synced_folder(device, directory, tmp_path):
