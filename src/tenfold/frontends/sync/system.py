@@ -64,7 +64,7 @@ def mounted_since(place: Path) -> float:
 
 def disks_of(place: Path) -> list[list[str]]:
     """On Linux, the type, source and options of the file system that has this directory, for each of its mounts."""
-    if not _MOUNTS.exists():
+    if sys.platform != "linux" or not _MOUNTS.exists():
         return []
     device = os.stat(place).st_dev
     number = f"{os.major(device)}:{os.minor(device)}"
