@@ -6,6 +6,7 @@ Half of the files are in one directory, and the rest in directories of 50. Each 
 """
 
 import argparse
+import asyncio
 import http.client
 import json
 import os
@@ -15,10 +16,12 @@ import sys
 import time
 from collections import defaultdict
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
 from bench.localgrid import fresh_grid, memory_mib, tenfold
+from tenfold import Entry, Kind, connect
 
 EVERYDAY = {
     "": "Room",
@@ -65,6 +68,19 @@ def fill(top, count, *, symlinks):
             (file.symlink_to if symlinks and number >= 50 and number % 10 else file.write_text)(str(number))
 
 
+async def send_symlinks(home, top):
+    """With one save for each directory."""
+
+    async def add(directory, rows):
+        for link in filter(Path.is_symlink, directory.iterdir()):
+            await rows.set(link.name, Entry(link.name, Kind.SYMLINK, 0o777, target=os.readlink(link)))
+
+    async with connect(home, timeout_s=120) as grid:
+        for directory in top / "flat", *(top / "tree").iterdir():
+            cap = await grid.path(f"home:{directory.relative_to(top)}").mkdir(parents=True, exist_ok=True)
+            await grid.directory(cap).edit(partial(add, directory))
+
+
 def measure(address, top):
     times_s = defaultdict(list)
     fetch(address, f"add-folder?{urlencode({'top': top, 'merge': 1})}", "POST")
@@ -96,6 +112,8 @@ def main():
             ("put", top / "tree/0/0.txt", "home:tree/0/0.txt"),
         ):
             tenfold(*command, "--home", grid.home)
+        if arguments.symlinks:
+            asyncio.run(send_symlinks(grid.home, top))
         command = [sys.executable, "-m", "tenfold", "app", "--no-browser", "--home", grid.home]
         no_desktop = {"HOME": str(user), "PATH": os.devnull}
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=no_desktop) as app:

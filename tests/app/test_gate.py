@@ -6,6 +6,9 @@ import subprocess
 from contextlib import closing
 from urllib.parse import urlsplit
 
+import pytest
+
+from tests.app.member import invite
 from tests.live_grid import TENFOLD
 
 
@@ -65,6 +68,18 @@ def test_nothing_is_shown_or_done_without_the_secret_the_host_and_the_origin(ann
     ann.click("Files")
     ann.stop()
     assert ann.cli("ls").text.split() == ["made", "page.html"]
+
+
+def test_a_download_that_the_servers_break_off_does_not_pass_for_whole(make_grid, computer):
+    ann = computer("ann", invite(grid := make_grid()))
+    ann.cli("put", "-", "home:film", stdin=os.urandom(64_000_000))
+    address = urlsplit(ann.address)
+    with closing(http.client.HTTPConnection(address.netloc, timeout=120)) as connection:
+        connection.request("GET", f"{address.path}download?at=home:film")
+        response = connection.getresponse()
+        grid.kill(*range(10))
+        with pytest.raises(http.client.IncompleteRead):
+            response.read()
 
 
 def test_a_second_start_opens_the_first_and_a_restart_has_a_new_secret(computer):

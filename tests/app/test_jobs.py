@@ -210,7 +210,12 @@ def test_versions_a_time_and_the_trash_bring_things_back(ann):
     ann.has("plans/ransom", None)
 
     ann.upload({"brief": b"only just made"})
-    ann.click("Delete: brief", "Move to the trash", "Trash", "Put back: plans/brief")
+    ann.click("Delete: brief", "Move to the trash", "Trash")
+    ann.sees("plans/brief")
+    ann.cli("rm", "home:plans/beans")
+    assert "plans/brief" in ann.page.reload().text()
+    ann.sees("plans/beans")
+    ann.click("Put back: plans/brief")
     assert ann.download("brief") == b"only just made"
 
 

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from contextlib import AsyncExitStack
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -36,6 +37,8 @@ class RunningDevice:
         self.folders: dict[str, RunningFolder] = {}
         self.notices: list[str] = []
         """What has just been done, for the next page to say."""
+        self.walked: dict[str, Any] = {}
+        """What walks through whole trees have found since the last change. A page shows it while it walks again."""
         self.listings, self.space = Listings(), Space()
         self.has_joined = False
         self._stack = AsyncExitStack()

@@ -146,6 +146,7 @@ def _changing(visit: Visit) -> Iterator[None]:
         client.removeHandler(notices)
         _current.reset(token)
         visit.device.space.note_change()
+        visit.device.walked = {}
 
 
 def _failed(visit: Visit, error: Exception) -> web.Response:

@@ -21,20 +21,29 @@ async def frame(visit: Visit) -> web.Response:
     if not (tops := await visit.tops()):
         return visit.go("add-folder")
     synced = [visit.grid.path(folder.place) for folder in visit.device.folders.values()]
-    return visit.page("sharing", places=list(dict.fromkeys(synced + tops)))
+    shared = visit.device.walked.get("shared")
+    return visit.page(
+        "sharing",
+        places=list(dict.fromkeys(synced + tops)),
+        is_known=shared is not None,
+        part=visit.part(shared or [], str),
+        is_whole=True,
+    )
 
 
 @pages("GET", "shared")
 async def contents(visit: Visit) -> web.Response:
     """All whose cap was asked for, on any device. It takes a walk through the whole tree, so the page comes first."""
-    walk = Walk(visit.grid, skipping=UnavailableError)
+    walk, walked = Walk(visit.grid, skipping=UnavailableError), visit.device.walked
     shared: list[tuple[GridPath, bool]] = []
     for top in await visit.tops():
         if isinstance(cap := await top.cap(), WriteCap):
             known = len(walk.items)
             items = (await walk.through([Place.of(cap)])).items[known:]
             shared += [(top / one.path, bool(one.removed_us)) for one in items if one.entry.given]
-    return visit.page("shared", part=visit.part(shared, str), is_whole=not (walk.outage or walk.no_trace))
+    if is_whole := not (walk.outage or walk.no_trace):
+        walked["shared"] = shared
+    return visit.page("shared", part=visit.part(shared, str), is_whole=is_whole)
 
 
 @pages("GET", "share")

@@ -1,9 +1,12 @@
 """Moving things into the trash, and out of it."""
 
+from typing import Any
+
 from aiohttp import web
 
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.trash import Trashed
 from tenfold.frontends.app.rendering import link
 from tenfold.frontends.app.visit import Pages, Visit
 
@@ -45,19 +48,21 @@ async def to_trash(place: GridPath) -> None:
 async def frame(visit: Visit) -> web.Response:
     if not (tops := await visit.tops()):
         return visit.go("add-folder")
-    return visit.page("trash", tops=tops, place=visit.place if visit["at"] else tops[0])
+    place = visit.place if visit["at"] else tops[0]
+    found = visit.device.walked.get(str(place))
+    return visit.page("trash", tops=tops, place=place, is_known=found is not None, **_listed(visit, found or []))
 
 
 @pages("GET", "trashed")
 async def contents(visit: Visit) -> web.Response:
     """It takes a walk through the whole tree, so the page comes first."""
-    found = await visit.place.trash()
-    return visit.page(
-        "trashed",
-        place=visit.place,
-        part=visit.part(found[::-1], lambda one: one.path),
-        latest={one.path: one for one in found},
-    )
+    place, walked = visit.place, visit.device.walked
+    found = walked[str(place)] = await place.trash()
+    return visit.page("trashed", place=place, **_listed(visit, found))
+
+
+def _listed(visit: Visit, found: list[Trashed]) -> dict[str, Any]:
+    return {"part": visit.part(found[::-1], lambda one: one.path), "latest": {one.path: one for one in found}}
 
 
 @pages("POST", "undelete")

@@ -69,7 +69,10 @@ async function upload(input) {
 
 for (const element of document.querySelectorAll("[data-live]")) setTimeout(keepCurrent, LIVE_MS / 2, element);
 for (const element of document.querySelectorAll("[data-load]")) {
-  part(element.dataset.load).catch((error) => error.message).then((content) => element.replaceChildren(content));
+  part(element.dataset.load)
+    .then((content) => update(find("#found"), content))
+    .then(() => element.remove())
+    .catch((error) => Object.assign(element, { textContent: `The list could not be checked. ${error.message}`, className: "notice bad" }));
 }
 find("[data-upload]")?.addEventListener("change", (event) => upload(event.target));
 find("[data-back]")?.addEventListener("click", () => history.back());
