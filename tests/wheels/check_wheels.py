@@ -147,6 +147,17 @@ def test_webdav(device, directory, unused_tcp_port):
     assert (directory / "f").open().read() == AWKWARD
 
 
+FOLLOW_SHORTCUT = """
+import pythoncom, subprocess, sys
+from win32com.shell import shell
+link = pythoncom.CoCreateInstance(shell.CLSID_ShellLink, None, pythoncom.CLSCTX_INPROC_SERVER, shell.IID_IShellLink)
+link.QueryInterface(pythoncom.IID_IPersistFile).Load(sys.argv[1])
+quiet = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
+subprocess.Popen(f'"{link.GetPath(0)[0]}" {link.GetArguments()}', creationflags=subprocess.DETACHED_PROCESS, **quiet)
+"""
+"""Wine's `os.startfile` takes a shortcut for a program."""
+
+
 def test_the_app_syncs_and_starts_at_login(device, shared_grid, tmp_path):
     """The device's HOME, and on Windows its Wine prefix, are the test's own."""
 
@@ -174,15 +185,16 @@ def test_the_app_syncs_and_starts_at_login(device, shared_grid, tmp_path):
             assert b'aria-checked="true"' in ask("login", b"on=1")
         finally:
             ask("quit", b"")
-        assert (app.communicate(timeout=120)[0], app.returncode) == (b"", 0)
+        output = re.sub(rb"wine: .*volume label.*\n", b"", app.communicate(timeout=120)[0])  # As it makes a shortcut.
+        assert (app.returncode, output) == (0, b"")
     if isinstance(device, Windows):
-        before, [shortcut] = address(), (device.folder / "wine/drive_c/users").glob("*/AppData/**/Startup/*.lnk")
-        device.script("import os, sys; os.startfile(sys.argv[1])", shortcut)
-        wait_for(lambda: address() != before, 120)
-        try:
-            assert syncs("second.txt")
-        finally:
-            ask("quit", b"")
+        before, [shortcut] = address(), (device.folder / "wine/drive_c/users").glob("*/AppData/**/Start[Uu]p/*.lnk")
+        with device.start(*device.python, "-c", FOLLOW_SHORTCUT, shortcut):  # The app holds its output open.
+            wait_for(lambda: address() != before, 120)
+            try:
+                assert syncs("second.txt")
+            finally:
+                ask("quit", b"")
 
 
 def test_a_synced_folder(device, directory, tmp_path):
