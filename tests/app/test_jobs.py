@@ -231,6 +231,7 @@ def test_a_conflict_is_settled_for_either_side_or_both(ann):
     wait_for(lambda: ann.cli("ls").text.count("conflict") == 3)
 
     def choose(name):
+        expect(ann.page.locator("#needs .bad")).to_have_count(len(names) - names.index(name))  # So that none moves.
         ann.page.locator("#needs section", has_text=name).get_by_role("link").click()
         ann.sees("Saved by Ann", "#second")
 
