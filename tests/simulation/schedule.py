@@ -5,6 +5,7 @@ import contextlib
 
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.protocol.wire.messages import Write
 from tests.history.checker import needless_failures
 from tests.history.convergence import CALM_S, eventually
 from tests.history.record import EDITS, Violation
@@ -14,9 +15,10 @@ from tests.simulation.endings import leftovers
 from tests.simulation.faults import Faults
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.loop import KilledError, StuckError
+from tests.simulation.machines import outcome
 from tests.simulation.network import settle_at_home
 from tests.simulation.packets import POOR_PATHS, leaks
-from tests.simulation.staying import StayWatch
+from tests.simulation.staying import StayWatch, read_afresh
 from tests.simulation.storms import StormWatch
 from tests.simulation.world import World
 
@@ -39,12 +41,12 @@ def has_history(seed):
 def run_schedule(seed, only=None):
     """Returns the world and the violations. `only` names the one kind of fault to use. Else odd seeds have packets."""
     world = World(seed, packets=not only and seed % 2 == 1, history=has_history(seed))
-    return world, world.run(lambda world: Schedule(world, only).play())
+    return world, world.run(lambda world: Schedule(world, only, ends_in_a_race=not only and seed % 10 == 4).play())
 
 
 class Schedule:
-    def __init__(self, world, only):
-        self.only = only
+    def __init__(self, world, only, *, ends_in_a_race=False):
+        self.only, self._ends_in_a_race = only, ends_in_a_race
         self.world = world
         self.random = rng = world.random
         (self.server_count,) = rng.choices((10, 11, 12, 14, 16, 24), (72, 6, 4, 12, 4, 2))
@@ -127,6 +129,8 @@ class Schedule:
         world.found += await leftovers(world)
         await world.converge()
         await self._check_watchers()
+        if self._ends_in_a_race:
+            await self._overtake(files[0].cap)
         world.found += shown.violations()
 
     def _go_home(self, devices):
@@ -172,6 +176,23 @@ class Schedule:
                         await file.delete()
                 elif device.up and file.alive:
                     await device.run(self.workload.step(file.recorded))
+
+    async def _overtake(self, cap):
+        """Each of two devices pauses between its claim and its write. With turns, chance seldom brings that."""
+        world, paused = self.world, []
+        for device in world.device(), world.device():
+            unsent = world.hold(Write, sources=[device])
+            saving = asyncio.ensure_future(outcome((await device.open(cap)).append(self.random.randbytes(8))))
+            await world.until(lambda unsent=unsent, saving=saving: unsent.caught or saving.done())
+            device.pause()
+            paused.append((device, unsent, saving))
+        for _, unsent, _ in paused:
+            unsent.release()
+            await asyncio.sleep(0.05 + 2 * self.trip_s)
+        for device, _, saving in paused:
+            device.resume()
+            await saving
+        await read_afresh(world, cap)
 
     async def _check_watchers(self):
         """A watch that has begun outlasts every outage, and reaches the last save."""
