@@ -1,0 +1,82 @@
+# The processor time of a small save, with two rounds
+
+## The problem
+
+The aim was three times `bench/roofline/bare.py` for a save, and then 1.5. Release 0.5.0 missed it, and history, authors, shortened writes and more carried claims have added to that.
+**The aim is still missed.** The changes below take 7 to 9% off a device, and about as much off a server that runs by itself. [performance.md](../docs/performance.md#processor-time) has the totals.
+
+## The limit
+
+`bare.py` has one round. With a signed and synced notice (`patches/bare-with-a-notice.patch`), in turn on a loaded machine:
+
+| µs for a save | `bare.py` | With the notice | |
+|---|---|---|---|
+| A server | 442; 469; 385 | 707; 707; 644 | 1.6 times |
+| The device | 1,036; 1,068; 935 | 1,469; 1,493; 1,338 | 1.4 times |
+
+So no server in Python reaches 1.5 with this protocol. `bare.py` itself is unchanged.
+
+## How it was measured
+
+The machine had no hardware counters, and other work at a load of 40 to 60. So all builds ran at once on one grid in memory: servers as in `side_by_side.py`, and devices as one process for each build.
+Two copies of one build differed by up to 2.5% on servers, and unchanged reads by up to 6% on devices. A sampler on the thread's own clock found the places, which `cProfile` distorts.
+
+The interpreter takes 60% on both sides, and a line that runs once in a save takes 1 to 4 µs, most likely in cache misses. So it paid to leave a whole part untouched, and not to polish one.
+
+## What each change gains by itself
+
+| Change | Of | Time afterwards, in each run |
+|---|---|---|
+| Nonces straight from the kernel, a native type for packets, a plain function to decode | A device's save | 1.00; 0.98; 0.97 |
+| | Its read | 0.98; 0.98; 0.99 |
+| It does not parse its own header, query an unchanged database, or copy its draft through generators | A device's save | 0.94; 0.98; 0.96 |
+| Rounds form no cycles. Each read had left 130 objects to the collector | A device's save | 0.99; 0.97; 0.96 |
+| | Its read | 0.83; 0.96; 0.92 |
+| Overwriting one chunk asks the disk nothing about room | A server's save | 0.98; 0.95; 1.01 |
+| A hold gets a timer only when a claim waits | A server's save | 1.00; 0.99; 0.99 |
+| Huge pages for the heap (`server/huge_pages.py`), which grows from 39 to 40.5 MiB | A server's save | 0.92; 0.95; 0.99 |
+| History finds a block once for its 32 leaves | Putting an edited chunk away, with its checkpoint | 540 to 350 µs, in one simulated run |
+| A member's poll needs no task and no count of free space | A server in the field | Not timed. They were about 3% of its profile |
+| A notice is parsed once | A server's save | Too little to show |
+
+History's part comes a minute after the save, so a short benchmark misses it and a longer one charges it to whatever runs then. That is most likely why one round of `compare.py` gave a read 2.4 times bare, and another 5.3.
+
+Huge pages gain nothing for a local grid, and so nothing in `compare.py`: its servers are forked, and keep sharing their memory. Forced on them, they gained 1, 9 and 3%.
+They were measured only in virtual machines whose kernel gives none unasked. A device gained 6 to 9% too, but a library should leave its program's memory alone.
+
+## Tried, and not kept
+
+| Trial | Time afterwards | Why not |
+|---|---|---|
+| The device keeps no books for a session and shortens nothing (`patches/no-bookkeeping-on-devices.patch`, unsafe) | Save 0.86; 0.88; 0.87. Read 0.90; 0.89; 0.88 | Without the shortening that is 9%, and the most that a transport in C could gain. It would split five classes between two languages |
+| No shortening | The device's save 0.95; 0.97; 0.99; 0.93 | It costs a datagram. To skip it only for near servers would help the benchmark, and no member |
+| No claim goes along | The device's save 0.92; 0.96; 0.97; 0.91 | A rival then costs a round trip |
+| A carried claim is not verified | A server's save 0.95; 0.95; 0.95 | A forged one could shorten others' turns. Verifying it only when a rival comes would put a check off |
+| Loops for generators and the like, in seven files (`patches/small-trims.patch`) | A server's save 0.98 to 1.00 | Within the noise |
+| No timer for a round's wait | The device's save 0.98 to 1.02 | Nothing |
+
+## Twenty servers on two cores
+
+`python -m bench.field two-cores --largest 2000000 --seconds 30`, with both builds at once on separate cores of a machine that ran nothing else. Small saves' median / p99 in ms; the floor's p99 was 123 to 134.
+
+| Seed | Without huge pages | With |
+|---|---|---|
+| 1 | 700 / 5,167 | 671 / 3,503 |
+| 2 | 483 / 4,258 | 457 / 4,155 |
+| 3 | 670 / 3,208 | 566 / 3,121 |
+
+Nothing failed, but **the p99 is 23 to 34 floors, and the aim was 4**. The doubled peak brings 1,340 writes a second. At 1 to 2 ms each they fill both cores before any read is served.
+
+A second attempt, beside 0.5.0, met a starved host. Three of its six runs passed their time limit. In the one whole pair 0.5.0 had 1,260 / 6,379 and no failure,
+and this code 1,009 / 6,820 with 6 of 5,000 operations refused as overloaded.
+
+## Wrong guesses
+
+- That the cost lay in what every packet does. A server's books are [2% at most](packets-and-wake-ups.md), and a device's 9%.
+- That a profile's microseconds could be added up. A list of small cuts promised a fifth, and gave a third of that.
+
+## What is left
+
+- A sync in a thread, as on any hard disk, adds 10 to 14% to a server's save.
+- After a stall on the event loop, key notes go through two tasks and a thread for up to a minute. That was a tenth of the main thread in one profile.
+- Three times bare needs a third less. Only a whole small write in native code, rules and store included, seems able to give that.
