@@ -71,7 +71,8 @@ through 2,000 moves, and with three liars.
 `python -m tests.simulation.churn` cuts the power of a third of 21 to 30 servers, and then of all, amid saves and slow
 joins. Its first two forms passed 12 seeds each on the old code: owners simply took their slots back. It takes a rival's
 bid that comes to nothing, so that a stand-in begins a second tenure while in debt. With that the old code failed 2 of
-12 seeds, and the new code none of those and none of 60 fresh ones. `tests/simulation/test_churn.py` has the scripts.
+12 seeds, and the new code none of those and none of 300 fresh ones, half of them with merging forced. It also passed 300
+fresh seeds of `tangle.py`. `tests/simulation/test_churn.py` has the scripts.
 
 ## Cost and limits
 
