@@ -12,6 +12,8 @@ Reading that code as a thief and a liar would, and running the handbook with thi
 | Three registrars could choose a member's quota in a rebuilt list, and drop their name | The pass and the badge came from the copy with the fourth time, and a liar picks its time | They are those that most copies have |
 | A backup of the proposal's folder signed a second first roster, and reported that the servers had it | Only serials were compared | Refused before anything is signed |
 | A server that had lost its own key was shut out unnamed; so were members, if the first run was cut off | The report left silent servers out, and came after publishing | It has them, and comes first |
+| `coop recall` failed after a succession, having signed its roster | The server's own key is lost with it, and it has no invitation | The same roster gives it a new key |
+| A thief's roster with another number of rings set 30 simulated servers polling without end | Only rosters of the first format were checked for that | All are |
 | `--term 1022` made a keeper for life | Terms end, and a trustee cannot be expected to know that | A trustee signs at most 100 past the last term that they signed |
 | 534 bytes from anyone cost a server 23 ms of its one thread | A stranger's patches were unfolded to 16 MB, and then the signature was checked | Guests and strangers may bring only whole rosters |
 
@@ -24,3 +26,4 @@ Options that lost:
 
 What held on real processes: `take-over` killed before its roster was on disk, after that, and after one server had it; a mount and a synced folder across it; history and `restore` from before it;
 and a quota, a revocation and a lost device's ban when the folder was rebuilt from a server's roster.
+After a succession, so did `catch-up` across a server's new key, and the handbook's way out when seven of ten servers are lost.

@@ -9,7 +9,7 @@ from model.keepers import FIRST, NAMED, SERVERS, naming, signer
 from tenfold.admin import estate as estates
 from tenfold.errors import RefusedError
 from tenfold.format.deed import Pass, Role
-from tenfold.format.refusal import Reason
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.enrolment import Enrolment, Inherited, believed
 from tenfold.protocol.membership.placement import Group, free_spot
@@ -86,3 +86,8 @@ def test_three_registrars_cannot_change_a_members_quota_or_name():
         reports = {server.key: [copy] for server, copy in zip(SERVERS, copies, strict=True)}
         assert believed(reports, NAMED, Inherited(), None) == {member: [true]}
         assert believed(reports, NAMED, Inherited.of([true]), None) == {member: [replace(true, time_s=0)]}
+
+
+def test_a_thief_cannot_change_the_rings_by_which_certificates_are_judged():
+    with pytest.raises(Refusal):
+        AddressBook(NAMED).take_roster(NAMED.amended(rings=NAMED.rings + 1).sign(FIRST))

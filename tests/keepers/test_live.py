@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import shutil
 import threading
 import time
@@ -234,3 +235,21 @@ def test_take_over_names_the_servers_that_it_leaves_out_and_runs_from_only_one_c
     assert "'tenfold coop rekey NAME --server': server-9." in said
     assert b"already taken over" in coop.run("take-over", *codes, "--force", folder=copy, code=4).stderr
     assert not (copy / "roster").exists()
+
+
+def test_a_lost_server_is_recalled_after_a_succession_and_status_says_what_one_needs(coop):
+    grid = coop.grid
+    assert "no trustees" in grid.cli("status").text
+    coop.name_trustees()
+    assert "Keeper:" not in grid.cli("status").text
+    grid.add(1)
+    wait_for(lambda: "lacks the own key of 1 server; 'tenfold coop refresh'" in grid.cli("status", code=None).text)
+    coop.enrol(grid.home)
+    coop.take_over(*coop.propose("new", coop.keeper / "roster", "--not-stolen"), range(11))
+    grid.kill(0)
+    coop.run("retire", "server-0", "--gone")
+    coop.run("recall", "server-0")
+    coop.publish()
+    tenfold("server", "rekey", coop.keeper / "invitations/server-0.txt", "--dir", grid.settings_folder(0))
+    grid.start(0)
+    wait_for(lambda: re.search(r"server-0 +le(aving|ft)", grid.cli("status", code=None).text))

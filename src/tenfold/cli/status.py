@@ -19,6 +19,7 @@ from tenfold.config.units import show_size
 from tenfold.errors import UnavailableError
 from tenfold.protocol.audit.naming import REMEMBERED_DAYS
 from tenfold.protocol.membership.handicaps import CLOSED
+from tenfold.protocol.membership.roster import Roster
 
 PAGE_ADDRESS = "127.0.0.1:7380"
 
@@ -56,6 +57,7 @@ async def _status(arguments: argparse.Namespace) -> int:
         print(msgspec.json.format(msgspec.json.encode(grid).decode()))
     else:
         _print(grid)
+        _print_readiness(book.roster)
     return UnavailableError.exit_code if verdict(grid)[0] == "bad" else 0
 
 
@@ -86,6 +88,14 @@ def _print(grid: Overview) -> None:
     for feature in sorted({*having, *grid.features_on}):
         state = "on" if feature in grid.features_on else "off"
         print(f"Feature {feature}: {state}, and {having[feature]} of {len(grid.servers)} servers have it")
+
+
+def _print_readiness(roster: Roster) -> None:
+    """What has to be done before the keeper's key is lost or stolen."""
+    if not roster.successions:
+        print("Keeper: no trustees are named, so a lost or stolen key cannot be replaced; see 'tenfold coop trustees'")
+    elif lacking := sum(not server.keys.own for server in roster.placement.servers):
+        print(f"Keeper: the roster lacks the own key of {counted(lacking, 'server')}; 'tenfold coop refresh' adds it")
 
 
 def _describe_files(files_by_shares: list[int]) -> str:

@@ -168,8 +168,7 @@ class Cooperative:
         """Shuts out whoever has the server's keys, until they are given its new invitation."""
         if PROTOCOL_5 not in self.roster.features:
             raise RefusedError(f"release 0.5.0 knows of no such keys; first run 'tenfold coop enable {PROTOCOL_5}'")
-        server, serial = self.server(name), self.roster.serial + 1
-        self.change_servers([with_key(server, Signer(self._device_seed(server.key, serial)).key, serial)])
+        self.change_servers([self._invited_anew(self.server(name))])
 
     def change_servers(self, changed: Sequence[ServerEntry], revoked: Sequence[bytes] = ()) -> None:
         by_key = self.roster.by_key | {server.key: server for server in changed}
@@ -184,7 +183,10 @@ class Cooperative:
         server = self.server(name)
         if server.key not in self.roster.barred:
             raise BadInputError(f"{server.name!r} was not retired with --gone, so it can run as it is")
-        self._issue(revoked=tuple(key for key in self.roster.revoked if key != server.key))
+        if server.signing_key == server.keys.own:  # That key has gone with the machine.
+            server = self._invited_anew(server)
+        servers = tuple((self.roster.by_key | {server.key: server}).values())
+        self._issue(servers, revoked=tuple(key for key in self.roster.revoked if key != server.key))
 
     def invite(self, name: str, quota_bytes: int) -> Invitation:
         self.invite_all([Applicant(name, quota_bytes)])
@@ -356,6 +358,10 @@ class Cooperative:
     def _device_seed(self, member: bytes, serial: int) -> bytes:
         """`serial` is that of the roster which first names the key. A server's later keys are made likewise."""
         return tagged_hash("device-seed", self._signer.seed + member + serial.to_bytes(8))
+
+    def _invited_anew(self, server: ServerEntry) -> ServerEntry:
+        serial = self.roster.serial + 1
+        return with_key(server, Signer(self._device_seed(server.key, serial)).key, serial)
 
     def _rekeyed_at(self, roster: Roster, member: bytes) -> int:
         """The serial of the roster which first named the member's device key, or 0 if they have none."""

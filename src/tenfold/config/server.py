@@ -20,7 +20,7 @@ NEVER_STARTED_FILE = "never-started"
 """Present until the first start. It is what tells a new server from an old one that has lost its disk."""
 KEY_REPLACED = (
     "the roster lists a key for this server that it does not have; ask the keeper for its new invitation"
-    " ('tenfold coop code --server'), give that to 'tenfold server rekey', and start the server again"
+    " ('tenfold coop code --server', or else 'rekey'), give that to 'tenfold server rekey', and start the server again"
 )
 
 

@@ -237,7 +237,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
 
     def continues(self, earlier: "Roster") -> bool:
         """Whether it is that roster or descends from it, or is a later keeper's, and so may take its place."""
-        if not leads_on(earlier.successions, self.successions):
+        if not leads_on(earlier.successions, self.successions) or (self.rings != earlier.rings and earlier.founded):
             return False
         if earlier.term < self.term or (earlier.serial, earlier.mark) in self.line:
             return True
@@ -246,7 +246,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
             earlier.serial == earlier.traced_from < self.traced_from
             and earlier.by_key.keys() <= self.by_key.keys()
             and earlier.device_keys.keys() <= self.device_keys.keys()
-            and (not earlier.founded or (self.rings, self.founders) == (earlier.rings, tuple(earlier.founding.servers)))
+            and (not earlier.founded or self.founders == tuple(earlier.founding.servers))
             and self.placement.bits >= earlier.placement.bits
         )
 
