@@ -49,3 +49,14 @@ Five minutes after the third, every processor was still busy, although the devic
 
 The three cures of the collapse were put on the running cluster together, so none has a figure of its own. After another cut of all servers, with the devices still paused,
 ten of twelve sampled servers had caught up after 70 s. Before, none of six had after four minutes.
+
+## A wrong guess on one machine
+
+A join that has failed once waits for the server's budget, which members' retries keep low. So joins that never wait were tried ([patch](patches/joins-without-credit.patch)), in `bench.scale run restarts`
+with 110 servers and 11% of the load on 32 cores, one run each. In the 18 s after a third came back, 246 saves a second were confirmed without it and 127 with it. After all came back it was 374 and 448.
+Both ended with ten shares of every file. The devices' own processes were up to 5 s behind in both, so this shows no gain, and the patch was not kept.
+
+## The second question
+
+The collapse was only seen cured with the devices paused, and one machine saturates before it can say more. The busiest file's process was also at its limit, so its readers now have another.
+**With those cures, the busiest file's and that for doubts, does the full load get through the storm, and does the grid recover under that load after a third of it loses power?** The same cluster can answer.

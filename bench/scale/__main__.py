@@ -85,7 +85,12 @@ def _populate(machine: Machine) -> Tally:
 
 def _load_jobs(machine: Machine, options: argparse.Namespace) -> list[Job]:
     phases = _phases(options)
-    jobs: list[Job] = [partial(workers.load, machine, process, phases) for process in machine.processes]
+    jobs: list[Job] = []
+    for process in machine.processes:
+        if machine.plan.is_split(process):
+            jobs += workers.split_load(machine, process, phases)
+        else:
+            jobs.append(partial(workers.load, machine, process, phases))
     if any(phase.fault == "vanish" for phase in phases):
         jobs.append(partial(workers.sample_shares, machine, phases))
     return jobs

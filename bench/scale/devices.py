@@ -3,18 +3,21 @@
 import asyncio
 import contextlib
 import itertools
+import multiprocessing
 import os
 import random
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
+from typing import Any
 
 from bench.figures import FAILED
 from bench.pacing import Weighted, arrivals, open_loop
 from bench.scale.faults import victims
 from bench.scale.history import FileHistory
 from bench.scale.mirror import Mirror
-from bench.scale.plan import Plan
+from bench.scale.plan import MOST_SPLIT, Plan
 from bench.scale.scenarios import Phase
 from bench.scale.shares import shares_of
 from bench.scale.tally import Tally
@@ -37,6 +40,7 @@ TWO_WRITERS_EVERY = 20
 EDIT_BYTES = Weighted((100, 1000, 4096, 16 << 10, 128 << 10), (25, 25, 45, 4.5, 0.5))
 READ_BYTES = 4096
 _AT_ONCE = 8
+_shared_last_saved = multiprocessing.RawArray("q", MOST_SPLIT)
 
 
 def new_device(plan: Plan, keys: Keys, roster: Roster | None = None) -> Grid:
@@ -57,7 +61,6 @@ class Subject:
     readers: list[File]
     keeps_seven: bool = True
     """Seven of its holders are not among the storm's victims."""
-    last_saved: int = 0
 
 
 class Devices:
@@ -72,6 +75,7 @@ class Devices:
         self._recorder = Recorder(time.monotonic, lambda call: None)
         self._sessions = itertools.count()
         self._start = 0.0
+        self._last_saved: Any = _shared_last_saved if plan.is_split(process) else defaultdict(int)
         self._cold = asyncio.Semaphore(MOST_COLD)
 
     async def populate(self) -> None:
@@ -126,7 +130,7 @@ class Devices:
             subject = subjects.pick(rng)
             size = subject.history.size
             # Only a place that has just changed can show a stale answer.
-            offset = subject.last_saved if rng.random() < 0.5 else rng.randrange(size)
+            offset = self._last_saved[subject.number] if rng.random() < 0.5 else rng.randrange(size)
             async with self._opened(subject, subject.readers, due) as (file, session):
                 answer = await self._read(subject, file, session, offset, min(READ_BYTES, size - offset))
                 wait_s = FAILED if answer is None else time.monotonic() - due
@@ -207,7 +211,7 @@ class Devices:
         except TenfoldError as error:
             self._note_failure("save", error, call.start_s)
             return FAILED
-        subject.last_saved = offset
+        self._last_saved[subject.number] = offset
         return float(call.end_s)
 
     async def _read(self, subject: Subject, file: File, session: str, offset: int, length: int) -> bytes | None:

@@ -20,6 +20,7 @@ PLAN_FILE = "plan.json"
 SKEW = 0.9
 LARGE_SHARE = 0.1
 """The most popular tenth of the files are large. They take about seven saves in ten."""
+MOST_SPLIT = 8
 _QUOTA_BYTES = 10**12
 _CAPACITY_BYTES = 3 * 10**12
 
@@ -39,6 +40,10 @@ class Plan(msgspec.Struct, dict=True):
     def files_of(self, process: int) -> list[int]:
         """A file's number is its rank by popularity, from 0."""
         return self._dealt[process]
+
+    def is_split(self, process: int) -> bool:
+        """A file so busy that it has a process to itself gets a second one for its readers."""
+        return process < MOST_SPLIT and self.files_of(process) == [process]
 
     def members_of(self, process: int) -> list[Keys]:
         return self.members[process :: self.processes]

@@ -8,7 +8,8 @@ import sys
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ProcessPoolExecutor, wait
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,7 @@ import uvloop
 from bench.scale.devices import Devices, new_device
 from bench.scale.faults import Faults
 from bench.scale.mirror import Mirror
-from bench.scale.plan import Plan
+from bench.scale.plan import MOST_SPLIT, Plan
 from bench.scale.scenarios import Phase
 from bench.scale.shares import watch_shares
 from bench.scale.tally import Tally, combined
@@ -26,6 +27,7 @@ SAMPLED_FILES = 4000
 _ready = multiprocessing.Semaphore(0)
 _go = multiprocessing.Event()
 _start = multiprocessing.Value("d", 0.0)
+_reads = [multiprocessing.SimpleQueue() for _ in range(MOST_SPLIT)]
 
 Job = Callable[[], Coroutine[Any, Any, Tally]]
 
@@ -56,6 +58,32 @@ async def populate(machine: Machine, process: int) -> Tally:
 
 
 async def load(machine: Machine, process: int, phases: list[Phase]) -> Tally:
+    devices = await _loaded(machine, process, phases)
+    await devices.verify()
+    return devices.tally
+
+
+def split_load(machine: Machine, process: int, phases: list[Phase]) -> list[Job]:
+    """One machine's processes share a clock, so the readers' calls can join the writers' history."""
+    saves, reads = ([replace(phase, **{rate: 0}) for phase in phases] for rate in ("reads_s", "saves_s"))
+    return [partial(_save_only, machine, process, saves), partial(_read_only, machine, process, reads)]
+
+
+async def _save_only(machine: Machine, process: int, phases: list[Phase]) -> Tally:
+    devices = await _loaded(machine, process, phases)
+    for subject, reads in zip(devices.subjects, _reads[process].get(), strict=True):
+        subject.history.reads += reads
+    await devices.verify()
+    return devices.tally
+
+
+async def _read_only(machine: Machine, process: int, phases: list[Phase]) -> Tally:
+    devices = await _loaded(machine, process, phases)
+    _reads[process].put([subject.history.reads for subject in devices.subjects])
+    return devices.tally
+
+
+async def _loaded(machine: Machine, process: int, phases: list[Phase]) -> Devices:
     devices = machine.devices(process)
     await devices.open_files()
     # Real devices have a heap each. Here a full collection would stop them all, for as long as the history is large.
@@ -63,8 +91,7 @@ async def load(machine: Machine, process: int, phases: list[Phase]) -> Tally:
     gc.set_threshold(10_000, 10, 10**9)
     await devices.load(phases, common_start())
     await devices.close()
-    await devices.verify()
-    return devices.tally
+    return devices
 
 
 async def sample_shares(machine: Machine, phases: list[Phase]) -> Tally:
