@@ -22,7 +22,7 @@ from tenfold.grid import ports
 from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.wire.status_messages import Complaint, Conduct, Status, Traffic
 from tests.live_grid import tenfold, wait_for
-from tests.operations.test_status_page import HOSTILE_NAME, status_page
+from tests.operations.page import HOSTILE_NAME, status_page
 
 RULES = Path(__file__).parents[2] / "docs" / "alerts.yml"
 

@@ -2,28 +2,14 @@
 
 import contextlib
 import http.client
-import subprocess
 
 import pytest
 from playwright.sync_api import expect
 
 from tenfold.grid import ports
 from tests.browser import chromium
-from tests.live_grid import TENFOLD, tenfold
-
-HOSTILE_NAME = '<img src=x onerror=alert(1)>"&amp;</table>'
-
-
-@contextlib.contextmanager
-def status_page(grid):
-    [port] = ports.reserve_new(grid.folder, 1)
-    command = [*TENFOLD, "status", "--serve", f"127.0.0.1:{port}", "--home", grid.home]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout.readline() == f"Open http://127.0.0.1:{port}/\n"
-            yield port
-        finally:
-            process.terminate()
+from tests.live_grid import tenfold
+from tests.operations.page import HOSTILE_NAME, status_page
 
 
 @pytest.fixture

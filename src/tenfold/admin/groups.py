@@ -215,7 +215,10 @@ def find_blockage(
         if readable and view:
             view = quorum.to_poll(view, group, roster)
             readable = len(able) > WRITE_QUORUM or quorum.is_polled(view, up)
-            if savable and not (savable := quorum.is_polled(view, up, spare=LIARS)):
+            # A save that needs all ten has a lone absent holder replaced. Others would have been by now.
+            can_fill = all(sum(key in up for key in one.members) >= quorum.majority(one) for one in view.councils)
+            gets_ten = len(able) == TOTAL_SHARES - 1 and can_fill and len(up.keys() & view.everyone) >= TOTAL_SHARES
+            if savable and not (savable := gets_ten or quorum.is_polled(view, up, spare=LIARS)):
                 councillors.update(key for key in view.everyone if key not in up and key not in roster.barred)
         counts.update(thin=sum(status.witness for status in told) < WRITE_QUORUM)
         counts.update(unreadable=not readable, unsavable=not savable)
