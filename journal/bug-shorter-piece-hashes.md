@@ -42,6 +42,8 @@ A bare tag would not do: whoever has the key can give any text any Poly1305 tag 
 
 A reader that only compares chunks still gets their openers for 16 bytes from each of three servers. The code is linear, so each adds its multiple of the latch to the end of its piece, and the three decode to the opener in place of the tag.
 
+A separate check of this against the code found no cheaper way. That is a review, not a proof.
+
 ## Cost
 
 One more pass of SHA-256 over a chunk when a device seals or unseals it: 65 blocks, beside about 240 for coding it. A server hashes one block more for each record.

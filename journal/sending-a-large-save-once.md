@@ -46,6 +46,12 @@ All simulated, unless it says otherwise.
 
 The model showed that a share which arrives late could turn an upload back to an earlier attempt. Its test then showed that an ordinary late part had always been able to, which cost a further attempt. `uploads.py` refuses both.
 
+Two more faults came out in a later attempt to break it, both in the simulator:
+
+- **Late shares were sent only when the line was idle.** Beside a longer save it never is. With three coders that swallowed stripes, 4 MB at 5 Mbit/s took 71 s and a second attempt, and now takes 31 s. With three at 50 kbit/s it took 77 s, and now 42.
+  Sending overdue shares on a busy line did not help the second case (145 s), since a stripe that had not left was never overdue. It is now, once 12 MiB have overtaken it. Asking it to get a thirtieth of the line gave 36 s, but blamed good coders at 0.15 Mbit/s.
+- **A late stripe replaced the part** that the device had meanwhile sent to its coder, which then refused the commit. The model's rule `no-replacing` was kept only for gathered shares.
+
 ## Result
 
 On a quiet machine, in three alternating runs, each with a new grid whose servers have yet to learn their lines:

@@ -15,6 +15,7 @@ from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Commit, Done, Part, PassedOn, Refused
 from tenfold.protocol.wire.stripe_messages import Gather, GetSpare, Stripe, TakeShare
 from tenfold.server.serving import stripes
+from tenfold.store.store import Store
 from tests.refusals import flipped
 from tests.simulation.machines import outcome
 from tests.simulation.taps import decode, kind_of
@@ -166,6 +167,25 @@ async def test_three_bad_holders_cost_only_time(world, fault):
     assert sent < 2.2 and took_s < 2.6 * COPY_S
 
 
+@pytest.mark.parametrize("fault", ["swallows", "trickles"])
+@simulated(packets=True, converges=False)
+async def test_bad_coders_cost_little_although_a_longer_save_keeps_the_line_busy(world, fault):
+    device, sent, bad = at_home(world), listen(world, Stripe), world.servers[:3]
+    file = await device.create(b"first")
+    longer = device.run(device.grid.create(world.random.randbytes(6 * SIZE)))
+    await world.until(lambda: len(sent) > 5)
+    if fault == "swallows":
+        world.hold(Stripe, targets=bad)
+    for server in bad if fault == "trickles" else ():
+        server.set_line(1000, 0.05)
+    began_at = world.clock()
+    stat = await file.write(0, world.random.randbytes(SIZE * 2 // 3))
+    # That is how long ten shares of it would take on half of the line.
+    assert world.clock() - began_at < 5 * COPY_S and stat.sequence == 2 and not longer.done()
+    device.kill()
+    await outcome(longer)
+
+
 @simulated(packets=True)
 async def test_holders_that_cannot_reach_each_other_get_their_shares_directly(world):
     held = world.hold(TakeShare)
@@ -247,6 +267,26 @@ async def test_shares_that_come_late_disturb_no_later_attempt(world):
     await saving
     reasons = {refusal.reason for *_, refusal in refusals}
     assert Reason.STALE in reasons and Reason.INCOMPLETE not in reasons and await file.read() == data
+
+
+@simulated(packets=True)
+async def test_a_stripe_that_comes_late_spoils_no_commit(world):
+    async def sync_slowly(store, extents):
+        syncing.add(store)
+        while not released:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(0.5)
+        await sync(store, extents)
+
+    sync, syncing, released = Store.sync_staged, set(), False
+    world.patches.enter_context(mock.patch.object(Store, "sync_staged", sync_slowly))
+    late, refusals = world.hold(Stripe, targets=world.servers[:4]), listen(world, Refused)
+    saving = asyncio.create_task(save(world, at_home(world), SIZE // 3))
+    await world.until(lambda: len(syncing) == 10)
+    late.release()
+    released = True
+    await saving
+    assert late.caught and not refusals
 
 
 @simulated(packets=True)

@@ -9,7 +9,7 @@ device sends the share itself, so all the choices here are about time:
 2. A part that at least four holders lack then goes to the coder that should be done with it first.
 3. A share that could not be gathered is sent directly. A coder that lets four holders down is left out for a while.
 4. A line that is idle sends directly: first what no coder has time for, then what has been awaited for as long as
-   sending it would take.
+   sending it would take. A busy line sends only what is overdue, since other saves may keep it busy for hours.
 """
 
 import asyncio
@@ -51,6 +51,8 @@ _TRIPS = 4
 """From a coder's answer to a holder's, if their stream has yet to open."""
 _STREAMS = 3
 """So many stripes leave side by side, so that one slow stream leaves the line busy."""
+_PATIENCE_BYTES = 12 << 20
+"""A whole stripe for each holder is less. One that so much has overtaken is waiting for its coder, not for the line."""
 _LONGEST_S = GATHER_S / 2
 _SOON_S = 1.0
 """A coder is never too slow for work that it should finish within this long."""
@@ -113,6 +115,8 @@ class _Passage:
     """It stops counting as its coder's work once so many have it. The others may be slow themselves."""
     moved_at: float
     """When it last waited for a busy line, and then when it arrived."""
+    sent_before: int
+    """How many bytes the machine had sent when it began."""
     request: Request | None = None
     has_arrived: bool = False
     has_failed: bool = False
@@ -216,7 +220,7 @@ class Striper:
         return saves_time(self._chunks_from[part], line_bytes_s, spare_bytes_s)
 
     def _review(self) -> None:
-        is_idle = self._watch_line()
+        spell, is_idle = self._spells[-1], self._watch_line()
         self._is_retired |= not may_take_stripes(holder.link for holder in self._holders)
         self._ask_for_spare()
         for holder in self._holders:
@@ -242,6 +246,8 @@ class Striper:
                 self._gather(want, passage)
         if is_idle or self._is_retired:
             self._use_line(waiting)
+        elif spell != self._spells[-1]:
+            self._send_late(waiting, is_idle=False)
 
     def _watch_line(self) -> bool:
         """Whether a spell has just ended in which the line was idle."""
@@ -258,7 +264,8 @@ class Striper:
         self._is_retired |= self._carried_bytes_s > FAST_BYTES_S
         is_idle = sent_bytes_s < _BUSY * min(bytes_s, self._carried_bytes_s or math.inf)
         for passage in () if is_idle else self._leaving:  # On a thin line one stripe takes minutes.
-            if passage.unsent_bytes and passage.coder.link.silent_s() < LATE_S:
+            keeps_up = total < passage.sent_before + _PATIENCE_BYTES
+            if passage.unsent_bytes and keeps_up and passage.coder.link.silent_s() < LATE_S:
                 passage.moved_at = self._delivery.progressed_at = now
         return is_idle
 
@@ -309,7 +316,7 @@ class Striper:
         return self._now() > want.asked_at + GATHER_S + LATE_S
 
     def _needs_stripe(self) -> bool:
-        unsent = [passage.unsent_bytes for passage in self._leaving]
+        unsent = [passage.unsent_bytes for passage in self._leaving if not passage.has_failed]
         return sum(map(bool, unsent)) < _STREAMS or sum(unsent) < _SPELL_S * self._bytes_s
 
     def _start(self, part: Run) -> bool:
@@ -320,17 +327,21 @@ class Striper:
         coder = min(able, key=lambda holder: holder.done_in_s(part.chunks) + _TRIPS * holder.link.least_s, default=None)
         if not coder or coder.done_in_s(part.chunks) > self._allowed_s(part):
             return False
-        passage = self._passages[part] = _Passage(part, coder, len(takers) // 2 + 1, self._now())
+        passage = _Passage(part, coder, len(takers) // 2 + 1, self._now(), self._uplink.sent_bytes)
+        self._passages[part] = passage
         coder.work.append(passage)
         self._leaving[passage] = asyncio.create_task(self._send_stripe(passage))
         return True
 
     def _use_line(self, waiting: list[_Want]) -> None:
-        """A holder that keeps getting earlier shares is held up by its own line, and would only get them twice."""
         unplaced = [want for want in waiting if want.part not in self._passages]
         for want in unplaced:
             if want.part == unplaced[0].part:
                 self._send_directly(want)
+        self._send_late(waiting, is_idle=True)
+
+    def _send_late(self, waiting: list[_Want], *, is_idle: bool) -> None:
+        """A holder that keeps getting earlier shares is held up by its own line, and would only get them twice."""
         delivery = self._delivery
         awaited = [
             0 if key in delivery.stored_by or (key in delivery.pending and one.link.silent_s() < _SOON_S) else math.inf
@@ -341,7 +352,7 @@ class Striper:
         if not (needed := sorted(awaited)[:WRITE_QUORUM])[-1]:
             # A holder that is left behind fetches three shares in place of one.
             needed = sorted(filter(math.isfinite, awaited))
-        direct_s = sum(needed) / self._bytes_s
+        direct_s = sum(needed) / self._bytes_s if is_idle else math.inf
         for want in waiting:
             if (passage := self._passages.get(want.part)) and awaited[want.holder.share] <= 2 * needed[-1]:
                 since, (asked_at, got_at) = want.asked_at or passage.moved_at, want.holder.gathered

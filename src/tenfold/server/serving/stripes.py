@@ -13,7 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from tenfold.format import chunks
+from tenfold.format import chunks, validate
 from tenfold.format.chunks import CODED_BYTES, RECORD_BYTES, SEALED_BYTES, TOTAL_SHARES
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
@@ -78,7 +78,7 @@ class Stripes:
         coded = await self._host.offload(partial(chunks.encode, request.sealed))
         records = await self._host.offload(partial(chunks.records, coded, share))
         # Each of these has the hashes of the other nine pieces, so it proves them too.
-        reply = await self._writes.part(peer, Part(request.header, share, request.first, records, request.proof))
+        reply = await self._take(peer, header, Part(request.header, share, request.first, records, request.proof))
         sender, name = peer.admission.key, (header.id, request.first, count)
         is_new = name not in self._kept and self._has_part(peer, header, request)
         if isinstance(reply, Done) and is_new and self._makes_room(peer, len(coded)):
@@ -106,10 +106,7 @@ class Stripes:
         taking, size = TakeShare(header.id, share, first, request.count), request.count * RECORD_BYTES
         taken = records_in(await self._peers.link(request.coder).ask(taking, GATHER_S, patient=True), size)
         await self._budget.upload(peer, size)
-        # The device may have given up waiting. To replace the part that it sent would spoil its commit.
-        if self._has_part(peer, header, request):
-            return Done()
-        return await self._writes.part(peer, Part(request.header, share, first, taken.records, taken.proof))
+        return await self._take(peer, header, Part(request.header, share, first, taken.records, taken.proof))
 
     def close(self) -> None:
         for name in list(self._kept):
@@ -123,7 +120,14 @@ class Stripes:
             raise Refusal(Reason.WRONG_SHARE, "this server does not hold that share number")
         return header
 
-    def _has_part(self, peer: Connection, header: Header, request: Stripe | Gather) -> bool:
+    async def _take(self, peer: Connection, header: Header, part: Part) -> Message:
+        """The device may have given up waiting. To replace the part that it sent would spoil its commit."""
+        if not self._has_part(peer, header, part):
+            return await self._writes.part(peer, part)
+        validate.check_records(header, part.share, part.first, part.records, part.proof)
+        return Done()
+
+    def _has_part(self, peer: Connection, header: Header, request: Stripe | Part) -> bool:
         upload = self._writes.uploads.find(peer.admission.key, header, request.share)
         return upload is not None and upload.header.id == header.id and request.first in upload.chosen
 
