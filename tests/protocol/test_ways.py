@@ -79,3 +79,16 @@ async def test_books_that_never_agree_swap_moves_at_a_bounded_rate_and_three_can
             await asyncio.sleep(0.001)
         await asyncio.sleep(0.1)
     assert len(asked) < 12 and SIGNERS[3].key in asked[:4]
+
+
+@simulated(servers=0, converges=False)
+async def test_a_liar_that_boasts_of_a_newer_roster_cannot_prolong_the_rest_from_moves(world):
+    moves = tuple(Move.sign(signer, 1, "listed:1", "moved:1") for signer in SIGNERS)
+    contacts = Contacts(Mock(now=world.clock), Mock(), book_with(*moves), lambda: None)
+    liar, honest, moved = SIGNERS[0].key, SIGNERS[1].key, Move.sign(SIGNERS[2], 2, "listed:1", "moved:2")
+    contacts.send = lambda key, _, on_reply: on_reply(News(1, b"", moves if key == liar else (moved,)))
+    for _ in range(100):
+        contacts.compare(liar, contacts.book.roster.serial + 1, contacts.book.digest)
+        await asyncio.sleep(0.1)
+        contacts.compare(honest, contacts.book.roster.serial, 12345)
+    assert contacts.book.moves[SIGNERS[2].key] == moved

@@ -153,9 +153,12 @@ class Contacts:
         return self.host.now() < max(self._moves_at, self._moves_from_at.get(key, -math.inf))
 
     def _pace_moves(self, key: bytes, count: int) -> None:
-        """Whoever caused a rest waits much longer, or three liars could take turns at causing them."""
-        if (rest_s := min((count - FEW_MOVES) / MOVES_S, NEWS_TIMEOUT_S)) > 0:
-            now = self.host.now()
+        """Whoever caused a rest waits much longer, or three liars could take turns at causing them.
+
+        Meanwhile it causes no other, although it may bring about a swap by naming another roster.
+        """
+        now, rest_s = self.host.now(), min((count - FEW_MOVES) / MOVES_S, NEWS_TIMEOUT_S)
+        if rest_s > 0 and now >= self._moves_from_at.get(key, -math.inf):
             self._moves_at = max(self._moves_at, now + rest_s)
             self._moves_from_at[key] = now + 2 * MAX_SWAPS * rest_s
 
