@@ -125,3 +125,10 @@ def test_an_old_echo_from_a_fourth_peer_does_not_raise_the_rate():
         sent_at = 0.05 + n * 0.004
         pace.echoed(Flight(sent_at, 10_000, 10_000 * (n + 2), True), sent_at + 0.04 + 0.05, 0.04, n % 3)
     assert pace.bytes_s <= FIRST_BYTES_S
+
+
+def test_one_very_late_echo_does_not_stop_the_line():
+    pace, total = Pace(), 50_000_000
+    pace.echoed(Flight(30, 1000, total, held_back=False), 30.03, 0.03, "prompt")
+    pace.echoed(Flight(0, 1000, 1000, held_back=False), 31, 0.03, "clogged")
+    assert pace.free_at(total) <= 31
