@@ -10,3 +10,7 @@ though its earlier versions were the only way to the files that had been moved o
 A replaced directory is deleted only if it has never had a name in it.
 
 **Test:** `tests/versions/test_replaced_names.py`.
+
+**What the fix broke:** `rmdir` of a directory that had lived moments asked the same question, so a program's scratch directory went to the
+trash once it had held a file. It has its own question again: empty, with nothing in its trash. The test of commands that are cut off counted
+the replaced file as a leak; it now requires that file to be whole and in the trash, and to be freed when that is emptied.

@@ -9,6 +9,7 @@ import pytest
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind, State
 from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
 from tests.members.memory import EMPTY_ROOT, MemoryGrid, World
 
@@ -21,7 +22,7 @@ class Tree:
     @classmethod
     async def make(cls, seed):
         self = cls()
-        self.world = World(seed)
+        self.world, self.trashes = World(seed), set()
         grid = MemoryGrid(self.world)
         self.top = await grid.new_directory()
         root, self.files = grid.path(self.top), []
@@ -62,6 +63,20 @@ class Tree:
         await grid.chores.close()
         return found
 
+    async def take_from_trash_if_replaced(self, name, cap, content):
+        """The file is whole, and either has its name or is in the trash, once. Only the trash's own table may stay."""
+        self.world.now_s += 10**4
+        is_replaced = (await self.names())[name] != content
+        grid = MemoryGrid(self.world)
+        root = grid.path(self.top)
+        assert [one.path for one in await root.trash()] == [name] * is_replaced
+        assert await grid.file(cap).read() == content
+        if is_replaced:
+            await root.empty_trash()
+            assert cap.index not in self.world.stored
+            self.trashes = {trash_cap((await (root / name).parent.entry()).cap).index}
+        await grid.chores.close()
+
     async def assert_all_can_be_freed(self):
         """A visit frees what has no name. Each file then outlives all its names but the last."""
         before = await self.names()
@@ -72,7 +87,7 @@ class Tree:
         counted = sum(bool(entry.register) for entry in entries)
         keys = {cap.index for entry in entries for cap in (*entry.caps, entry.next_cap) if cap}
         counted += sum(bool(entry.register and entry.next_cap) for entry in entries)
-        assert len(self.world.stored - keys) <= 1 + counted
+        assert len(self.world.stored - keys - self.trashes) <= 1 + counted
         before = await self.names(through_links=False)  # A link does not keep its directory alive.
         left = [name for name in before if "/" not in name]
         self.world.random.shuffle(left)
@@ -146,6 +161,8 @@ async def test_a_command_that_is_cut_off_at_any_step_tells_the_truth_and_leaks_n
                 assert await tree.names() == after
         else:
             assert now == (before if error else after)
+        if command == "symlink a/a.txt":
+            await tree.take_from_trash_if_replaced("a/a.txt", tree.files[0], b"a")
         await tree.assert_all_can_be_freed()
         if ended:
             break

@@ -52,6 +52,18 @@ async def has_nothing_to_restore(holder: Upkeep, directory: Entry) -> bool:
     return True
 
 
+async def _holds_nothing(session: Session, directory: Entry) -> bool:
+    """Whether it is empty, and nothing is in its trash or on the way there.
+
+    That is enough for one that has lived moments: its earlier versions show no time but those.
+    """
+    with suppress(NotFoundError), vouched():
+        if directory.counted:
+            _, entries, hidden = await Table(session, directory.write_cap).listing()
+            return not (entries or hidden or await has_trash(session, directory.write_cap))
+    return True
+
+
 async def remove_directory(holder: Upkeep, entry: Entry, *, recursive: bool, final: bool, began_us: int = 0) -> bool:
     """Does what has to come before the entry is discarded. Returns True if that has taken its name already."""
     assert entry.cap
@@ -100,7 +112,7 @@ async def _close(holder: Upkeep, entry: Entry, version: str, began_us: int, *, f
     now_us = own_us = max(0, holder.session.peers.host.wall_us())
     if not final and holder.session.chores.births.is_recent(entry, now_us):
         with preparing():
-            final = await has_nothing_to_restore(holder, entry)
+            final = await _holds_nothing(holder.session, entry)
     now_us = now_us if final else await removal_time_us(holder.session, holder.cap)
 
     def marked(now: Entry) -> Entry:
