@@ -275,12 +275,12 @@ SCHEDULES = [
     (
         an_unsaved_version_meets_a_power_cut_and_three_empty_disks,
         10,
-        edit("protocol.membership.refutation:is_refuted", "never - lost", "never"),
+        edit("protocol.membership.refutation:_Trial.refutes", "never - lost", "never"),
     ),
     (
         an_unsaved_version_outlives_six_holders_until_they_return,
         16,
-        edit("protocol.membership.refutation:configurations", "return found", "return found[:1]"),
+        edit("protocol.membership.refutation:to_ask", "_Trial(holders, heard, ())", "_Trial(holders, {}, ())"),
     ),
     (paused_holders_wake_after_being_replaced, 14, NO_POLL),
     (a_stand_in_joins_between_acknowledgements, 14, together(ANY_STAMP, NEVER_OUTBID)),
@@ -299,7 +299,7 @@ SCHEDULES = [
     (
         power_fails_while_two_hold_an_unsaved_version,
         10,
-        edit("protocol.membership.refutation:is_refuted", "return holders in refuting", "return False"),
+        edit("protocol.membership.refutation:is_refuted", "return True", "return False"),
     ),
     (
         power_fails_just_after_stand_ins_join,
