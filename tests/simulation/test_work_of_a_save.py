@@ -98,7 +98,7 @@ async def test_reads_and_saves_leave_no_survey_for_the_garbage_collector(world):
     for _ in range(5):
         await file.write(0, await file.read(1, 5))
         await asyncio.sleep(1)
-    assert not [one for one in gc.get_objects() if isinstance(one, Survey) and one.index == file.cap.index]
+    assert not [one for one in gc.get_objects() if isinstance(one, Survey) and one.peers is file.device.grid.peers]
 
 
 @simulated()
