@@ -260,6 +260,19 @@ def test_a_conflict_is_settled_for_either_side_or_both(ann):
     ann.sees("No folder is shared")
 
 
+def test_a_conflict_is_settled_though_the_copys_name_was_cut(ann):
+    name = "議" * 80 + ".txt"
+    ann.stop()
+    ann.cli("put", "-", f"home:{name}", stdin=b"theirs")
+    (ann.top / name).write_bytes(b"mine")
+    ann.start()
+    wait_for(lambda: "conflict" in ann.cli("ls").text, 120)
+    ann.click("Choose", "Keep the second", "Keep only this one")
+    ann.sees("is settled")
+    assert ann.cli("ls").text == name
+    ann.has(name, b"mine")
+
+
 def test_a_folder_is_shared_added_by_a_colleague_and_taken_back(shared_grid, computer, ann):
     bo = computer("bo", invite(shared_grid, "Bo"))
     bo.begin_syncing()

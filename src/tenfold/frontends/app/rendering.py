@@ -1,10 +1,12 @@
 """Templates, and how addresses, places, times and errors are written in them. Every value is escaped."""
 
+import hashlib
 from urllib.parse import urlencode
 
 import jinja2
 
 from tenfold.base.secrets import without_secrets
+from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.leaving import HOME
 from tenfold.client.directory.path import GridPath
 from tenfold.client.history.revision import show_time
@@ -21,6 +23,11 @@ def link(page: str, /, **query: object) -> str:
     """Relative, so that it keeps the secret. Names travel here and not in forms, which would alter their line ends."""
     given = {name: str(value) for name, value in query.items() if value}
     return f"./{page}?{urlencode(given, errors='backslashreplace')}".removesuffix("?")
+
+
+def mark_of(entry: Entry) -> str:
+    """Tells it from whatever else may get its name. It grants nothing, so it can be in an address."""
+    return hashlib.sha256(entry.cap.index if entry.cap else entry.target.encode()).hexdigest()[:16]
 
 
 def explained(error: Exception) -> str:
@@ -49,6 +56,7 @@ _templates.filters |= {
     "size": show_size,
     "sentence": sentence,
     "name": name_of,
+    "mark": mark_of,
     "way": _way_to,
     "whereabouts": lambda place: " / ".join(map(name_of, _way_to(place))),
     "time": lambda time_us: show_time(time_us).replace("T", " "),

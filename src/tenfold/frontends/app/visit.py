@@ -17,7 +17,7 @@ from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.frontends.app.device import RunningDevice
 from tenfold.frontends.app.folder import RunningFolder
-from tenfold.frontends.app.rendering import explained, link, render, sentence
+from tenfold.frontends.app.rendering import explained, link, mark_of, render, sentence
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +61,11 @@ class Visit:
         if not (folder := self.device.folders.get(self["folder"])):
             raise BadInputError("that folder is not synced on this computer")
         return folder
+
+    async def check_meant(self) -> None:
+        """A page may be days old. So a link that deletes, shares or unshares says what had the name then."""
+        if self["meant"] and self["meant"] != mark_of(await self.place.entry()):
+            raise BadInputError(f"“{self.place.name}” has been replaced since you looked, so nothing was done")
 
     def typed(self, field: str) -> str:
         """It will be in addresses, so it must not be a code that was pasted into the wrong field."""
@@ -116,6 +121,7 @@ class Pages:
                     await visit.device.connect()
                     if visit.device.has_joined == (page == "join"):
                         return visit.go("" if visit.device.has_joined else "join")
+                    await visit.check_meant()
                     if method == "GET":
                         return await handler(visit)
                     with _changing(visit):

@@ -8,6 +8,7 @@ from aiohttp import web
 
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NoSuchEntryError
+from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.client.directory.path import GridPath, Info
 from tenfold.client.directory.replacing import force
 from tenfold.errors import BadInputError, ConflictError
@@ -17,6 +18,8 @@ from tenfold.frontends.replaced import info_of
 from tenfold.frontends.sync.ignoring import CONFLICT
 
 pages = Pages()
+
+_LETTER_BYTES = 4
 
 
 class Rivals(NamedTuple):
@@ -69,4 +72,16 @@ async def _rivals(visit: Visit) -> Rivals:
             "this conflict is settled already, or its second version is so far only on this computer. If it stays"
             f" listed, rename or delete “{visit['copy']}” in {visit.folder.top}"
         )
+    if len(copy.name.encode()) > MAX_NAME_BYTES - _LETTER_BYTES:
+        original = await _uncut(copy) or original
     return Rivals(original, copy, {place: await info_of(place) for place in (original, copy) if await place.find()})
+
+
+async def _uncut(copy: GridPath) -> GridPath | None:
+    """The original of a copy whose name may have been cut to make room for its mark."""
+    start, *_, end = CONFLICT.split(copy.name)
+    names = [entry.name for entry in await copy.parent.entries() if not CONFLICT.search(entry.name)]
+    fitting = [name for name in names if name.startswith(start) and name.endswith(end)]
+    if len(fitting) > 1:
+        raise BadInputError(f"“{copy.name}” may be a version of several files; rename or delete it in your folder")
+    return copy.parent / fitting[0] if fitting else None

@@ -38,6 +38,7 @@ async def browse(visit: Visit) -> web.Response:
         "files",
         tops=tops,
         place=place,
+        directory=trail[-1],
         part=part,
         infos=await each(part.rows, measured, PAGE_ROWS),
         may_write=isinstance(trail[-1].cap, WriteCap),

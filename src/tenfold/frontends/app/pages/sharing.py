@@ -8,7 +8,7 @@ from tenfold.client.directory.walking import Place, Walk
 from tenfold.errors import BadInputError, UnavailableError
 from tenfold.format.caps import WriteCap, parse_cap
 from tenfold.frontends.app.pages.files import is_own
-from tenfold.frontends.app.rendering import name_of
+from tenfold.frontends.app.rendering import mark_of, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 
 pages = Pages()
@@ -35,12 +35,12 @@ async def frame(visit: Visit) -> web.Response:
 async def contents(visit: Visit) -> web.Response:
     """All whose cap was asked for, on any device. It takes a walk through the whole tree, so the page comes first."""
     walk, walked = Walk(visit.grid, skipping=UnavailableError), visit.device.walked
-    shared: list[tuple[GridPath, bool]] = []
+    shared: list[tuple[GridPath, bool, str]] = []
     for top in await visit.tops():
         if isinstance(cap := await top.cap(), WriteCap):
             known = len(walk.items)
             items = (await walk.through([Place.of(cap)])).items[known:]
-            shared += [(top / one.path, bool(one.removed_us)) for one in items if one.entry.given]
+            shared += [(top / one.path, bool(one.removed_us), mark_of(one.entry)) for one in items if one.entry.given]
     if is_whole := not (walk.outage or walk.no_trace):
         walked["shared"] = shared
     return visit.page("shared", part=visit.part(shared, str), is_whole=is_whole)
