@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.client.api.health import repair
 from tenfold.errors import ConflictError
 from tenfold.protocol.wire.group_messages import AskHistory
 from tenfold.protocol.wire.messages import Fetch, GetHashes, Look, Pin, Write
@@ -158,9 +159,10 @@ async def test_a_twin_that_seven_only_doubt_is_not_judged_lost_and_can_still_be_
     assert await read_afresh(world, file.cap) == contents[higher] + b"!"
 
 
+@pytest.mark.parametrize("is_asked", [False, True])
 @pytest.mark.parametrize("reached", [0, 4])
 @simulated()
-async def test_repair_keeps_up_the_version_that_readers_show_beneath_one_that_they_pass_over(world, reached):
+async def test_repair_keeps_up_the_version_that_readers_show_beneath_one_that_they_pass_over(world, reached, is_asked):
     file = await world.device().create(b"saved")
     await asyncio.sleep(5)
     hand, unrepaired = Hand(world, file), world.hold(Look, sources=world.servers)
@@ -181,6 +183,8 @@ async def test_repair_keeps_up_the_version_that_readers_show_beneath_one_that_th
     for server in (emptied := hand.holders[2:4]):
         server.wipe()
         server.start()
+        if is_asked:
+            await (device := world.device()).run(repair(device.grid.peers, file.cap.index))
         await asyncio.sleep(40)
     assert await read_afresh(world, file.cap) == content
     assert all([shown in (copy.header for copy in (await hand.look(server)).copies) for server in emptied])
