@@ -82,3 +82,6 @@ fresh seeds of `tangle.py`. `tests/simulation/test_churn.py` has the scripts.
 - Release 0.5.0 reads the added takeovers, but not spells, and is told "maybe" for those. Its own code, given 300 sets of
   the new answers, refuted no save, and every failed one unless a server had passed 31 takeovers. Then it keeps its doubt until it is upgraded.
 - A doubt for which 0.5.0 has already dropped takeovers stays "maybe" on that server.
+- A liar can chain 32 juries so that each pass strikes out one, beside ten of 420 jurors. While every pass read every
+  juror, one trial took 47 to 49 ms with one liar, and 146 to 201 ms with three. Summing each jury by server first makes
+  that 10 to 14 and 36 to 51 ms (processor time, three alternating runs).

@@ -39,6 +39,9 @@ from tenfold.protocol.wire.group_messages import (
 Heard = Mapping[bytes, History]
 """The answers of servers that knew of the asker's bid, and so can no longer complete a save with its predecessor."""
 
+_Testimony = tuple[Past, set[int]]
+"""What a juror says, and the numbers of the juries that must refute the version before that counts."""
+
 _HUNG = Jury((), 0)
 """In place of a jury that is too large to tell. It refutes nothing."""
 
@@ -70,15 +73,14 @@ class _Trial:
 
     def __init__(self, holders: Configuration, heard: Heard, gone: Container[bytes]) -> None:
         self.juries = [_jury_of(holders)]
-        self.testimony: dict[Juror, tuple[Past, set[int]]] = {}
-        """What each juror says, and the numbers of the juries that must refute the version before that counts."""
+        self.testimony: dict[Juror, _Testimony] = {}
         self._heard, self._gone = heard, gone
         self._spells = {key: (*told.spells, *map(_spell_of, told.takeovers)) for key, told in heard.items()}
         self._numbers: dict[tuple[bytes, int], int] = {}
         for jury in self.juries:
             self.testimony |= {juror: self._hear(juror) for juror in jury.jurors if juror not in self.testimony}
 
-    def _hear(self, juror: Juror) -> tuple[Past, set[int]]:
+    def _hear(self, juror: Juror) -> _Testimony:
         if not (told := self._heard.get(juror.server)):
             return Past.LOST if juror.server in self._gone else Past.MAYBE, set()
         past, needed = told.before if told.spells else told.past, set()
@@ -90,21 +92,28 @@ class _Trial:
                     self.juries.append(spell.jury)
         return past, needed
 
-    def refutes(self, jury: Jury, refuting: set[int]) -> bool:
-        worst: dict[bytes, Past] = {}
+    def by_server(self, jury: Jury) -> list[_Testimony]:
+        """The worst that each says in any of its tenures. A liar's jury may name it hundreds of times."""
+        worst: dict[bytes, _Testimony] = {}
         for juror in jury.jurors:
             past, needed = self.testimony[juror]
-            worst[juror.server] = max(past if needed <= refuting else Past.MAYBE, worst.get(juror.server, Past.NEVER))
-        lost, maybe = (list(worst.values()).count(kind) for kind in (Past.LOST, Past.MAYBE))
-        never = jury.size - lost - maybe
-        return never >= WRITE_QUORUM or (never >= READ_QUORUM and TOTAL_SHARES - never - lost < NEEDED_SHARES)
+            other, also_needed = worst.get(juror.server, (past, needed))
+            worst[juror.server] = max(past, other), needed | also_needed
+        return list(worst.values())
+
+
+def _refutes(jury: Jury, said: list[_Testimony], refuting: set[int]) -> bool:
+    pasts = [past if needed <= refuting else Past.MAYBE for past, needed in said]
+    lost = pasts.count(Past.LOST)
+    never = jury.size - lost - pasts.count(Past.MAYBE)
+    return never >= WRITE_QUORUM or (never >= READ_QUORUM and TOTAL_SHARES - never - lost < NEEDED_SHARES)
 
 
 def is_refuted(holders: Configuration, heard: Heard, gone: Container[bytes]) -> bool:
     """Whether the version was not saved before the asker joined. Servers that are `gone` have lost their disks."""
     trial = _Trial(holders, heard, gone)
-    refuting = set(range(len(trial.juries)))
-    while objecting := {number for number in refuting if not trial.refutes(trial.juries[number], refuting)}:
+    said, refuting = [trial.by_server(jury) for jury in trial.juries], set(range(len(trial.juries)))
+    while objecting := {number for number in refuting if not _refutes(trial.juries[number], said[number], refuting)}:
         if 0 in objecting:
             return False
         refuting -= objecting
