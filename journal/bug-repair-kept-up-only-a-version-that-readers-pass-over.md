@@ -20,6 +20,9 @@ The saved version beneath was not refilled either, so it lost a share with each 
 | Let readers show the newest behind a fence | Not built. A later reader could hear four findings that it is unsaved, and go back |
 | **Fetch every recoverable older version first, if there is a higher claim and fewer than four knew the newer one in time** | Chosen. The read returns after 39 s, in which three slots move and the fence goes up. No message or format changes |
 
+At first every repair that anyone waited for skipped the older versions, and that included `tenfold repair`. With one disk swapped and repaired at a time,
+the saved version fell from ten shares to one, and could not be read after the eighth, while `repair` reported ten. Now only a waiting write skips them.
+
 ## Left
 
 A repair that a save is waiting for skips the older versions, and so does one that cannot get them in three tries. If that save then fails too, the same dead end is possible. The file's next save ends it.
