@@ -60,3 +60,18 @@ Both ended with ten shares of every file. The devices' own processes were up to 
 
 The collapse was only seen cured with the devices paused, and one machine saturates before it can say more. The busiest file's process was also at its limit, so its readers now have another.
 **With those cures, the busiest file's and that for doubts, does the full load get through the storm, and does the grid recover under that load after a third of it loses power?** The same cluster can answer.
+
+## The second run
+
+[scale.md](../docs/scale.md) has its figures. Its machines had older processors. One host withheld 64% of its time, and the first try at making the files failed, so that machine was replaced.
+
+- **The busiest file** kept up: its worst p99 fell from 69 to 11 s, and none of its saves failed.
+- **The collapse** no longer lasted. After a power cut of 36% of the servers, the share of saves confirmed in each 16 s was 44, 41, 48, 62, 81, 91, 95, 98 and 99%. In the first run it fell to 1%.
+  58 servers still took themselves for closed, for about a minute. No file stayed unavailable. A cut of all servers was not repeated.
+- **The storm was worse:** 22,555 saves failed or ended as unknown, against 18.
+
+**Open.** 21,388 of those were to the second busiest file, at 84 saves a second. It had lost two holders, and two others were 250 ms away. From about when its stand-ins joined, and for 280 s,
+its saves ended with "only 6 of the 7 holders needed confirmed it". A guess is that the stand-ins and the far two lacked the unsaved base, and that each retry made a newer one before they had it.
+Twelve simulated runs of that load, six with those distances, failed no save. It is not known whether turns that carry a whole queue, which were new in this run, are to blame.
+
+The other 1,167 came in the storm's first minute and while slots moved after the revocation. They were not traced.

@@ -112,3 +112,41 @@ disks. Last, the keeper revokes the other 54. **At the full load, this storm is 
 - **The revocation overloads the grid.** Most failures were refusals for overload.
 - **Repair had not finished** when the run ended. The final count was taken while the grid was still overloaded: 38% of the files showed ten shares, and 4.5% fewer than seven.
   All were then read whole, except one that was unavailable.
+
+## Release 0.4.0's figures
+
+900 servers ran on 26 virtual machines (8 AMD EPYC cores, 32 GiB and one virtual disk each), and 2,000 devices in 98 processes on 14 more, with 50,000 files. From the
+devices, 38% of the servers were 28 ms away, 31% 50, 23% 100 and 8% 250, and lost 0.4 to 2% of what they sent. Between two servers it was the sum of theirs.
+Bandwidth was not capped, and the disks were not hard disks. The network was a user-space tunnel, which used some of those cores, and the servers' machines were about three quarters busy.
+Encryption, validation and fsync were on, with default settings. The scenario was `long-storm --pace 0.8`, at 3,000 saves and 3,000 reads a second.
+
+### The storm
+
+135 servers picked at random are paused, so they close nothing and answer nothing. Then 81 of them return: a third each with current, old and empty
+disks. Last, the keeper revokes the other 54.
+
+**The history checker found nothing, on any file.** Of 1.4 million saves, 126 ended with their outcome unknown, all on the busiest file. Five of as many reads failed.
+
+**The busiest file did not keep up.** It takes 156 saves a second, from one regular writer and about three new devices a second, all in one process. Its saves waited 3.4 s
+in the calm and up to 7 minutes afterwards. It has 5% of all saves, so it decides their p99.
+These figures are from before a fix for [the cause found in simulation](credit.md#the-busiest-file): a full batch of scattered edits changed more chunks than one message carries, and went as a slow upload in many parts.
+
+![Save p99, saves confirmed, and files by number of shares through a storm](scale-0.4.0-storm.png)
+
+| Phase | Save median, ms | Save p99: the busiest file | The next nine | To the 1,000th | The rest | Reads: median / p99 |
+|---|---|---|---|---|---|---|
+| Calm | 123 | 5.7 s | 758 | 357 | 299 | 66 / 240 |
+| The first 24 s | 245 | 202 s | 2,390 | 12,366 | 10,765 | 128 / 12,366 |
+| The next 120 s | 135 | 412 s | 2,692 | 563 | 520 | 107 / 714 |
+| Servers return, 24 s | 149 | 331 s | 3,281 | 673 | 427 | 105 / 622 |
+| The next 24 s | 130 | 312 s | 4,416 | 453 | 379 | 86 / 1,268 |
+| The revocation, 24 s | 186 | 300 s | 8,831 | 3,031 | 1,546 | 111 / 4,504 |
+| The next 216 s | 128 | 277 s | 23,770 | 634 | 427 | 103 / 1,104 |
+
+- **The target is a p99 within twice the calm one, from 20 s into each phase.** All but the ten busiest files meet it. Over all saves it is missed.
+- In the first seconds, saves to files that had lost four holders waited for stand-ins: 5 s at the median, and 27 s at p99.
+- **Revoked keys had lost their power** in 96% of the groups after 133 s, in all but one after 288 s, and in that one after 6 minutes. The target is 5, and the load had ended after 4.
+- **Repair had not finished** when the load ended. Of the sampled files 97% had ten shares, and none fewer than seven. The last count, by devices that had just started,
+  showed fewer than seven for 0.8%, mostly none at all, which the samples do not bear out. Every file was then read whole.
+- The checker took 129 regions byte by byte, and 1,170 operations meant for new devices were made by connected ones.
+- In the calm the servers used 98 cores, and the devices 37. The target for a LAN, a save p99 of 50 ms, has not been measured.
