@@ -4,9 +4,10 @@ import asyncio
 from unittest import mock
 
 from tenfold.client.write.line import MAX_IN_FLIGHT
+from tenfold.errors import OutcomeUnknownError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers import timing
-from tenfold.protocol.wire.messages import Announce, Fetch, Propose, Withdraw, Write
+from tenfold.protocol.wire.messages import Announce, Fetch, Propose, Stored, Withdraw, Write
 from tenfold.server.serving.turns import WAIT_S
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
@@ -179,3 +180,17 @@ async def test_a_claim_keeps_its_place_while_it_is_sent_again_after_a_long_wait(
     earlier, later = await asyncio.gather(*saves)
     assert earlier.sequence < later.sequence and await file.read(100, 5) == b"rival"
     never.cancel()
+
+
+@simulated(converges=False)
+async def test_a_writer_whose_saves_fail_adds_little_for_lagging_holders_to_fetch(world):
+    file, _ = await writer_and_rivals(world, 0)
+    unheard = world.hold(Stored, sources=world.servers[:4])
+    assert isinstance(await outcome(file.write(0, b"unconfirmed")), OutcomeUnknownError)
+    runs = []
+    world.hold(Write, where=lambda write: runs.append(len(write.runs)))
+    saves = await stream(file, 30, 0)
+    await asyncio.sleep(1)
+    assert runs == [1] * 10
+    unheard.release()
+    assert len({stat.version for stat in await asyncio.gather(*saves)}) <= 3

@@ -82,6 +82,11 @@ class Line:
         """The edits that were queued by then share the present turn."""
         self.gives_way = False
         """A rival is waiting, or well may be, so other edits do not follow."""
+        self.is_probing = False
+        """Too few holders have confirmed the last version, so the next batch is one edit, and none follows it.
+
+        Those that lag must fetch all that is unsaved before they can confirm more. Full batches would outrun them.
+        """
 
     @property
     def is_full(self) -> bool:
@@ -90,7 +95,7 @@ class Line:
 
     def has_room_for(self, edit: Edit) -> bool:
         batches = self.batches
-        if not batches or batches[-1].state is not State.LEADING:
+        if not batches or batches[-1].state is not State.LEADING or self.is_probing:
             return not batches
         if self.shares_turn(edit):
             return len(batches) <= MAX_IN_FLIGHT and edit.size <= _MAX_BATCH_BYTES and not edit.creates
@@ -139,7 +144,7 @@ class Line:
         if edits:
             size, unplaced = sum(edit.size for edit in edits), sum(edit.unplaced_bytes for edit in edits)
             touched.update(*(edit.chunks for edit in edits))
-        while self.queue and len(edits) < _MAX_BATCH and may_go(edit := self.queue[0]):
+        while self.queue and len(edits) < (1 if self.is_probing else _MAX_BATCH) and may_go(edit := self.queue[0]):
             if edits and (edit.alone or edits[0].alone or edits[-1].last or size + edit.size > _MAX_BATCH_BYTES):
                 break
             chunks = len(touched) + len(edit.chunks) + chunk_count(unplaced + edit.unplaced_bytes)
