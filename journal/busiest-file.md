@@ -55,3 +55,14 @@ Beside a busy writer 440 ms away, a near one now waits at most 0.92 s, against 1
 
 **What is left.** A turn takes a round trip to the seventh holder. At 250 ms, three new devices a second fill 76% of the time by themselves, and only combining their edits would help.
 One process that also makes the file's 156 reads a second needs 0.85 of a core. It fell behind in two runs of six, to 28 and 41 s.
+
+## Open: a busy file whose holders lag
+
+In that run on 1,000 servers the second busiest file failed every save for 280 s, with six confirmations. It had two holders 250 ms away, and two new stand-ins. A holder that lacks an unsaved base must fetch all that is unsaved
+before it can confirm more, and the writer added whole batches to that with every retry. The run before the cures above had no such file, but it lost other servers, so they may or may not have contributed.
+
+The simulator shows a like stall only if repair is slowed. Four holders were made to miss writes for 8 or 25 s, and each fetch to take 5 s. Now a writer whose version too few have confirmed sends one edit at a time.
+That cut the stall from about 48 s to 12, and from 96 to 24, in two seeds of five. The other three stayed at 48, 12 and 12. **It has not been tried at scale.**
+
+With servers' uplinks of 1 Mbit/s the file still saved nothing for over a minute. A stand-in's first copy took 30 to 65 s there. Fetching 32 short spans at once, in place of 6, helped one seed and harmed another, so it was not kept.
+If the writer's routes had also grown since it connected, its rate could stay near 30 kB/s for a minute.
