@@ -275,7 +275,7 @@ SCHEDULES = [
     (
         an_unsaved_version_meets_a_power_cut_and_three_empty_disks,
         10,
-        edit("protocol.membership.refutation:_Trial.refutes", "never - lost", "never"),
+        edit("protocol.membership.refutation:_refutes", "never - lost", "never"),
     ),
     (
         an_unsaved_version_outlives_six_holders_until_they_return,
