@@ -24,8 +24,8 @@ from store import File, Unsigned, closed_loop, drop_cache, save
 from tenfold.format.crypto import storage_index
 from tenfold.format.statements import Claim, Notice
 from tenfold.protocol.file.state import FileState
-from tenfold.protocol.wire.sync_messages import Range
-from tenfold.server.sync import table
+from tenfold.protocol.wire.compare_messages import Range
+from tenfold.server.compare import table
 from tenfold.store.disk import FolderDisk
 from tenfold.store.store import Delta, Store
 

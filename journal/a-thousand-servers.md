@@ -45,7 +45,7 @@ Five minutes after the third, every processor was still busy, although the devic
 | `InvalidStateError` from a save, three times | The answers were enough, and a new view made them too few again before the task woke. It then asked an unfinished poll for its result | Wait again |
 | Saves failed with "too few servers answered" | A 15% loss leaves about one council in 110 with under 14 of 21, and saves there need all ten holders. A lone absent holder had its 120 s of grace all the same, and a device gave up after 10 s. The simulator shows that; the run's own records do not say which groups failed | Such a device asks for the holder to be replaced now, and waits as it does for other stand-ins |
 | The collapse | Servers that had just started were too busy to answer a knock in 2 s, so 594 took themselves for closed. That made 2,700 moves. Each move that a server learned sent a beat to every neighbour, no two address books agreed, and every swap carried hundreds of moves. So all stayed busy | A process whose timers ran late gives and takes no bad verdict on a port. A move is shown to six neighbours. A large swap is followed by a rest. At first one liar could renew that rest for ever, by naming a newer roster; now whoever has caused one causes no other for a while |
-| 17 files stayed unavailable | A failed save on two holders could not be refuted, after slots had changed hands several times | See [doubts](bug-doubts-outlast-churn.md) |
+| 17 files stayed unavailable | A failed save on two holders could not be refuted, after slots had changed hands several times | See [doubts](bugs/doubts-outlast-churn.md) |
 
 The three cures of the collapse were put on the running cluster together, so none has a figure of its own. After another cut of all servers, with the devices still paused,
 ten of twelve sampled servers had caught up after 70 s. Before, none of six had after four minutes.

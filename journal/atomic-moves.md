@@ -53,7 +53,7 @@ The study had the replaced file's own save decide. Calling that off takes its wr
   which may be never. The cost is a file that no name frees.
 - **`ln` through a link or between aliases** walked every tree to learn whether an end was in the trash: 11 to 15 s for 1,500 directories.
   It now just marks no name as in use. Such a name stays counted in the trash, which can delay an `unshare` but loses nothing.
-- **A mount refuses removals** under a directory that an older `ln` gave two names. See `bug-copy-skips-twice-named-directory.md`.
+- **A mount refuses removals** under a directory that an older `ln` gave two names. See `bugs/copy-skips-twice-named-directory.md`.
 - **One search is left,** for 0.5.0's killed moves. Only a register in the old encoding starts it.
 
 ## The model

@@ -31,7 +31,7 @@ A closed server's flows take 42 MB a month, counted in virtual time with IP head
 With the introducers' trials that is an estimated 65 to 75 MB in all.
 
 **Bugs on the way.** A packet from the detour has no cookie, and erased the one that the punch had brought. The server then refused to dial, and every stream was relayed.
-And once relays obeyed `bandwidth`, a save of 4 MB through them failed: see [the lag of a line](bug-round-trips-over-three-seconds.md).
+And once relays obeyed `bandwidth`, a save of 4 MB through them failed: see [the lag of a line](bugs/round-trips-over-three-seconds.md).
 
 A holder that four to six fellows could not call changed hands without end. Servers now use relays too, for a fellow that calls and does not answer.
 

@@ -39,7 +39,7 @@ fetched, so the existing tests pass either way. But it does keep the version on 
 
 | Finding in 0.1.0 | Now |
 |---|---|
-| Two ways to compare digests and list what differs | One, in `server/sync/` |
+| Two ways to compare digests and list what differs | One, in `server/compare/` |
 | A near and a far way to save | One |
 | Shelters and spare copies | Spare copies |
 | `Gate` swapped the table of handlers, and links redialled to undo pacing | Both are gone |

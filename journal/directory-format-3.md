@@ -2,7 +2,7 @@
 
 **The problem.** Atomic moves and renames need rows that 0.5.0 would misread. It ignores fields that it does not know, and drops them when it
 rewrites an entry. So it would show both names of a move, and could free the file through the wrong one. Earlier releases had avoided new formats, and paid
-with guesses: pointers packed into `digest` so that 0.4.0 would not see them, and two [known losses](bug-0-4-0-deletes-what-is-held-over-quota.md) that only an old device's code could cure.
+with guesses: pointers packed into `digest` so that 0.4.0 would not see them, and two [known losses](bugs/0-4-0-deletes-what-is-held-over-quota.md) that only an old device's code could cure.
 
 ## Making 0.5.0 refuse a whole directory
 

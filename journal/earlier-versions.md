@@ -30,7 +30,7 @@ Each header instead names the newest ancestor to keep, in 8 bytes. Kept headers 
 | Forget the salt, which is already in the pieces | The piece's hash no longer validates, and repair cannot rebuild another share |
 | Add 24 bytes to a record | 1.6% more of everything, and two record sizes in the store's places, the quotas and the native code |
 | Keep keys in pages of the file | A second chunk in every small save |
-| **Shorten the four hashes from 24 to 18 bytes, and hash the lock into each** | The same size. The old hashes allowed one guess to hit any of 2⁵⁰ nodes, so second preimages cost about what they did. A writer's collisions first fell from 2⁹⁶ to 2⁷², [which is mended](bug-shorter-piece-hashes.md) |
+| **Shorten the four hashes from 24 to 18 bytes, and hash the lock into each** | The same size. The old hashes allowed one guess to hit any of 2⁵⁰ nodes, so second preimages cost about what they did. A writer's collisions first fell from 2⁹⁶ to 2⁷², [which is mended](bugs/shorter-piece-hashes.md) |
 
 Two other things let a read cap test guesses at removed text: the checksum in a salt, and the digest in a directory's entry, which was masked by a header that now outlasts its version.
 The first is now masked by the opener, and the second by the write cap. So a read cap that updates a local copy fetches 3% of the file for comparing, where a writer fetches 2%.
@@ -67,7 +67,7 @@ Fetching the chunks that differ and sealing them afresh takes 60 ms after a smal
 
 ## Open
 
-**Trash that gives way** took its history with it. [That is fixed](bug-trash-gives-way-with-its-history.md), and the entry says what is left.
+**Trash that gives way** took its history with it. [That is fixed](bugs/trash-gives-way-with-its-history.md), and the entry says what is left.
 
 ## Costs
 

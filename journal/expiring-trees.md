@@ -1,7 +1,7 @@
 # A tree expires one directory at a time, and what has changed stays
 
 **The problem.** A removed tree was compared with its fingerprint once, and then deleted. Its caps worked until each file's own deletion, so a save could be confirmed and then deleted.
-After a kill that gap lasted until someone next used the trash. A test that pauses the expiry at each step showed it. [Single files](bug-save-during-expiry.md) were already safe.
+After a kill that gap lasted until someone next used the trash. A test that pauses the expiry at each step showed it. [Single files](bugs/save-during-expiry.md) were already safe.
 
 Only the last option was built. The others were dropped on paper.
 

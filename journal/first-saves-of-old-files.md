@@ -51,7 +51,7 @@ removes is counted in a test.
 
 ### Must a standing claim lapse after 90 s? Yes
 
-Paxos needs no lapse. It came in so that [a write in vain does not end as unknown](bug-fast-clock-fails-colleagues-edit.md). Row B sent a *check* in place of
+Paxos needs no lapse. It came in so that [a write in vain does not end as unknown](bugs/fast-clock-fails-colleagues-edit.md). Row B sent a *check* in place of
 the claim: a claim that a holder grants only if a rival has come first. Once four had shown the device's own version, it wrote. That halved the
 saves that claim, from 798 to 388, and took each of the others from 286 to 243 ms.
 

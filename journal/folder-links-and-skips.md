@@ -12,7 +12,7 @@ Links had not been entered because `rm -r` of one would have deleted the colleag
 | The link, or a directory above it, is removed | The link goes first and alone, whatever has changed under it. The first idea was to let the step for whole trees do it. But one edit by the colleague turns that into a step for each file |
 | A slow `rm -r` has been followed in part | What went to the trash since the last pause of 30 s is put back before the link goes. Holding all deletions in links for longer would only move the limit |
 | A move carries a key, and so all that its holders later save | A move across a link is a copy and a removal. That costs an upload |
-| A private directory has the link's name | It is in doubt, as in [this entry](bug-new-directory-inherits-sharing.md) |
+| A private directory has the link's name | It is in doubt, as in [this entry](bugs/new-directory-inherits-sharing.md) |
 
 A second way to one directory is not entered, since moves are recognised by identity, and two paths with one identity would hide them.
 

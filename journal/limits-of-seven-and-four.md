@@ -17,15 +17,15 @@ and `test_two_grids.py`.
 | A member says that four holders ignore it, and they answer their fellows | They do | The member wants them deposed | Leaves them until they are revoked |
 
 Where Tenfold returns a version, "unavailable" would be safe in both histories. It would also be the answer whenever the first one is true, which takes no liar and
-no copied device. For the fourth and fifth rows [that was tried](bug-shown-edit-dropped-on-ten.md), and hid whole trees when four servers failed. For the sixth,
-[saves pay that price](bug-one_liar_two_grids.md), and reads do not: a small grid with half its servers down could then read nothing.
+no copied device. For the fourth and fifth rows [that was tried](bugs/shown-edit-dropped-on-ten.md), and hid whole trees when four servers failed. For the sixth,
+[saves pay that price](bugs/one_liar_two_grids.md), and reads do not: a small grid with half its servers down could then read nothing.
 
 ## Weighed or tried in vain
 
 **Count only a notice as a save.** The second row would then be decided, since a save that has returned shows its notice in any seven answers. But a 0.4.0 device returns without one,
 `watch` gives a version on seven acknowledgements, and the brief promises those.
 
-**Fence every version that rests on four.** Eight [fences](bug-shown-edit-dropped-after-new-holder.md) would not survive one liar among them, and ten would leave the file unreadable with one holder down.
+**Fence every version that rests on four.** Eight [fences](bugs/shown-edit-dropped-after-new-holder.md) would not survive one liar among them, and ten would leave the file unreadable with one holder down.
 
 **Build on three shares from two servers.** It was tried. One liar can offer any share of an edit that needs no data, so it could then spread an edit that every other holder had refused:
 three cases of `test_refused_edits.py` failed. A save that has returned has its notice, and then any three shares do.
@@ -42,7 +42,7 @@ These were read in the code, and not run.
 | A losing twin is never repaired | A save that has returned cannot lose. One from a 0.4.0 device loses only to a liar, and then has seven shares less the liars', so it takes five faults to leave it two |
 | A stand-in inherits a liar's votes | Votes decide only where no notice does. It could add one denial of a 0.4.0 device's twin |
 | A joiner with a floor takes a late write below it | It does not acknowledge that version, and its floor keeps every reader from it |
-| No holder knows the former ones after two moves | A former holder that has shares [tells the present ones](bug-retired-shares-out-of-sight.md) |
+| No holder knows the former ones after two moves | A former holder that has shares [tells the present ones](bugs/retired-shares-out-of-sight.md) |
 | One liar lists four shares, and counts as four overloaded servers | `Gathering` counts servers |
-| `delete(missing_ok=True)` returns from an unfinished deletion | [It saves its own](bug-returned-deletion-undone.md) |
-| A power cut takes `device.db` back | That is a [restored folder](bug-copy_passes_for_successor.md). Each row has a checksum |
+| `delete(missing_ok=True)` returns from an unfinished deletion | [It saves its own](bugs/returned-deletion-undone.md) |
+| A power cut takes `device.db` back | That is a [restored folder](bugs/copy_passes_for_successor.md). Each row has a checksum |

@@ -33,7 +33,7 @@ has not been measured on a large grid. No server can stop what others send it.
 ## What it costs members
 
 A save need not wait for up to three slowed holders. With six of twelve servers slowed to the floor of 10 kB/s, one run saved 4 kB in 0.3 s and read 1 MB in 4.4 s,
-but took 178 s to save 1 MB. The rate alone accounts for 36 s, and [the rest was repair](bug-slowed-holders.md).
+but took 178 s to save 1 MB. The rate alone accounts for 36 s, and [the rest was repair](bugs/slowed-holders.md).
 
 ## Everyone at once
 

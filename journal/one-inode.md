@@ -10,7 +10,7 @@ Five expected failures, all in plain use, had two causes.
 | An append to a replaced file landed in its successor; a removed file came back as a conflict copy | A descriptor held a cap, which follows pointers, and its file was kept alive on the grid until it was closed |
 
 Three rounds of fixes had made `pages.py` 276 lines that passed single pages between caches, with three timers and a special case for
-SQLite. Removal waited up to 2 s for a save. See `bug-older-mapping-beats-synced-mapping.md` and `bug-removed-file-comes-back.md`.
+SQLite. Removal waited up to 2 s for a save. See `bugs/older-mapping-beats-synced-mapping.md` and `bugs/removed-file-comes-back.md`.
 
 ## Inodes
 
@@ -60,7 +60,7 @@ but would fail programs that lock correctly and take turns. So a mapping now kee
 FUSE does not tell of mappings; `/proc/PID/maps` of the opener does, and if that cannot be read, the outcome is a local disk's. The cost is that such a program's first lock
 is refused while another writes to the newer version. A reader that does not lock a file which others lock got parts of two versions on the disk too,
 and in 0.5.0 after a lock. Now an open is enough. It drops no save, so we left it.
-The writes that land now keep what they overwrite: see `bug-lock-covers-anothers-mapping.md`.
+The writes that land now keep what they overwrite: see `bugs/lock-covers-anothers-mapping.md`.
 
 **Followers.** `tail -f` beside a local appender used to get the two devices' appends in an order of its own. Moving the inode under it would have repeated
 or skipped bytes. Now its read saves the local appends first, so there is one order, and `following.py` is gone. That read waits for a save, and fails in an outage.
@@ -95,7 +95,7 @@ Two mounts on ten local servers, 15 s for each line, on a busy machine. The coun
 | SQLite in each of six journal modes: four writers, two of them with two connections outside WAL mode, and two read-only checkers | not run | 872 commits, all there, no error |
 | `tail -f` beside appenders on both devices and `cat` | not run | 1,341 lines, as in the file |
 
-git, vim and rsync worked as before. DuckDB did not, and had not: see `bug-duckdb-reads-before-it-locks.md`.
+git, vim and rsync worked as before. DuckDB did not, and had not: see `bugs/duckdb-reads-before-it-locks.md`.
 The rules depend on the kernel's caches, which a model would only have guessed at. Seeded random histories run on a real mount instead, in `test_two_devices.py` and `test_shared_pages.py`.
 
 Three tests that mocked the passing of pages became one in which six threads write and read one page. The tests of a repeated open now take the kernel's steps through `Opening`.

@@ -17,7 +17,7 @@ start. Nothing ran one on what another had left half done.
 - Endings: an undisturbed `unshare`, restore, expiry or `tidy` must succeed on whatever is left. Two faults showed only so.
 - The survey's device cannot save. An ordinary one finishes what it sees, and the next round would start clean.
 
-**What it found.** Four of five faults concerned hard links: a restore that raced a rename, `bug-ended-hard-link-still-counted.md`, and the two in `bug-killed-restore-of-a-hard-link.md`.
-The fifth is `bug-save-during-expiry.md`. All came from the histories in memory.
+**What it found.** Four of five faults concerned hard links: a restore that raced a rename, `bugs/ended-hard-link-still-counted.md`, and the two in `bugs/killed-restore-of-a-hard-link.md`.
+The fifth is `bugs/save-during-expiry.md`. All came from the histories in memory.
 
 **What it leaves out.** Aliases, symlinks, a second member, `once` counts and faults of servers. On simulated servers the quota is never full.

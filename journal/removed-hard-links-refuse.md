@@ -18,7 +18,7 @@ The aim was one rule that would let the copies be deleted. None was found.
 | A removed link counts like any name | Not built again. For 30 days the other name's cap would not follow a save by renaming, as was seen before 0.5.0 |
 | Refuse everything that would end the file | Not built. After `cp -al live snap; rm -r snap`, every editor's save under `live` would fail with a bare errno. So renames need copies whatever else is done |
 | A deletion hands the file over to its removed links | Not built. It needs no room, but expiry, giving way, repair and `unshare` would each have to learn that an uncounted entry can own a file |
-| Refuse every deletion and unsharing, and copy only for renames | Built first, and narrowed. It brought back [an old bug](bug-colleagues-link-skips-my-trash.md): Bob removes his clone of Ann's repository, and Ann cannot take her caps back. If Bob never runs another command, his trash never expires |
+| Refuse every deletion and unsharing, and copy only for renames | Built first, and narrowed. It brought back [an old bug](bugs/colleagues-link-skips-my-trash.md): Bob removes his clone of Ann's repository, and Ann cannot take her caps back. If Bob never runs another command, his trash never expires |
 | Refuse if the member can reach the link. Otherwise copy, and refuse without room (**chosen**) | Every refusal names something that the member can do |
 
 The checks only read, and come first. A link that is removed just after one still gets its copy from whoever ends the file. If that has no room, the file stays behind its discarded row, and the link can be restored from it.

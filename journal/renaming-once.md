@@ -51,10 +51,10 @@ then overwrite the moved file. Only the mover may say that a move is done.
 
 ## Counts
 
-No order of two saves passes counts on correctly ([bug-failed-rename-leaves-counts.md](bug-failed-rename-leaves-counts.md)). Keeping them
+No order of two saves passes counts on correctly ([bugs/failed-rename-leaves-counts.md](bugs/failed-rename-leaves-counts.md)). Keeping them
 in the pointer would make every numbered edit a change to two files. So the deciding save refuses a file that has counts.
 `sed -i` on a ledger now fails; editing in place, `put` and synced folders work. A hard link with counts is refused too, and
-[a fence](bug-first-edit-in-the-wrong-file.md) orders its very first count with the rename.
+[a fence](bugs/first-edit-in-the-wrong-file.md) orders its very first count with the rename.
 
 vim's save cannot be refused, since the new file has the name before anything says that it is a save. The counted file was first left under a conflict's name.
 A test with the real vim showed that a repeat by name was then applied twice, where 0.5.0 had been right. So the counted file now gets the new content, and its name back.
@@ -108,7 +108,7 @@ The source did not shrink. Rescue copies and the merging of counts stay in `lega
 | A numbered edit reaches the new file | Its bytes were copied back and its count was not, so a repeat was applied | The records are merged |
 | An edit reaches the new file during or after the copy | It was confirmed, and went to the trash with that file | The name goes back by a rename that ends the new file on the copied version, or copies again |
 | The counted file is a hard link | The name had no counts | The new file gets a copy. It has the name already, so no failure can leave them on a stranger |
-| A first edit is repeated by name before the old file is removed | Applied again | [Refused](bug-first-edit-in-the-wrong-file.md). Until then nothing tells a save from `mv log log.1` and a new log |
+| A first edit is repeated by name before the old file is removed | Applied again | [Refused](bugs/first-edit-in-the-wrong-file.md). Until then nothing tells a save from `mv log log.1` and a new log |
 
 Making the new file a pointer would spare its users an error. It was not built: each save would add a pointer ahead of the name's own, and the eighth would push that out.
 

@@ -6,8 +6,8 @@ Two faults had one cause: the catalog was a file that only grew, and was read wh
 
 - **Memory and starts.** With 222,000 shares the store took 308 MiB, and 499 while starting. With ten times as many it took 2,334 MiB and 32 s of processor time, and a new file cost six times as much,
   since it went into one sorted list. A board with 1 GiB was marginal at the cooperative's real size.
-- **A disk that another program had filled** [stopped the server](bug-edits-use-up-the-ballast.md). Each claim or notice appended a row, and shortening the catalog needed room for a second one.
-  [Freeing room in order to take it again](bug-renewal-on-a-full-disk-went-wrong.md) had already failed.
+- **A disk that another program had filled** [stopped the server](bugs/edits-use-up-the-ballast.md). Each claim or notice appended a row, and shortening the catalog needed room for a second one.
+  [Freeing room in order to take it again](bugs/renewal-on-a-full-disk-went-wrong.md) had already failed.
 
 ## Options
 

@@ -3,7 +3,7 @@
 **The problem.** `unshare` gives a tree fresh keys from the top down. A file that is moved from a directory still to come into one that is done keeps its old caps, and the command reports success.
 Release 0.5.0 searched the finished tree up to eight times, and traced each moved file to the directory that it was made in, within a budget of reads. Two tests still showed leaks: a file that only passed through an
 old directory, and one whose directory was removed. A third showed that the search never ends while folders keep arriving. Three attempts to search harder had each done harm on busy trees
-(`bug-unshare-misses-moved-file.md`, `bug-unshare-chases-arriving-folders.md`).
+(`bugs/unshare-misses-moved-file.md`, `bugs/unshare-chases-arriving-folders.md`).
 
 **The decision.** Refuse those moves. Each fresh directory is born sealed, and one pass is enough. A trial that kept the marks in memory had shown no leak at any of 65 points of interruption.
 The tracing, the searches and their three limits are gone.

@@ -39,7 +39,7 @@ in the same cell and the victim's next version known ahead, and hides that versi
 - `protocol/file/`: accepting, seven denials, witnesses, the steps of a save, marks, summaries.
 - `server/serving/`: empty copies of a saved base, `CopyPart`, the fallback claim, claims made ahead, pins, uploads, relays.
   A relay's connection has a server's pass, but none of the member's frames is ever taken as a request on it.
-- `server/sync/` and adoption: a list or state stands for others only if it hashes to what they announced.
+- `server/compare/` and adoption: a list or state stands for others only if it hashes to what they announced.
 - `net/`: the certificate is compared before anything is sent, also inside a tunnel. A repeated request's refusal is not believed.
 - `client/cache/`, scratch files, the spool and `replace`: every stored or sent chunk has a fresh salt from the system.
   What is sealed under a server's salts, to compare it, never leaves the process.

@@ -19,7 +19,7 @@ Times are median / p99 in ms.
 
 ## The problem
 
-Since [one round proved too few](bug-confirmed-in-one-round.md), a save waits for seven acknowledgements of its write, and then until
+Since [one round proved too few](bugs/confirmed-in-one-round.md), a save waits for seven acknowledgements of its write, and then until
 seven holders have stored a *notice* that it is saved. With one of 15 servers hung, that measured 345 / 714, over a floor of 96 / 121.
 
 | Measured: median (share of saves) | Claim | Write | Notice | Waiting for the last holders | Polling the council |

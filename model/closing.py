@@ -1,7 +1,8 @@
 """Removing an empty directory and restoring it, in every order of their saves. Run it with `python -m model.closing`.
 
 Two devices remove the directory, two restore it, and one adds a name to it and may take that away again. Any of them
-may stop for good after any step, so what is checked must hold in every state. See `client/directory/closing.py`.
+may stop for good after any step, so what is checked must hold in every state. See
+`client/directory/removal/closing.py`.
 """
 
 from typing import NamedTuple

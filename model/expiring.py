@@ -2,7 +2,7 @@
 
 Its row is discarded, and it has one file. Two devices free the row. Meanwhile a member saves the file, and adds a name
 and may take that away again. Any device may stop for good after any step, so what is checked must hold in every state.
-See `client/directory/unchanged.py`.
+See `client/directory/trash/unchanged.py`.
 """
 
 from typing import NamedTuple

@@ -3,7 +3,7 @@
 One device removes a name, restores it, removes it again and empties the trash. Another ends the file under its other
 name, as a rename or an unsharing does. Either may stop for good after any step, so what is checked must hold in every
 state. The ender may also lack room or begin again, and the file may be edited.
-See `client/directory/link_copies.py`.
+See `client/directory/links/link_copies.py`.
 """
 
 from typing import NamedTuple

@@ -41,7 +41,7 @@ with tenfold.connect_blocking(sys.argv[1]) as grid:
 """
 _CHECK_LIST_OF_TRASHES = """
 import asyncio, sys, tenfold
-from tenfold.client.directory.pages import Page
+from tenfold.client.directory.stored.pages import Page
 async def main():
     async with tenfold.connect(sys.argv[1]) as grid:
         stored = await grid.file(grid.trash.lists[0]).read()

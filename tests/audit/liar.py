@@ -18,9 +18,9 @@ from tenfold.format.statements import Claim, Header, index_in
 from tenfold.net.host import Host
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.compare_messages import Heads, States, pack_state
 from tenfold.protocol.wire.group_messages import History, Past
 from tenfold.protocol.wire.messages import Hashes, Noticed, Pinned, Records, Refused, Report, Stored
-from tenfold.protocol.wire.sync_messages import Heads, States, pack_state
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.run import PROGRESS_FOLDER
 from tenfold.server.server import Server

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from tenfold.client.directory.btree import scan
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.stored.btree import scan
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format import chunks, tree, validate
 from tenfold.format.caps import WriteCap, parse_cap

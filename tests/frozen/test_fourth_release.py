@@ -18,7 +18,7 @@ def test_an_edit_is_still_not_repeated(frozen):
 
 
 def test_what_was_removed_is_restored(frozen, monkeypatch):
-    monkeypatch.setattr("tenfold.client.directory.expiring.KEPT_S", 1 << 40)  # However old the archive is by now.
+    monkeypatch.setattr("tenfold.client.directory.trash.expiring.KEPT_S", 1 << 40)  # However old the archive is by now.
     with LiveGrid(frozen.folder) as servers, tenfold.connect_blocking(servers.home) as grid:
         grid.path(place := "bin:tree/inner/leaf").restore()
         assert grid.open(place).read() == place.encode()

@@ -10,8 +10,8 @@ from types import SimpleNamespace
 import pytest
 
 import tenfold
-from tenfold.client.directory import rules
-from tenfold.client.directory.asking import outcome_of
+from tenfold.client.directory.stored import rules
+from tenfold.client.directory.stored.asking import outcome_of
 from tenfold.client.directory.table import Table
 from tenfold.format.caps import parse_cap
 from tests.frozen.archive import unpack
@@ -20,7 +20,7 @@ from tests.live_grid import LiveGrid, wait_for
 
 ARCHIVE = Path(__file__).parent / "half_done" / "0.5.0.tar.xz"
 WITH_LASTING_TRASH = """
-import runpy, tenfold.client.directory.expiring as expiring
+import runpy, tenfold.client.directory.trash.expiring as expiring
 expiring.KEPT_S = 1 << 40
 runpy.run_module("tenfold", run_name="__main__")
 """
@@ -118,7 +118,7 @@ async def test_every_kill(tmp_path, monkeypatch, tidies):
         await check_caps_and_edits(grid, tree)
         await check_nothing_is_left(grid, tree.root)
 
-    monkeypatch.setattr("tenfold.client.directory.expiring.KEPT_S", 1 << 40)  # However old the archive is by now.
+    monkeypatch.setattr("tenfold.client.directory.trash.expiring.KEPT_S", 1 << 40)  # However old the archive is by now.
     trees = [
         SimpleNamespace(
             name=f"{name}, {saves}",

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
 
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.replacing import force
+from tenfold.client.directory.moves.replacing import force
 from tenfold.errors import NotFoundError, TenfoldError
 from tests.members.memory import MemoryGrid, World
 

@@ -6,7 +6,7 @@ import io
 import pytest
 
 import tenfold
-from tenfold.client.directory import resuming
+from tenfold.client.directory.adding import resuming
 from tenfold.errors import DeletedError
 
 

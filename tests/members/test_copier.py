@@ -5,7 +5,7 @@ from contextlib import nullcontext
 
 import pytest
 
-from tenfold.client.directory.copier import BATCH_FILES, Copier
+from tenfold.client.directory.adding.copier import BATCH_FILES, Copier
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.errors import EntryExistsError, PathError
 from tests.members.memory import MemoryGrid, World

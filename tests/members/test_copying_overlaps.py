@@ -7,7 +7,7 @@ import pytest
 
 from tenfold.cli.copying import Copy
 from tenfold.cli.ends import GridEnd, LocalEnd
-from tenfold.client.directory.copier import Copier
+from tenfold.client.directory.adding.copier import Copier
 from tenfold.errors import BadInputError, UnavailableError
 from tests.operations.test_cooperative import Member
 

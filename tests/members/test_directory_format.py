@@ -9,13 +9,13 @@ import msgspec
 import pytest
 
 import tenfold
-from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.entry import MAX_TARGET_BYTES, Entry, Kind, _Stored
 from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.client.directory.names import MAX_NAME_BYTES
-from tenfold.client.directory.pages import Page
+from tenfold.client.directory.stored.btree import BTree, scan
+from tenfold.client.directory.stored.pages import Page
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
@@ -108,7 +108,7 @@ async def test_a_newer_format_is_refused_by_name():
 
 def as_an_earlier_release():
     """Releases 0.2.0 to 0.5.0 read pages by the same code."""
-    return mock.patch("tenfold.client.directory.pages.FORMAT", 2)
+    return mock.patch("tenfold.client.directory.stored.pages.FORMAT", 2)
 
 
 async def test_one_change_makes_earlier_releases_refuse_every_name_of_a_large_directory():

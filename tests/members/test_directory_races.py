@@ -8,8 +8,8 @@ import pytest
 
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind, State
-from tenfold.client.directory.removing import lease_cap
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.removal.removing import lease_cap
+from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
 from tests.members.memory import EMPTY_ROOT, MemoryGrid, World
 

@@ -6,8 +6,8 @@ import itertools
 import pytest
 
 from model import expiring as model
-from tenfold.client.directory.trashed import KEPT_S, trash_cap
-from tenfold.client.directory.walking import listing
+from tenfold.client.directory.trash.trashed import KEPT_S, trash_cap
+from tenfold.client.directory.trees.walking import listing
 from tenfold.errors import TenfoldError
 from tenfold.server.limits.quota import OVERDRAFT_BYTES
 from tests.members.household import Household

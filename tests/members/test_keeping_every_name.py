@@ -7,9 +7,10 @@ import pytest
 
 import tenfold
 from model import closing as model
-from tenfold.client.directory import expiring, trash, unlinking
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.trashed import KEPT_S, How
+from tenfold.client.directory.removal import unlinking
+from tenfold.client.directory.trash import expiring, listing
+from tenfold.client.directory.trash.trashed import KEPT_S, How
 from tenfold.errors import ConflictError, DeletedError, OutcomeUnknownError, RefusedError
 from tests.members.household import Household, at_each_step, cut_off
 
@@ -212,7 +213,7 @@ class TestPauses:
         await home.do("rm d/sub/g")
         home.world.now_s += 3600
         entry = (await home.entries())["d"]
-        await trash.remove_unless_changed(grid.directory(home.top), entry, has_changed, began_us=began_us)
+        await listing.remove_unless_changed(grid.directory(home.top), entry, has_changed, began_us=began_us)
         await grid.chores.close()
         await home.do("restore d")
         assert (await home.files(), (await home.entries())["d"].cap) == (FILES, entry.cap)
@@ -224,7 +225,7 @@ class TestPauses:
         home = await Household.make(*TREE)
         with pytest.raises(ConflictError):
             holder = home.session().directory(home.top)
-            await trash.remove_unless_changed(holder, (await home.entries())["d"], has_changed)
+            await listing.remove_unless_changed(holder, (await home.entries())["d"], has_changed)
         await holder.session.chores.close()
         assert (await home.files(), await home.trash()) == (FILES, [])
 

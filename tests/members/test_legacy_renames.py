@@ -4,7 +4,7 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.entry import State
-from tenfold.client.directory.rows import HOLD_S
+from tenfold.client.directory.stored.rows import HOLD_S
 from tenfold.client.directory.table import Table
 from tests.members.household import Household
 

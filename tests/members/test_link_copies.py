@@ -8,12 +8,12 @@ from functools import partial
 import pytest
 
 from model import link_copies as model
-from tenfold.client.directory.belongings import visit_parts
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.link_copies import Ending, LinkCopies, NoRoomError
-from tenfold.client.directory.member_trash import MemberTrash
+from tenfold.client.directory.links.link_copies import Ending, LinkCopies, NoRoomError
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.trashed import KEPT_S
+from tenfold.client.directory.trash.member_trash import MemberTrash
+from tenfold.client.directory.trash.trashed import KEPT_S
+from tenfold.client.directory.trees.belongings import visit_parts
 from tests.members.household import Household, at_each_step, cut_off
 
 OLD = "the-old-text"

@@ -5,9 +5,9 @@ import json
 
 import pytest
 
-from tenfold.client.directory import member_trash
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import KEPT_S
+from tenfold.client.directory.trash import member_trash
+from tenfold.client.directory.trash.trashed import KEPT_S
 from tests.members.household import Household
 from tests.members.memory import MemoryFile, pass_of
 

@@ -10,9 +10,9 @@ from unittest import mock
 import pytest
 
 from tenfold import connect_blocking
-from tenfold.client.directory import closing
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.removal import closing
+from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.client.read.finder import Finder
 from tenfold.errors import OutcomeUnknownError, RefusedError, UnavailableError, UnvouchedError
 from tenfold.format.caps import parse_cap

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import fsspec
 import pytest
 
-from tenfold.client.directory import moving
+from tenfold.client.directory.moves import moving
 from tenfold.errors import NotFoundError
 from tests.members.old_moves import add_second_name
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401

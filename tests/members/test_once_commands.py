@@ -6,8 +6,8 @@ from functools import partial
 import pytest
 
 import tenfold
-from tenfold.client.directory.asides import Aside
 from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.renames.asides import Aside
 from tenfold.client.write import first_edit, once, placing
 from tenfold.format import conflicts
 from tenfold.format.extents import Extent, Layout

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from tenfold.client.directory.outward_links import OutwardLinksError
+from tenfold.client.directory.unshare.outward_links import OutwardLinksError
 from tenfold.errors import BadInputError, NotFoundError, TenfoldError
 from tests.members.household import Household
 

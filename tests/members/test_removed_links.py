@@ -2,7 +2,7 @@
 
 import pytest
 
-from tenfold.client.directory.removed_links import RemovedLinkError
+from tenfold.client.directory.links.removed_links import RemovedLinkError
 from tests.members.household import Household
 from tests.members.test_keeping_every_name import a_month_later
 from tests.members.test_link_copies import LINKED, OLD, REMOVED, holding

@@ -7,7 +7,7 @@ import itertools
 import pytest
 
 import tenfold
-from tenfold.client.directory import pointers
+from tenfold.client.directory.renames import pointers
 from tenfold.errors import OutcomeUnknownError, RefusedError, UnavailableError, UnvouchedError
 from tests.members.household import Household, at_each_step, cut_off
 

@@ -7,9 +7,9 @@ from contextlib import nullcontext
 
 import pytest
 
-from tenfold.client.directory import replacing
-from tenfold.client.directory.trashed import trash_cap
-from tenfold.client.directory.walking import Place, Walk
+from tenfold.client.directory.moves import replacing
+from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.errors import BygoneError, OutcomeUnknownError, RefusedError, UnavailableError, UnvouchedError
 from tests.members.household import Household, at_each_step, cut_off
 from tests.operations.test_cooperative import Member

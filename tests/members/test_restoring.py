@@ -8,7 +8,7 @@ import pytest
 
 from tenfold.cli import space
 from tenfold.client.api.servers_clock import ServersClock
-from tenfold.client.directory.trashed import KEPT_S
+from tenfold.client.directory.trash.trashed import KEPT_S
 from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.protocol.wire.status_messages import Usage
 from tests.members.household import Household, at_each_step, cut_off

@@ -10,14 +10,14 @@ import pytest
 
 from tenfold import connect, connect_blocking
 from tenfold.cli import reviving
-from tenfold.client.directory.belongings import LEASE, visit_parts
-from tenfold.client.directory.change_log import change_log_cap
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.recounting import disown_moved, name_arrivals
+from tenfold.client.directory.hints.change_log import change_log_cap
+from tenfold.client.directory.links.recounting import disown_moved, name_arrivals
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import KEPT_S, trash_cap
+from tenfold.client.directory.trash.trashed import KEPT_S, trash_cap
+from tenfold.client.directory.trees.belongings import LEASE, visit_parts
 from tenfold.errors import BygoneError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import parse_cap
 from tests.live_grid import wait_for

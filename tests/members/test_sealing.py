@@ -5,8 +5,8 @@ import itertools
 
 import pytest
 
-from tenfold.client.directory import sealing
 from tenfold.client.directory.errors import SealedError
+from tenfold.client.directory.unshare import sealing
 from tenfold.errors import DeletedError, OutcomeUnknownError
 from tenfold.format.sections import Tag
 from tests.members.household import Household, cut_off

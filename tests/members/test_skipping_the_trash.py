@@ -7,8 +7,8 @@ from functools import partial
 import pytest
 
 import tenfold
-from tenfold.client.directory.asides import Aside
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.renames.asides import Aside
 from tests.members.household import Household, cut_off
 
 

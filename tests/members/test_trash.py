@@ -6,13 +6,13 @@ import math
 
 import pytest
 
-from tenfold.client.directory import trash
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.filing import file_rows
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trashed import KEPT_S, trash_cap
+from tenfold.client.directory.trash import listing
+from tenfold.client.directory.trash.filing import file_rows
+from tenfold.client.directory.trash.trashed import KEPT_S, trash_cap
 from tenfold.errors import ConflictError, DeletedError, OutcomeUnknownError, RefusedError, TenfoldError
 from tests.members.memory import EMPTY_ROOT, MemoryGrid, World
 
@@ -428,7 +428,7 @@ async def test_a_conditional_removal_never_takes_a_save_whose_writer_still_saw_t
             await file.edit(lambda draft: draft.write(1, b"+"))
             return bool(await other.get("x"))
 
-        removing = trash.remove_unless_changed(one, entries["a/x"], version)
+        removing = listing.remove_unless_changed(one, entries["a/x"], version)
         error, named = await asyncio.gather(removing, save(), return_exceptions=True)
         assert isinstance(error, ConflictError) or (error, named) == (None, False)
         assert (await tree.names()).get("a/x") == (b"x+" if error else None)

@@ -9,7 +9,7 @@ import fsspec
 import pytest
 
 import tenfold
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.format.caps import parse_cap
 from tenfold.net.host import Host
 from tests.live_grid import wait_for
@@ -109,7 +109,7 @@ def test_expiry_frees_the_space_without_a_walk(shared_grid, monkeypatch):
     member("mkdir", f"{top}/d")
     member("put", "-", f"{top}/d/f", stdin=os.urandom(300_000))
     member("rm", f"{top}/d/f", f"{top}/d")
-    monkeypatch.setattr("tenfold.client.directory.expiring.KEPT_S", 0)
+    monkeypatch.setattr("tenfold.client.directory.trash.expiring.KEPT_S", 0)
     with tenfold.connect_blocking(member.home) as grid:
         assert grid.usage().trash_bytes == 0
     # `home:`, which is empty; and the aliases, the directory, its trash and the list, with a page each.

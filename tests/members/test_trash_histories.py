@@ -11,7 +11,7 @@ from contextlib import AsyncExitStack
 import pytest
 
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.walking import Place, Walk
+from tenfold.client.directory.trees.walking import Place, Walk
 from tests.members.household import Household
 
 MEMBERS = ["ann", "sam"]

@@ -10,7 +10,7 @@ import sqlite3
 import pytest
 
 import tenfold
-from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.frontends.mount.view import Saved, View
 from tests.live_grid import wait_for
 from tests.mount.mounting import at_once, needs_fuse, sh

@@ -7,7 +7,7 @@ from contextlib import closing, nullcontext
 
 import pytest
 
-from tenfold.client.directory import moving
+from tenfold.client.directory.moves import moving
 from tenfold.client.directory.register import Register
 from tenfold.errors import TenfoldError, UnavailableError
 from tests.members.old_moves import add_second_name

@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.format.statements import Header
 from tenfold.frontends.sides import Side, claim, side_of
 from tests.mount.mounting import is_deleted, needs_fuse, sh

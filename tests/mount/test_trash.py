@@ -11,7 +11,7 @@ from contextlib import closing
 import duckdb
 import pytest
 
-from tenfold.client.directory import expiring, restoring
+from tenfold.client.directory.trash import expiring, restoring
 from tests.mount.mounting import sh
 from tests.mount.test_webdav import dav, start_dav  # noqa: F401
 from tests.operations.test_cooperative import Member

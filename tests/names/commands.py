@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from tenfold.cli.space import _tidy
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.replacing import force
+from tenfold.client.directory.moves.replacing import force
 from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tenfold.format.caps import Cap
 from tests.names.survey import place_of

@@ -13,7 +13,7 @@ from functools import partial
 from itertools import count
 
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.trashed import KEPT_S
+from tenfold.client.directory.trash.trashed import KEPT_S
 from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.server.limits.quota import OVERDRAFT_BYTES

@@ -8,10 +8,10 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from tenfold.client.directory.asking import Presence, is_closed, presence
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.trashed import EARLIER, Label, emptied_row, entry_for, is_bound_for_trash, trash_cap
+from tenfold.client.directory.stored.asking import Presence, is_closed, presence
+from tenfold.client.directory.trash.trashed import EARLIER, Label, emptied_row, entry_for, is_bound_for_trash, trash_cap
 from tenfold.errors import NotFoundError
 from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag

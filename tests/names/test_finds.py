@@ -4,10 +4,10 @@ import itertools
 
 import pytest
 
-from tenfold.client.directory.belongings import visit_parts
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.trashed import KEPT_S, trash_cap
-from tenfold.client.directory.walking import listing
+from tenfold.client.directory.trash.trashed import KEPT_S, trash_cap
+from tenfold.client.directory.trees.belongings import visit_parts
+from tenfold.client.directory.trees.walking import listing
 from tenfold.errors import DeletedError
 from tests.members.household import Household, cut_off
 from tests.members.test_keeping_every_name import a_month_later

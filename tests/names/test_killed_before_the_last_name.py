@@ -2,7 +2,7 @@
 
 import pytest
 
-from tenfold.client.directory.removed_links import RemovedLinkError
+from tenfold.client.directory.links.removed_links import RemovedLinkError
 from tests.members.household import cut_off
 
 LINKED = "mkdir a", "mkdir b", "put a/f old", "ln a/f b/l", "put n n"

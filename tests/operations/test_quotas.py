@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from tenfold.client.directory.errors import NoSuchEntryError
-from tenfold.client.directory.missing_trash import has_trash
+from tenfold.client.directory.trash.missing_trash import has_trash
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import RECORD_BYTES

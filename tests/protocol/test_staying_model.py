@@ -19,8 +19,8 @@ from tenfold.protocol.file.reading import FENCE_QUORUM, LIARS, WRITE_QUORUM, Ans
 from tenfold.protocol.file.state import Copy, Fence, FileState
 from tenfold.protocol.membership.adoption import adopt
 from tenfold.protocol.membership.view import Standing, Tenure, Term, View
+from tenfold.protocol.wire.compare_messages import pack_state, unpack_state
 from tenfold.protocol.wire.messages import Report
-from tenfold.protocol.wire.sync_messages import pack_state, unpack_state
 from tests.protocol.versions import claim, version
 
 BASE = version(1)

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
+from tenfold.protocol.wire.compare_messages import Changed, Heads
 from tenfold.protocol.wire.messages import Announce, Pin, Write
 from tenfold.protocol.wire.repair_messages import Supply
-from tenfold.protocol.wire.sync_messages import Changed, Heads
 from tenfold.server.limits.flow import NARROWEST_BYTES, QUEUE_S
 from tenfold.store.files import GRACE_S
 from tests.repair.scripts import KIB, MIB, Traffic, budget, head, offers, restored

@@ -95,7 +95,7 @@ BUGS = {
         catching_up.test_a_slow_rebuild_pins_the_version_that_it_fetches,
     ),
     "compare only at the start": (
-        swap("server.sync.feed.Feed.tick", nothing),
+        swap("server.compare.feed.Feed.tick", nothing),
         lambda: catching_up.test_all_ten_get_a_save_whose_writer_died_at_once(up_s=10),
     ),
     "free what the successor has not read back": (

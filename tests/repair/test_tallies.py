@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenfold.protocol.wire.sync_messages import GetStates
+from tenfold.protocol.wire.compare_messages import GetStates
 from tests.simulation.world import simulated
 
 

@@ -8,8 +8,8 @@ import pytest
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers.possession import gaps
+from tenfold.protocol.wire.compare_messages import Changed
 from tenfold.protocol.wire.messages import Write
-from tenfold.protocol.wire.sync_messages import Changed
 from tests.format import reference
 from tests.history.convergence import eventually
 from tests.repair.scripts import Traffic, check, head, offers, repair, restored

@@ -10,6 +10,7 @@ from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.protocol.membership.quorum import ROLLBACKS
+from tenfold.protocol.wire.compare_messages import Changed, Digests, States
 from tenfold.protocol.wire.group_messages import Poll, Seen
 from tenfold.protocol.wire.messages import (
     Announce,
@@ -24,7 +25,6 @@ from tenfold.protocol.wire.messages import (
     Write,
 )
 from tenfold.protocol.wire.repair_messages import Supply
-from tenfold.protocol.wire.sync_messages import Changed, Digests, States
 from tests.history.record import NO_VERSION
 from tests.simulation import endings
 from tests.simulation.liars import Hoarders, flip

@@ -8,8 +8,8 @@ import pytest
 
 from tenfold.cli.health import _tree
 from tenfold.client.api.health import check, repair
-from tenfold.client.directory.change_log import change_log_cap
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.hints.change_log import change_log_cap
+from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.errors import UnavailableError
 from tenfold.protocol.wire.messages import Look, Write
 from tests.simulation.machines import outcome

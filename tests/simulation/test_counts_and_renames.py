@@ -7,8 +7,8 @@ from unittest import mock
 
 import pytest
 
-from tenfold.client.directory import pointers, pointing
 from tenfold.client.directory.errors import HasCountsError
+from tenfold.client.directory.renames import pointers, pointing
 from tenfold.client.write import once
 from tenfold.errors import ConflictError, DeletedError
 from tenfold.format.sections import Tag

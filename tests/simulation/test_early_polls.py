@@ -8,9 +8,9 @@ import pytest
 from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.peers.round import Round
 from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.compare_messages import GetDigests
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Look, Propose, Write
-from tenfold.protocol.wire.sync_messages import GetDigests
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.test_two_grids import Frozen

@@ -11,7 +11,7 @@ import pytest
 from tenfold.errors import UnavailableError
 from tenfold.protocol.wire.features import FEATURES
 from tenfold.protocol.wire.messages import Announce, Write
-from tenfold.server.sync.comparison import Comparison
+from tenfold.server.compare.comparison import Comparison
 from tests.repair.test_leaving import publish
 from tests.simulation.machines import outcome
 from tests.simulation.planted import agree, edit, swap

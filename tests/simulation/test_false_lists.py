@@ -15,8 +15,7 @@ from tenfold.protocol.membership import certificates
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.membership.view import MAX_COUNCILS, Certificate, Council, View
-from tenfold.protocol.wire.messages import Look
-from tenfold.protocol.wire.sync_messages import (
+from tenfold.protocol.wire.compare_messages import (
     MAX_RANGE_FILES,
     GetDigests,
     GetHeads,
@@ -24,7 +23,8 @@ from tenfold.protocol.wire.sync_messages import (
     pack_state,
     unpack_state,
 )
-from tenfold.server.sync import comparison, table
+from tenfold.protocol.wire.messages import Look
+from tenfold.server.compare import comparison, table
 from tests.simulation.test_meddling_servers import answer
 from tests.simulation.world import COOPERATIVE, identity, simulated
 

@@ -7,8 +7,8 @@ import pytest
 from tenfold.errors import DeletedError, OutcomeUnknownError
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Notice, Version
+from tenfold.protocol.wire.compare_messages import Changed
 from tenfold.protocol.wire.messages import Announce, Write
-from tenfold.protocol.wire.sync_messages import Changed
 from tests.history.record import Call, Outcome
 from tests.simulation.by_hand import Hand
 from tests.simulation.endings import announce, black_out, save_over

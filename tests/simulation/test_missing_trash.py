@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from tenfold.cli import reviving
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.errors import BygoneError
 from tests.simulation.machines import outcome
 from tests.simulation.test_eras import empty

@@ -8,8 +8,8 @@ from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.refusal import Reason
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
+from tenfold.protocol.wire.compare_messages import GetStates
 from tenfold.protocol.wire.messages import Announce, Look, Refused, Write
-from tenfold.protocol.wire.sync_messages import GetStates
 from tests.simulation.by_hand import Hand
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome

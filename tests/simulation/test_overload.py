@@ -8,8 +8,8 @@ from types import SimpleNamespace
 from tenfold.errors import OverloadedError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.refusal import Refusal
+from tenfold.protocol.wire.compare_messages import GetDigests
 from tenfold.protocol.wire.messages import Look, Refused, Write
-from tenfold.protocol.wire.sync_messages import GetDigests
 from tenfold.server.limits.overload import CROWD, Overload
 from tests.simulation.machines import outcome
 from tests.simulation.slow_processors import capacity as processors_capacity

@@ -6,8 +6,8 @@ from unittest import mock
 
 import pytest
 
-from tenfold.client.directory import pointers
 from tenfold.client.directory.errors import HasCountsError
+from tenfold.client.directory.renames import pointers
 from tenfold.client.read.following import FileReplacedError
 from tenfold.errors import UnavailableError, UnvouchedError
 from tenfold.format import pointer

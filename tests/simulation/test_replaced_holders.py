@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.peers.timing import LATE_S
-from tenfold.protocol.wire.sync_messages import GetStates
+from tenfold.protocol.wire.compare_messages import GetStates
 from tests.simulation.world import simulated
 
 

@@ -6,10 +6,10 @@ import pytest
 
 from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.wire.compare_messages import Changed
 from tenfold.protocol.wire.group_messages import Invite, Poll
 from tenfold.protocol.wire.messages import Done, Fetch, Look, Records, Refused, Write
 from tenfold.protocol.wire.repair_messages import Mend, Supply
-from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.repair.jobs import REVIEW_S
 from tests.repair.scripts import head, offers, restored
 from tests.simulation.by_hand import Hand

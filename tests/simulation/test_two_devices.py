@@ -7,9 +7,9 @@ import pytest
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.format.statements import MAX_EDITORS, Header
 from tenfold.protocol.file.editors import ALWAYS_KEPT
+from tenfold.protocol.wire.compare_messages import Changed
 from tenfold.protocol.wire.messages import Done, Fetch, GetHashes, Propose, Refused, Stored, Write
 from tenfold.protocol.wire.repair_messages import Mend, Supply
-from tenfold.protocol.wire.sync_messages import Changed
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.errors import UnavailableError, UnvouchedError
 from tests.simulation.machines import outcome
 from tests.simulation.test_eras import empty

@@ -11,7 +11,7 @@ import pytest
 import tenfold
 from tenfold import Kind
 from tenfold.base import system
-from tenfold.client.directory.upkeep import Upkeep
+from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.frontends.sync import folder, scanning, workers
 from tenfold.frontends.sync.health import Health, Pulse, State
 from tenfold.frontends.sync.ignoring import Rules

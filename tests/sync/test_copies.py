@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 
 from tenfold import Kind
-from tenfold.client.directory import ancestry
+from tenfold.client.directory.unshare import ancestry
 from tenfold.format.caps import WriteCap
 from tenfold.frontends.sync.copies import MissingError, RestoredError
 from tenfold.frontends.sync.folder import Folder

@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 
 from tenfold.base.tasks import until_one_ends
-from tenfold.client.directory import change_log
-from tenfold.client.directory.change_log import KEPT_RECORDS, change_log_cap
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.hints import change_log
+from tenfold.client.directory.hints.change_log import KEPT_RECORDS, change_log_cap
 from tenfold.errors import DeletedError
 from tenfold.frontends.sync.changes import MOST_WATCHED, POLL_S, ChangeLogs
 from tenfold.frontends.sync.health import Pulse

@@ -10,7 +10,7 @@ from contextlib import closing
 import pytest
 
 import tenfold
-from tenfold.client.directory.change_log import change_log_cap
+from tenfold.client.directory.hints.change_log import change_log_cap
 from tests.live_grid import tenfold as run
 from tests.members.test_collisions import caseless, needs_fuse  # noqa: F401
 

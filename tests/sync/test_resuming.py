@@ -6,7 +6,7 @@ import os
 import pytest
 
 import tenfold
-from tenfold.client.directory.change_log import KEPT_RECORDS, change_log_cap
+from tenfold.client.directory.hints.change_log import KEPT_RECORDS, change_log_cap
 from tenfold.frontends.sync import engine, sweep
 from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.running import sync

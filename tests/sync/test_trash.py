@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tenfold.client.directory import restoring
+from tenfold.client.directory.trash import restoring
 from tenfold.frontends.sync.planner import Do
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.trashing import Trashing

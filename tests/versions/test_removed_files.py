@@ -11,7 +11,7 @@ import pytest
 import tenfold
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.member_trash import MemberTrash
+from tenfold.client.directory.trash.member_trash import MemberTrash
 from tenfold.errors import RefusedError
 from tenfold.protocol.file.keeping import DAY_S, next_history
 from tests.operations.test_cooperative import Member

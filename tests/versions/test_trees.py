@@ -7,8 +7,8 @@ import random
 
 import pytest
 
-from tenfold.client.directory.births import MOMENT_US
 from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.removal.births import MOMENT_US
 from tenfold.client.history.revision import NoSuchVersionError
 from tenfold.errors import BadInputError, RefusedError
 from tests.simulation.machines import outcome

@@ -18,8 +18,8 @@ from tenfold.cli.places import PLACE, SALVAGE, on_grid, shown, source_at
 from tenfold.cli.progress import progress_bar
 from tenfold.cli.unfinished_copies import UnfinishedCopy
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.adding.copier import CALLS_AT_ONCE, SMALL_BYTES, Copier
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.copier import CALLS_AT_ONCE, SMALL_BYTES, Copier
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError

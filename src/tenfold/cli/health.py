@@ -10,11 +10,11 @@ import msgspec
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api import health
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.belongings import REMOVED, Part, visit_parts
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.trees.belongings import REMOVED, Part, visit_parts
 from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.peers.peers import Peers

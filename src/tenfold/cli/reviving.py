@@ -7,12 +7,18 @@ from dataclasses import replace
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.belongings import CHANGE_LOG, LEASE, REMOVED, STRAYS, TRASH, Part, visit_parts
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.missing_trash import begin_anew
+from tenfold.client.directory.links.recounting import name_arrivals
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.recounting import name_arrivals
-from tenfold.client.directory.remnants import begin_unmade, has_remnants, raise_if_absent, revive_empty, revive_or_begin
+from tenfold.client.directory.shortages.remnants import (
+    begin_unmade,
+    has_remnants,
+    raise_if_absent,
+    revive_empty,
+    revive_or_begin,
+)
+from tenfold.client.directory.trash.missing_trash import begin_anew
+from tenfold.client.directory.trees.belongings import CHANGE_LOG, LEASE, REMOVED, STRAYS, TRASH, Part, visit_parts
 from tenfold.errors import BadInputError, BygoneError, DeletedError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag

@@ -10,7 +10,7 @@ from tenfold.cli.several import for_each
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.leaving import HOME
+from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError
 

@@ -13,10 +13,10 @@ from pathlib import Path
 from typing import IO
 
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.asking import Presence, presence
-from tenfold.client.directory.chores import INTERRUPTED_S
+from tenfold.client.directory.background.chores import INTERRUPTED_S
+from tenfold.client.directory.background.upkeep import STALLED_UPLOAD_S
 from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
+from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.local.fingerprints import Fingerprinted
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.local.tickets import Ticket, parse_ticket, ticket_name

@@ -11,8 +11,8 @@ from collections.abc import Callable
 
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.asking import Presence, presence
-from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.removal.removing import lease_cap
+from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError

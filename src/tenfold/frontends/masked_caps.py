@@ -1,6 +1,6 @@
 """The read cap of a small file that belongs to another, kept in that one's header for those who may only read."""
 
-from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.format.caps import Cap, ReadCap
 from tenfold.format.crypto import tagged_hash, xor
 

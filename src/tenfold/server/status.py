@@ -29,12 +29,12 @@ from tenfold.protocol.wire.status_messages import (
     Traffic,
 )
 from tenfold.server.audit.service import Audits
+from tenfold.server.compare import table
 from tenfold.server.limits.pool import Pool
 from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.service import Repair
 from tenfold.server.serving.connection import Connection, Connections
-from tenfold.server.sync import table
 from tenfold.store.store import Store
 
 MAX_KNOCKS = 64

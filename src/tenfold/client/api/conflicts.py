@@ -11,7 +11,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.overdraft import Sections, making, overdrawing
+from tenfold.client.directory.shortages.overdraft import Sections, making, overdrawing
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft

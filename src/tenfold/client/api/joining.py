@@ -7,7 +7,7 @@ from pathlib import Path
 from tenfold.admin.census import Census
 from tenfold.client.api.grid import connect
 from tenfold.client.api.usage import usage_of
-from tenfold.client.directory.leaving import HOME
+from tenfold.client.directory.moves.leaving import HOME
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import Keys, check_unused, read_roster

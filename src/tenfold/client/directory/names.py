@@ -12,7 +12,7 @@ from tenfold.format.caps import ANY_FORMAT, Cap, parse_cap
 MAX_NAME_BYTES = 255
 
 TRASH_LABEL = re.compile(r"([0-9a-f]{14})([0-9a-f]{4})([rsec])")
-"""What a name in a trash starts with. See `trashed.py`."""
+"""What a name in a trash starts with. See `trash/trashed.py`."""
 
 _ALIAS = re.compile(r"[^\s:/\\'\"]+")
 _CAP = re.compile(r"[\s\ufeff\u200b'\"`<\u2018\u201c]*" + ANY_FORMAT, re.IGNORECASE)

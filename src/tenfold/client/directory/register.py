@@ -6,11 +6,11 @@ The names may be in different directories, and no save spans two files. So they 
 The first name has the token 0, and a register that has not been made yet stands for just that name. A register is
 deleted after its file, so a deleted one leaves nothing to do.
 
-The token of a name that is being made is *pending*: it counts if the verdict of that `ln` says so (`linking.py`).
+The token of a name that is being made is *pending*: it counts if the verdict of that `ln` says so (`links/linking.py`).
 Whoever needs the count calls an open one off. So no token stands for a name that is not there.
 
 A name in the trash may still be counted. So a name is also listed as *in use* until it is about to go there, and only
-such a name makes another one spare. A spare name is then listed as *removed*, for `removed_links.py`.
+such a name makes another one spare. A spare name is then listed as *removed*, for `links/removed_links.py`.
 
 A group that has lost its disks cannot tell a register that was never made from one that was on them. There, a register
 is made before an entry names it, and lists just the first name.
@@ -23,14 +23,14 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
-from tenfold.client.directory import tickets
-from tenfold.client.directory.asking import Presence, final_verdict_on, presence
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError, preparing
 from tenfold.client.directory.legacy.registers import fields_of
-from tenfold.client.directory.overdraft import making
+from tenfold.client.directory.moves import tickets
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.shortages.overdraft import making
+from tenfold.client.directory.stored.asking import Presence, final_verdict_on, presence
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
@@ -59,7 +59,7 @@ class _Names(msgspec.Struct, omit_defaults=True):
     in_use: _Tokens = msgspec.field(default_factory=set)
     pending: _Tokens = msgspec.field(default_factory=set)
     ending: _Tokens = msgspec.field(default_factory=set)
-    """These names may have gone, and still be counted. See `stale_names.py`."""
+    """These names may have gone, and still be counted. See `links/stale_names.py`."""
     barred: _Tokens = msgspec.field(default_factory=set)
     """These are not added again, as by a session that wakes up late."""
     removed: list[_Token] = msgspec.field(default_factory=list)

@@ -4,18 +4,18 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import NamedTuple, TypeVar
 
-from tenfold.client.directory import rules
-from tenfold.client.directory.asking import verdict_on
-from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.legacy import marks as legacy_marks
-from tenfold.client.directory.missing_trash import has_trash
 from tenfold.client.directory.names import fold
-from tenfold.client.directory.overdraft import Sections, making, overdrawing
-from tenfold.client.directory.rows import Rows
-from tenfold.client.directory.rules import Outcome, Pending
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.shortages.overdraft import Sections, making, overdrawing
+from tenfold.client.directory.stored import rules
+from tenfold.client.directory.stored.asking import verdict_on
+from tenfold.client.directory.stored.btree import BTree, scan
+from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.stored.rules import Outcome, Pending
+from tenfold.client.directory.trash.missing_trash import has_trash
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, DeletedError, NotFoundError

@@ -23,7 +23,7 @@ FENCE_BYTES = 8
 
 
 class Origin(Protocol):
-    """The name by which a file was opened. See `directory/origin.py`."""
+    """The name by which a file was opened. See `directory/renames/origin.py`."""
 
     @property
     def has_aside(self) -> bool: ...

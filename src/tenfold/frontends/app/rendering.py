@@ -7,7 +7,7 @@ import jinja2
 
 from tenfold.base.secrets import without_secrets
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.leaving import HOME
+from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.path import GridPath
 from tenfold.client.history.revision import show_time
 from tenfold.config.units import show_size

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from tenfold.base.secrets import without_secrets
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.leaving import HOME
+from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, NotFoundError, RefusedError, TenfoldError, UnavailableError

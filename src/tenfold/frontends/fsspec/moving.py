@@ -13,8 +13,8 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import IntoItselfError
 from tenfold.client.directory.names import fold
-from tenfold.client.directory.nesting import lies_in
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.trees.nesting import lies_in
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 from tenfold.frontends.fsspec import patterns

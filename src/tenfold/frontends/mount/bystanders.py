@@ -7,7 +7,7 @@ could drop the other device's edit. So it is saved, and the version that it over
 
 That is left out only on proof that no bystander wrote. The kernel drops a node's pages when it moves, so a process can
 touch its mapping again only by a page fault, and Linux counts each process's faults. Any doubt keeps the version.
-`journal/bug-lock-covers-anothers-mapping.md` has the tests that were more exact, but no proof.
+`journal/bugs/lock-covers-anothers-mapping.md` has the tests that were more exact, but no proof.
 """
 
 import asyncio

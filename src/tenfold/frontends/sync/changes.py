@@ -1,4 +1,5 @@
-"""Listening to change logs (`client/directory/change_log.py`): the synced directory's, and those of directories in it.
+"""Listening to change logs (`client/directory/hints/change_log.py`): the synced directory's, and those of directories
+in it.
 
 A colleague who has only the cap of a directory in the folder cannot reach any log above that. So the folder listens
 there too, and gives a log to each directory that it knows to be shared. Watching a log takes about a request a second,
@@ -17,7 +18,14 @@ from typing import NamedTuple
 from tenfold.base.tasks import stop
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.change_log import EMPTY, HINT_BYTES, WRITER_BYTES, change_log_cap, count_of, hints_since
+from tenfold.client.directory.hints.change_log import (
+    EMPTY,
+    HINT_BYTES,
+    WRITER_BYTES,
+    change_log_cap,
+    count_of,
+    hints_since,
+)
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError

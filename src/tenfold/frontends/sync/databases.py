@@ -15,7 +15,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.errors import NotFoundError, vouched
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag

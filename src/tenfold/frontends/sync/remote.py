@@ -7,15 +7,15 @@ from contextlib import contextmanager, suppress
 
 from tenfold.base import system
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.asking import is_unmade
-from tenfold.client.directory.change_log import KEPT_RECORDS
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.leaving import share_left, still_shared
+from tenfold.client.directory.hints.change_log import KEPT_RECORDS
+from tenfold.client.directory.moves.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.stored.asking import is_unmade
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap

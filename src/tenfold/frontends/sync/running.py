@@ -7,9 +7,9 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory import ancestry
 from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.unshare import ancestry
 from tenfold.errors import BadInputError, DeletedError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag

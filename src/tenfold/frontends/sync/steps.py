@@ -21,13 +21,13 @@ from msgspec.structs import replace
 from tenfold.base import system
 from tenfold.base.system import attributes
 from tenfold.base.waiting import together
-from tenfold.client.directory.copier import SMALL_BYTES, Copier
+from tenfold.client.directory.adding.copier import SMALL_BYTES, Copier
+from tenfold.client.directory.adding.resuming import create_resumably
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.client.directory.resuming import create_resumably
-from tenfold.client.directory.rows import Rows
-from tenfold.client.directory.trash import remove_unless_changed
+from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.trash.listing import remove_unless_changed
 from tenfold.client.local.source import Data
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like

@@ -15,8 +15,8 @@ import msgspec
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.names import fold
-from tenfold.client.directory.trash import put_back, remove_unless_changed
-from tenfold.client.directory.walking import Place, items_at
+from tenfold.client.directory.trash.listing import put_back, remove_unless_changed
+from tenfold.client.directory.trees.walking import Place, items_at
 from tenfold.errors import DeletedError
 from tenfold.frontends.sync.grid_tree import identity_of, node_of
 from tenfold.frontends.sync.patience import MUCH_S

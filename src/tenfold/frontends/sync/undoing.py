@@ -19,9 +19,9 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError, preparing
 from tenfold.client.directory.names import split_path
-from tenfold.client.directory.restoring import Restoring
-from tenfold.client.directory.rows import Rows
-from tenfold.client.directory.walking import Item, Place, Walk
+from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.trash.restoring import Restoring
+from tenfold.client.directory.trees.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import ConflictError, NotFoundError, RefusedError
 from tenfold.format.caps import WriteCap

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import preparing
-from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.local.source import Data
 from tenfold.client.read.snapshot import Stat
 

@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from tenfold.base import system
 from tenfold.base.tasks import stop, until_one_ends
+from tenfold.client.directory.adding.copier import CALLS_AT_ONCE, SMALL_BYTES
 from tenfold.client.directory.concurrency import NAMES_AT_ONCE
-from tenfold.client.directory.copier import CALLS_AT_ONCE, SMALL_BYTES
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.frontends.sync.content import ChangedError

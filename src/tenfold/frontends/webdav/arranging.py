@@ -6,7 +6,7 @@ from http import HTTPStatus
 from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import IntoItselfError
-from tenfold.client.directory.nesting import is_on, lies_in
+from tenfold.client.directory.trees.nesting import is_on, lies_in
 from tenfold.format.caps import Cap
 from tenfold.frontends.links import leads_through_a_link
 from tenfold.frontends.webdav.copying import Terms, copy

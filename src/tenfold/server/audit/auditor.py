@@ -28,10 +28,10 @@ from tenfold.protocol.file.danger import SAVABLE
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.file.summary import is_current
 from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.compare_messages import Range
 from tenfold.protocol.wire.messages import Refused
 from tenfold.protocol.wire.repair_messages import Mend, Supply
 from tenfold.protocol.wire.status_messages import Conduct
-from tenfold.protocol.wire.sync_messages import Range
 from tenfold.server.audit.challenge import TIMEOUT_S, Outcome, challenge, shows_newer
 from tenfold.server.membership import Membership
 from tenfold.server.repair.supply import BadVersionError, Intake

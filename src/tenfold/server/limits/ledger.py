@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from tenfold.base.tasks import Tasks
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.placement import Group
+from tenfold.server.compare import table
 from tenfold.server.membership import Membership
-from tenfold.server.sync import table
 from tenfold.store.store import PAYER_BYTES, Store, StoreError
 
 

@@ -14,15 +14,15 @@ from tenfold.protocol.file import danger
 from tenfold.protocol.file.summary import Summary, is_ahead, is_wanting
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
-from tenfold.protocol.wire.sync_messages import MAX_CHANGED, Changed, Noted
+from tenfold.protocol.wire.compare_messages import MAX_CHANGED, Changed, Noted
+from tenfold.server.compare import table
+from tenfold.server.compare.comparison import Comparison, Difference
+from tenfold.server.compare.feed import Feed, tally_of
+from tenfold.server.compare.sources import Sources
 from tenfold.server.limits.budget import REQUEST_FILES, Chore
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.jobs import MAX_JOBS, REVIEW_S, Job, Jobs, queue_full
 from tenfold.server.serving.shares import Shares
-from tenfold.server.sync import table
-from tenfold.server.sync.comparison import Comparison, Difference
-from tenfold.server.sync.feed import Feed, tally_of
-from tenfold.server.sync.sources import Sources
 from tenfold.store.store import StoreError
 
 JOIN_FIRST_S = 4.0

@@ -10,13 +10,13 @@ from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.summary import is_ahead
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.compare_messages import Digests, GetDigests, Range
 from tenfold.protocol.wire.repair_messages import Mend, Mending
-from tenfold.protocol.wire.sync_messages import Digests, GetDigests, Range
+from tenfold.server.compare.comparison import Difference
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.jobs import WORKERS
 from tenfold.server.repair.mender import MEND_S
 from tenfold.server.repair.review import Reviews
-from tenfold.server.sync.comparison import Difference
 from tenfold.store.store import StoreError
 
 STUCK_S = 15.0

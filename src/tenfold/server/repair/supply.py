@@ -16,9 +16,9 @@ from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S, MOMENT_S, cost_s
 from tenfold.protocol.file.danger import WAITED_FOR
+from tenfold.protocol.wire.compare_messages import MAX_RANGE_BITS, GetHeads, Heads, Range
 from tenfold.protocol.wire.messages import Message, Records, Refused
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Supply
-from tenfold.protocol.wire.sync_messages import MAX_RANGE_BITS, GetHeads, Heads, Range
 from tenfold.server.limits.budget import Transfers
 from tenfold.server.limits.flow import TIMING_GAP_S
 from tenfold.server.serving.shares import Shares

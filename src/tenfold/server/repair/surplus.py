@@ -32,13 +32,13 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Verify
+from tenfold.server.compare import table
+from tenfold.server.compare.comparison import Difference
 from tenfold.server.history.service import History
 from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import Jobs
 from tenfold.server.repair.review import Reviews
 from tenfold.server.serving.shares import Shares
-from tenfold.server.sync import table
-from tenfold.server.sync.comparison import Difference
 from tenfold.store.store import DiskFullError, StoreError, Urgency
 
 RETRY_S = (2.0, 3600.0)

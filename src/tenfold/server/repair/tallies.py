@@ -16,9 +16,9 @@ from tenfold.protocol.file import danger
 from tenfold.protocol.membership import succession
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
-from tenfold.protocol.wire.sync_messages import Tally
+from tenfold.protocol.wire.compare_messages import Tally
+from tenfold.server.compare.feed import tally_of
 from tenfold.server.membership import Membership, Seat
-from tenfold.server.sync.feed import tally_of
 from tenfold.store.store import Store
 
 

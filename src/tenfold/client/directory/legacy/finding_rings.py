@@ -1,13 +1,13 @@
-"""Finding the rings of directories that racing or dying moves could leave in release 0.3.0. See `nesting.py`."""
+"""Finding the rings of directories that racing or dying moves could leave in release 0.3.0. See `trees/nesting.py`."""
 
 from collections import defaultdict
 from collections.abc import Iterable
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.nesting import Edge, edges_under
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.trees.nesting import Edge, edges_under
 from tenfold.format.caps import Cap
 
 

@@ -2,13 +2,13 @@
 
 from functools import partial
 
-from tenfold.client.directory.chores import RIDE_S
+from tenfold.client.directory.background.chores import RIDE_S
+from tenfold.client.directory.background.holder import Holder
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
-from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.legacy import renames
 from tenfold.client.directory.legacy.mending import needs_mending
-from tenfold.client.directory.rows import HOLD_S
+from tenfold.client.directory.stored.rows import HOLD_S
 
 
 def is_left(entry: Entry) -> bool:

@@ -6,8 +6,8 @@ the other key is dropped. So is the plain hash of the content that `cp` left in 
 """
 
 from tenfold.client.directory.entry import DIGEST_BYTES, Entry
-from tenfold.client.directory.rows import Change
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.rows import Change
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
 

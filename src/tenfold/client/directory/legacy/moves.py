@@ -2,7 +2,7 @@
 
 Those releases moved by making a hard link and removing the old name, and stamped both entries with a `mover`. A kill
 could leave the file with both names, or with one name and a hidden row whose token is still counted. Neither end says
-where the other is, so that is looked for in all that the member can reach (`stale_names.py`).
+where the other is, so that is looked for in all that the member can reach (`links/stale_names.py`).
 
 Such a hidden row is freed. A file keeps both names, as hard links, until the move is repeated. A directory's old name
 becomes a link. `strays.py` has the pointers that such a move could leave without an entry.
@@ -10,13 +10,13 @@ becomes a link. `strays.py` has the pointers that such a move could leave withou
 
 from functools import partial
 
+from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.register import Register, has_other_names
-from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session, new_token
-from tenfold.client.directory.upkeep import Upkeep
-from tenfold.client.directory.walking import Item
+from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.trees.walking import Item
 
 
 def is_other_end(found: Entry | None, moved: Entry) -> bool:

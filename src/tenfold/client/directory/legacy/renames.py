@@ -11,15 +11,15 @@ from contextlib import suppress
 from functools import partial
 
 from tenfold.client.api.conflicts import Conflicts
-from tenfold.client.directory.arriving import copy_as_conflict
+from tenfold.client.directory.adding.arriving import copy_as_conflict
+from tenfold.client.directory.background.holder import Holder
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, MAX_POINTERS, Entry, Kind
-from tenfold.client.directory.holder import Holder
 from tenfold.client.directory.legacy.strays import strays_of
 from tenfold.client.directory.register import FIRST, Register, has_other_names
-from tenfold.client.directory.removing import Before
-from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.removal.removing import Before
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.once import merge_counts
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError

@@ -1,19 +1,19 @@
-"""Opening the rings of directories that racing or dying moves could leave in release 0.3.0. See `nesting.py`."""
+"""Opening the rings of directories that racing or dying moves could leave in release 0.3.0. See `trees/nesting.py`."""
 
 import asyncio
 from collections.abc import AsyncIterator, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
-from tenfold.client.directory.chores import Chore
+from tenfold.client.directory.background.chores import Chore
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
 from tenfold.client.directory.legacy.finding_rings import reachable, ring_of
-from tenfold.client.directory.nesting import Edge, way_down
-from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.client.directory.trees.nesting import Edge, way_down
 from tenfold.format.caps import Cap, WriteCap
 
 

@@ -9,8 +9,8 @@ from contextlib import suppress
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.errors import NotFoundError, RefusedError
 from tenfold.format import pointer

@@ -8,9 +8,9 @@ from aiohttp import web
 
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NoSuchEntryError
+from tenfold.client.directory.moves.replacing import force
 from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.client.directory.path import GridPath, Info
-from tenfold.client.directory.replacing import force
 from tenfold.errors import BadInputError, ConflictError
 from tenfold.frontends.app.pages.trash import to_trash
 from tenfold.frontends.app.visit import Pages, Visit

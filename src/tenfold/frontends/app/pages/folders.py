@@ -7,7 +7,7 @@ from pathlib import Path
 from aiohttp import web
 
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.leaving import HOME
+from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import fold, split_path
 from tenfold.errors import BadInputError
 from tenfold.frontends.app import desktop

@@ -2,9 +2,9 @@
 
 from aiohttp import web
 
-from tenfold.client.directory.outward_links import Choice, OutwardLinksError
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.walking import Place, Walk
+from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.unshare.outward_links import Choice, OutwardLinksError
 from tenfold.errors import BadInputError, UnavailableError
 from tenfold.format.caps import WriteCap, parse_cap
 from tenfold.frontends.app.pages.files import is_own

@@ -6,7 +6,7 @@ from aiohttp import web
 
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.trash import Trashed
+from tenfold.client.directory.trash.listing import Trashed
 from tenfold.frontends.app.rendering import link
 from tenfold.frontends.app.visit import Pages, Visit
 

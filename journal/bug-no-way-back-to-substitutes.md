@@ -1,26 +1,0 @@
-# Eight disks came back together in a group's first era, and there was no way back
-
-**Found by** an independent tester of the servers' fixes.
-
-**How it showed.** Four disks failed to mount, and later four more. Each wave was refilled, and saves went on. When all eight were put back together, every file was unavailable, and the new ones had two shares.
-`status` said "Put the disks back, and nothing is lost". Starting the servers on their substitute folders again did not help.
-
-**Cause.** In the first era a substitute logs nothing, so the disk that returns counts as old. Its start also ended the note of a missing folder, and began a later run, which made the substitute old as well. Neither folder then counted.
-
-**Fix.** A disk that returns without a log notes its substitute as the missing folder, until it has caught up in those groups. The substitutes then count when they are put back, and every save is read again with no `revive`.
-Files that were made on the old disks in between are carried over, as in any new era. `status` and `doctor` name this way out first, and no longer say that nothing is lost.
-
-**Cost.** None once the disk has caught up. A server that is restarted before that, or has since left one of those groups, keeps the note, as one with a replaced disk does.
-
-**What is left.** The files are unavailable until the volunteers go back, and the saves are gone if they have deleted those folders. Two ways to avoid that were weighed, and neither was built.
-
-| Option | Why not |
-|---|---|
-| Log and copy in the first era too | The log says "era 0" to mean "nothing follows", so its format would change. Every replaced disk in every grid would then copy its refill beside the keys and [refuse files](bug-replaced-disks-pass-for-substitutes.md) |
-| Let the old disks count | Two current holders cannot outvote one liar, and no rule gets three shares from two |
-
-If the disks return in two quick waves, some groups catch up on them and others do not, as a second tester found. Going back then makes the first kind unavailable, since their substitutes are rightly old.
-A server has one folder for all its groups, so no one step serves both. Putting back three at a time from there restored every file, and the handbook says so.
-
-**Tests.** In `tests/simulation/test_carried_shares.py`: `test_servers_can_go_back_to_their_substitutes_if_too_many_disks_return_old`, and `test_a_substitute_is_old_once_the_disk_that_returned_has_served` for the other side.
-What is left is two expected failures in `tests/simulation/test_server_limits.py`.

@@ -1,0 +1,30 @@
+"""Telling a member that a move has not taken something away from those with whom it was shared."""
+
+import shlex
+from collections.abc import Sequence
+
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.trees.nesting import is_on
+
+HOME = "home"
+"""The alias that joining makes for a member's own files."""
+
+
+def share_left(source: Sequence[Entry], target: Sequence[Entry], *, from_home: bool = False) -> int | None:
+    """The depth of a directory that is on the way to the source but not to the target, and whose cap others may have.
+
+    That is one whose cap was asked for, or which is reached by a link, a bare cap or an alias other than `home:`.
+    """
+    for depth, entry in enumerate(source):
+        if (entry.given or not entry.counted if depth else not from_home) and not is_on(target, entry):
+            return depth
+    return None
+
+
+def still_shared(share: str, moved: str) -> str:
+    """Anyone may have chosen the names, so they are kept from steering a terminal."""
+    share, moved = (name if name.isprintable() else repr(name) for name in (share, shlex.quote(moved)))
+    return (
+        f"whoever was given a cap of {share} may have kept the keys of what was moved out;"
+        f" to take them back, run: tenfold unshare {moved}"
+    )

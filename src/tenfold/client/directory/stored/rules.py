@@ -1,0 +1,126 @@
+"""What a directory's row counts as, and what is left to do about it. All such rules are here, and none does any I/O.
+
+A name is in one file and what it leads to in another, and no save spans two. So a change that concerns both takes
+three steps. An edit of the directory first writes the change into the row. One save of some other file then decides
+it. A last edit rewrites the row as what it has become. A device can die between any two.
+
+Until the last step the row is in doubt, and whoever meets it asks the deciding file (`asking.py`). Every device gets
+the same answer, so the change takes effect at that one save. Anyone who may write the directory may do the last step.
+
+| Change | The row has | It is done once | Until then the row counts as | Afterwards as |
+|---|---|---|---|---|
+| `MOVING` | a ticket, and is leaving | the verdict says so | itself | nothing |
+| | and is arriving | | nothing | itself |
+| | and is replaced | | itself | its heir |
+| `UNSHARING` | `next_cap` | its file is closed in favour of the copy | itself | the copy |
+| `CLOSING` | that state | its directory is marked as emptied, or deleted | itself | nothing |
+| `MAKING` | the state `NEW` | its file exists; it is off if that is deleted | an empty file | itself; nothing if off |
+
+A rename over a file marks two rows, which are read together and before any of these. Its rules are in
+`renames/renaming.py`. The marks that only earlier releases set change nothing here: see `legacy/marks.py`.
+
+A hidden row counts as no name. It keeps the key of a file that has none, so that the file can always be freed.
+
+| Hidden row | What another session does |
+|---|---|
+| `HELD`, with a label | Files it in the trash, and then drops the row |
+| `EXPECTED`, or `HELD` | Waits while its own session renews it, and then discards it |
+| `DISCARDED` | Frees its file, and then drops the row |
+
+Clocks only decide when another session steps in. It discards a row by an edit, and a file gets its name by an edit
+that finds the row still expected, so one of the two fails. A wrong clock can cost an upload, never a file with a name.
+"""
+
+import enum
+
+from tenfold.client.directory.entry import Entry, Role, State
+from tenfold.client.directory.names import conflict_name
+from tenfold.client.directory.trash.trashed import is_bound_for_trash
+from tenfold.format.verdict import Verdict
+
+
+class Pending(enum.Enum):
+    MOVING = enum.auto()
+    UNSHARING = enum.auto()
+    CLOSING = enum.auto()
+    MAKING = enum.auto()
+
+
+Outcome = Verdict
+"""What the deciding file says of a change."""
+
+
+class Step(enum.Enum):
+    NONE = enum.auto()
+    REWRITE = enum.auto()
+    """Put what the row counts as in its place."""
+    MAKE_FILE = enum.auto()
+    FILE_IN_TRASH = enum.auto()
+    DISCARD_WHEN_DUE = enum.auto()
+    FREE = enum.auto()
+
+
+def pending(row: Entry) -> list[Pending]:
+    """The changes that leave a named row in doubt, in the order in which they are asked about."""
+    marks = (
+        (Pending.MOVING, row.move),
+        (Pending.UNSHARING, row.next_cap),
+        (Pending.CLOSING, row.state is State.CLOSING),
+        (Pending.MAKING, row.state is State.NEW),
+    )
+    return [change for change, mark in marks if mark]
+
+
+def is_in_doubt(row: Entry) -> bool:
+    return bool(row.renaming or pending(row))
+
+
+def counts_as(row: Entry, change: Pending, outcome: Outcome) -> Entry | None:
+    """What the row's name leads to. None stands for no such name."""
+    match change, outcome:
+        case Pending.MOVING, _:
+            before, after = sides_of_move(row)
+            return after if outcome is Outcome.DONE else before
+        case Pending.UNSHARING, Outcome.DONE:
+            return row.superseded()
+        case (Pending.CLOSING, Outcome.DONE) | (Pending.MAKING, Outcome.OFF):
+            return None
+        case Pending.MAKING, Outcome.DONE:
+            return row.but(state=State.NAMED, until_s=0)
+    return row
+
+
+def sides_of_move(row: Entry) -> tuple[Entry | None, Entry | None]:
+    """What the name leads to before its move is done, and after."""
+    assert row.move
+    bare = row.but(move=None)
+    return (None, bare) if row.move.role is Role.ARRIVING else (bare, row.move.heir)
+
+
+def without_verdict(row: Entry) -> list[Entry]:
+    """The entries for a row whose verdict may be on lost disks. The first has the row's name.
+
+    The other row may have been rewritten either way. So the moved file is kept as a link, which can never free it.
+    """
+    before, after = sides_of_move(row)
+    moved = after or before
+    assert moved
+    link = moved.without_caps().but(owned=False, register=0)
+    if not (before and after):
+        return [link]
+    assert row.move
+    return [before, link.but(name=conflict_name(row.name, row.move.ticket.cap.index))]
+
+
+def next_step(change: Pending, outcome: Outcome) -> Step:
+    """For a session that has only read a named row, and may write it."""
+    if outcome is not Outcome.OPEN:
+        return Step.REWRITE
+    return Step.MAKE_FILE if change is Pending.MAKING else Step.NONE
+
+
+def hidden_step(row: Entry) -> Step:
+    """For a session that has read another's hidden row."""
+    if is_bound_for_trash(row):
+        return Step.FILE_IN_TRASH
+    return Step.FREE if row.state is State.DISCARDED else Step.DISCARD_WHEN_DUE

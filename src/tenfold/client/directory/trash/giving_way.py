@@ -1,0 +1,156 @@
+"""Which entries of the trash may be deleted to make room in a member's quota, and how much each frees.
+
+An entry goes whole, by one edit of its trash, so one that is restored meanwhile loses nothing. It is passed over if
+anything under it is another member's, is in use, has been saved since its removal, or could not be read.
+
+History guards what a file held a day ago, also if the file has been removed since. Such a file gives way only into
+history (see `into_history.py`). That takes an entry of its own, so a tree or a hard link with one is passed over.
+So is a directory that had names a day ago, even if it is empty now, since only its history leads to what they named.
+"""
+
+import math
+from collections.abc import AsyncGenerator, Set
+from contextlib import suppress
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
+from tenfold.client.directory.links.link_copies import charge_for
+from tenfold.client.directory.register import Register
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.btree import scan
+from tenfold.client.directory.trash.expiring import is_worked_in
+from tenfold.client.directory.trees.walking import Item, Walk
+from tenfold.client.history.revision import Revision
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.format.caps import Cap
+from tenfold.format.deed import owner_of
+from tenfold.protocol.file.keeping import DAY_S, is_a_day_old
+from tenfold.protocol.wire.features import HISTORY
+
+_WEIGHED_AT_ONCE = 64
+
+
+class _StaysError(TenfoldError):
+    pass
+
+
+def _turn_of(item: Item) -> tuple[bool, int]:
+    return not (item.label and item.label.is_precaution), item.removed_us
+
+
+async def _had_names(versions: list[Revision], time_us: int) -> bool:
+    version = next((one for one in reversed(versions) if one.time_us <= time_us), versions[0])
+    with version.fetching():
+        return any(HIDDEN not in key for key, _ in await scan(version.snapshot))
+
+
+class GivingWay:
+    def __init__(
+        self, session: Session, walk: Walk, member: bytes, in_use: Set[bytes], refused_bytes: float = math.inf
+    ) -> None:
+        """`in_use` has indexes. A directory into which a file is being saved is in use too.
+
+        History is known to have no room for a file of `refused_bytes`.
+        """
+        self.guarded: set[Item] = set()
+        """Those that may only give way into history."""
+        self.has_withheld = False
+        """Whether something was passed over for history's sake."""
+        self._refused_bytes = refused_bytes
+        self._session, self._walk, self._member = session, walk, member
+        now_s = session.peers.host.wall_us() // 10**6
+        expected = [edge for edge in walk.hidden if edge.entry.state is State.EXPECTED]
+        self._in_use = in_use | {
+            holder.index for holder, row in expected if row.until_s > now_s or row.write_cap.index in in_use
+        }
+        self._abandoned: dict[Cap | None, list[Entry]] = {}
+        """By directory, the uploads that would go with it."""
+        for holder, row in expected:
+            self._abandoned.setdefault(holder, []).append(row)
+        self._bytes: dict[Cap | None, int] = {}
+        self._tokens: dict[Cap | None, set[int]] = {}
+        """For a file with a register, the names that keep it alive."""
+        self._unchanged: set[Item] = set()
+        self._links = {copy.cap for item in walk.items if (copy := item.entry.link_copy)}
+
+    async def oldest_first(self) -> AsyncGenerator[tuple[Item, int]]:
+        """Each with what it frees once those before it have gone. Copies that are only a precaution come first."""
+        items = sorted((item for item in self._walk.items if item.label), key=_turn_of)
+        waiting: dict[Cap | None, list[Item]] = {}
+        for start in range(0, len(items), _WEIGHED_AT_ONCE):
+            batch = items[start : start + _WEIGHED_AT_ONCE]
+            for item, entries in zip(batch, await each(batch, self._weigh), strict=True):
+                freed_bytes, earlier = 0, []
+                for entry in entries:
+                    (tokens := self._tokens.get(entry.cap, set())).discard(entry.token)
+                    if tokens:  # It frees this file only together with a later entry, if at all.
+                        waiting.setdefault(entry.cap, []).append(item)
+                    else:
+                        freed_bytes, self._bytes[entry.cap] = freed_bytes + self._bytes[entry.cap], 0
+                        earlier += waiting.pop(entry.cap, [])
+                if item.entry.copy_key and not freed_bytes:  # If its file went first, it would get a copy.
+                    waiting.setdefault(item.entry.cap, []).append(item)
+                for one in earlier:
+                    yield one, 0
+                if freed_bytes:
+                    yield item, freed_bytes
+
+    async def _weigh(self, item: Item) -> list[Entry]:
+        """The entries that go with it, or none if it is passed over."""
+        items = self._walk.under(item) or []
+        entries = [one.entry for one in items if one.entry.counted]
+        entries += [row for entry in entries for row in self._abandoned.get(entry.cap, ())]
+        entries += filter(None, (one.entry.link_copy for one in items))
+        with suppress(TenfoldError):
+            if not any(cap.index in self._in_use for entry in entries for cap in entry.caps):
+                await each(entries, self._ask)
+                await each([one for one in items if one.label], self._check_unchanged)
+                await self._check_history(item, items)
+                return entries
+        return []
+
+    async def _check_history(self, top: Item, items: list[Item]) -> None:
+        if HISTORY in self._session.peers.groups.roster.features and any(await each(items, self._is_guarded)):
+            entry = top.entry
+            is_plain = entry.kind is Kind.FILE and entry.sole_name and not (top.row or entry.next_cap or entry.move)
+            if not is_plain or self._bytes[entry.cap] >= self._refused_bytes:
+                self.has_withheld = True
+                raise _StaysError
+            self.guarded.add(top)
+
+    async def _is_guarded(self, item: Item) -> bool:
+        """Whether it has history, and had its name a day ago. A file may have given way already."""
+        entry, session = item.entry, self._session
+        if not entry.counted:
+            return False
+        now_s = await session.servers_clock.now_us(item.holder.index) // 10**6
+        if item.removed_us // 10**6 > now_s - DAY_S:
+            for cap in entry.caps:  # After a save by renaming, the name is as old as its pointer.
+                with suppress(NotFoundError):
+                    versions = await session.file(cap).past.own()
+                    if versions[-1].header.history and is_a_day_old(versions[0].time_us, now_s, now_s):
+                        return entry.kind is Kind.FILE or await _had_names(versions, (now_s - DAY_S) * 10**6)
+        return False
+
+    async def _check_unchanged(self, item: Item) -> None:
+        if item not in self._unchanged and await is_worked_in(self._session, item):
+            raise _StaysError
+        self._unchanged.add(item)
+
+    async def _ask(self, entry: Entry) -> None:
+        if entry.cap in self._bytes:
+            return
+        size = 0
+        if entry.register:
+            tokens = await Register(self._session, entry).tokens()
+            if entry.write_cap.directory and tokens != [entry.token]:
+                raise _StaysError
+            if len(tokens) == 1 and {*await Register(self._session, entry).removed_links()} - self._links:
+                raise _StaysError  # It would need a copy, for a link that is out of reach.
+            self._tokens.setdefault(entry.cap, set(tokens))
+        with suppress(NotFoundError):
+            header = await self._session.file(entry.write_cap).own_header()
+            if owner_of(header.deed).key != self._member:
+                raise _StaysError
+            size = charge_for(header)
+        self._bytes.setdefault(entry.cap, size)

@@ -1,0 +1,443 @@
+"""Taking things out of the trash. Each name comes back by a move, so this may be cut off, raced and repeated.
+
+A directory comes back itself, with its caps. If it was emptied name by name, it is first filled again where it lies,
+and so appears whole. If another directory has its name by now, its names are moved into that one.
+
+Bringing back all that was ever removed from such a tree would revive old lock files and journals, which can spoil what
+lies beside them. So a mount or a synced folder notes when it began to remove the tree. Separate commands cannot, and
+their removals are taken as far back as the first pause. Either way, every name that stays in the trash is reported.
+"""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+from itertools import pairwise
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind
+from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
+from tenfold.client.directory.legacy.moves import mark_unfinished
+from tenfold.client.directory.links.link_copies import adopt, download, upload
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.register import Register, has_other_names
+from tenfold.client.directory.removal.closing import reopen
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.shortages.overdraft import making, may_owe
+from tenfold.client.directory.stored.asking import Presence, is_unmade, presence
+from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trash.emptying import discard
+from tenfold.client.directory.trash.filing import dropped, file_rows
+from tenfold.client.directory.trash.fingerprints import UNKNOWN, Stamp, fingerprint_of, stamps_under
+from tenfold.client.directory.trash.trashed import How, Label
+from tenfold.client.directory.trees.nesting import Edge
+from tenfold.client.directory.trees.walking import Item, Place, Walk, items_at
+from tenfold.client.directory.unshare import sealing
+from tenfold.client.directory.unshare.unsharing import Name, call_off
+from tenfold.client.local.scratch import scratch_file
+from tenfold.errors import (
+    ConflictError,
+    NotFoundError,
+    OutcomeUnknownError,
+    RefusedError,
+    TenfoldError,
+    UnvouchedError,
+)
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.crypto import tagged_hash
+
+log = logging.getLogger(__name__)
+
+PAUSE_US = 300 * 10**6
+_ATTEMPTS = 3
+_AT_ONCE = 16
+_NAMES_SHOWN = 5
+
+
+async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]) -> tuple[Item, int] | None:
+    """What last had a path, even if it went with a directory above it. `trail` has the directories that are there.
+
+    Nothing is taken out of a directory that still has another name. Nor is it out of one whose cap was handed out,
+    if that can have its name back: a new directory in its place would have another cap. The answer is then that
+    directory itself, so it also says how many of the names it stands for.
+    """
+    places: dict[Place, tuple[Item, int] | None] = {}
+    found: list[tuple[Item, tuple[Item, int] | None]] = []
+    for depth, name in enumerate(names):
+        places |= {Place.of(cap): None for cap in trail[depth : depth + 1] if isinstance(cap, WriteCap)}
+        items = [item for items in await each(places, partial(items_at, session)) for item in items]
+        found = [(item, places[item.place]) for item in items if item.removed_us and fold(item.name) == fold(name)]
+        places = {}
+        for item, outer in found:
+            if item.inside and item.entry.counted and item.entry.cap not in trail[depth + 1 : depth + 2]:
+                is_shared = (item.entry.given and depth + 1 >= len(trail)) or await has_other_names(session, item.entry)
+                places[item.inside] = outer or ((item, depth + 1) if is_shared else None)
+    for item, outer in sorted(found, key=lambda one: one[0].removed_us, reverse=True):
+        if item.entry.former_register or not await is_gone(session, item):
+            if outer:
+                log.warning("%r is shared, so all of it is restored", "/".join(names[: outer[1]]))
+            return outer or (item, len(names))
+    return None
+
+
+async def is_gone(session: Session, item: Item) -> bool:
+    """Whether its file has been deleted, as by its cap, or has ended under another name."""
+    if not item.entry.counted or item.entry.copy_key or item.how is How.CLOSED:
+        return False
+    if item.entry.register and not await Register(session, item.entry).tokens():
+        return True
+    return await presence(session.file(item.entry.write_cap)) is Presence.DELETED
+
+
+class Restoring:
+    """Of one file or tree. With `everything`, all that was ever removed from under it comes back too."""
+
+    def __init__(self, session: Session, item: Item, *, everything: bool = False) -> None:
+        self.begun = False
+        """Some name has changed."""
+        self._session, self._item, self._everything = session, item, everything
+        self._since_us = 0
+        self._taken: list[str] = []
+        self._lost: list[str] = []
+
+    async def run(self, target: Callable[[], Awaitable[Directory]]) -> None:
+        """`target` finds or makes the directory that is to have the name."""
+        item = await self._filed(self._item)
+        await self._find_beginning(item)
+        async with self._reporting(), self._taking_from(None if item.label else item.place.removed_with):
+            await self._bring_back(item, await target())
+
+    async def refill(self) -> None:
+        """For a directory that has its name."""
+        assert self._item.inside
+        async with self._reporting():
+            await self._refill(self._item.inside)
+
+    async def put_back(self, target: Directory, name: str) -> None:
+        """Brings back the entry alone, as it is."""
+        await self._move(await self._filed(self._item), target, name)
+
+    @asynccontextmanager
+    async def _reporting(self) -> AsyncIterator[None]:
+        with finishing(f"only some of {self._item.name!r} may be restored, so repeat the command", lambda: self.begun):
+            yield
+        problems = []
+        if self._taken:
+            problems.append(f"{_listed(self._taken)} stayed in the trash, because the name is in use")
+        if self._lost:
+            problems.append(
+                f"{_listed(self._lost)} cannot be restored: it was a hard link, and its file has since been replaced,"
+                " unshared or deleted for good, with no copy made"
+            )
+        if message := "; ".join(problems):
+            if self.begun:
+                raise OutcomeUnknownError(f"the rest is restored, but {message}")
+            raise (EntryExistsError if self._taken else NoSuchEntryError)(message)
+
+    # ---- Choosing ----
+
+    async def _find_beginning(self, item: Item) -> None:
+        """Notes when the removal of the tree began, since a repeat could not tell from what is left."""
+
+        def noted(now: Entry | None) -> Entry | None:
+            return now and now.but(began_us=min(now.began_us or self._since_us, self._since_us))
+
+        if not (item.inside and (top := self._taken_apart(item))):
+            return
+        under = (await Walk(self._session).through([item.inside])).items
+        noted_us = top.entry.began_us or (item.entry.mtime_ns // 1000 if item.how is How.CLOSED else 0)
+        self._since_us = 0 if self._everything else noted_us
+        if not (self._everything or noted_us):
+            times = sorted({item.removed_us, *(min(item.removed_us, one.removed_us) for one in under)}, reverse=True)
+            self._since_us = next((late for late, early in pairwise(times) if late - early > PAUSE_US), times[-1])
+            if self._since_us < item.removed_us:
+                with preparing():
+                    await Table(self._session, top.holder).edit(lambda rows: rows.swap(top.entry.name, noted))
+        self._report_left(item.inside, under)
+
+    def _taken_apart(self, item: Item) -> Edge | None:
+        """The entry with which a directory was removed, if names that went before it are to come back with it."""
+        top = item.inside.removed_with if item.inside and item.entry.counted else None
+        split = top and Label.split(top.entry.name.rpartition(HIDDEN)[2])
+        return top if self._everything or (split and split[0].how in (How.EMPTIED, How.CLOSED)) else None
+
+    def _chosen(self, items: list[Item]) -> list[Item]:
+        """Of one place: what last had each name, unless that was removed too early or is a spent log."""
+        latest = {fold(one.name): one for one in sorted(items, key=lambda one: (not one.label, one.removed_us))}
+        return [one for one in latest.values() if not (one.label and self._stays(one))]
+
+    def _stays(self, item: Item) -> bool:
+        return item.removed_us < self._since_us or item.how is How.SPENT
+
+    def _report_left(self, top: Place, under: list[Item]) -> None:
+        places: dict[WriteCap, list[Item]] = {}
+        for one in under:
+            places.setdefault(one.place.trash, []).append(one)
+        coming = self._chosen(places.pop(top.trash, []))
+        for one in coming:
+            if one.inside and one.entry.counted:
+                below = places.pop(one.inside.trash, [])
+                coming += self._chosen(below) if self._taken_apart(one) else [it for it in below if not it.label]
+        paths = {fold(one.path) for one in coming}
+        left = {one.path: one for one in sorted(under, key=lambda one: one.removed_us) if fold(one.path) not in paths}
+        if logs := [path for path, one in left.items() if one.how is How.SPENT]:
+            log.warning("%s stays in the trash, as a log that its database had done with", _listed(logs))
+        if earlier := [path for path, one in left.items() if one.how is not How.SPENT and not self._everything]:
+            log.warning(
+                "%s had been removed earlier, and stays in the trash; 'tenfold trash restore --all' brings it back too",
+                _listed(earlier),
+            )
+
+    async def _present(self, place: Place) -> list[Item]:
+        """A file that was deleted by its cap is passed over."""
+
+        async def is_passed_over(item: Item) -> bool:
+            return bool(item.label) and (item.removed_us < self._since_us or await is_gone(self._session, item))
+
+        items = await items_at(self._session, place)
+        return [item for item, passed in zip(items, await each(items, is_passed_over), strict=True) if not passed]
+
+    # ---- Moving ----
+
+    async def _bring_back(self, item: Item, target: Directory) -> None:
+        if item.holder == target.cap:  # The directory that has it is back.
+            return
+        item = await self._filed(item)
+        for left in reversed(range(_ATTEMPTS)):
+            try:
+                return await self._try(item, target)
+            except (EntryExistsError, NoSuchEntryError, NotFoundError, ConflictError):  # Another restore may be at it.
+                there = await target.get(item.name)
+                if there and there.names_same(item.entry) and not await self._look(item):
+                    return None
+                if not left:
+                    raise
+
+    async def _try(self, item: Item, target: Directory) -> None:
+        inside, entry, there = item.inside, item.entry, await target.get(item.name)
+        if there and there.names_same(entry) and entry.former_register and there.counted:
+            return await discard(self._session, [item])
+        if there and there.names_same(entry) and entry.counted >= there.counted:
+            # It is the other end of an unfinished move, or a link. The removed entry takes its place.
+            if await self._look(item):
+                await mark_unfinished(target, there)
+        elif there or item.how is How.CLOSED:
+            if not (inside and entry.counted and await self._may_merge(entry, there)):
+                return self._taken.append(item.path)
+            if not there:
+                there = await target.make(target.new_entry(item.name, Kind.DIRECTORY, entry.mode), overdraw=True)
+                self.begun = True
+            return await self._merge(item, inside, Directory(self._session, there.write_cap))
+        if inside and self._taken_apart(item) and (there or not await has_other_names(self._session, entry)):
+            await reopen(self._session, entry.write_cap)
+            await self._refill(inside)
+        await self._move(item, target, item.name)
+
+    async def _move(self, item: Item, target: Directory, name: str) -> None:
+        holder = Directory(self._session, item.holder)
+        if copy := item.entry.link_copy:
+            has_file = await self._link_again(item, copy) or await self._take_copy(holder, item, copy)
+        else:
+            has_file = await self._count_again(item)
+        if not has_file:
+            return self._lost.append(item.path)
+        if item.entry.next_cap:
+            await call_off(Name(holder, item.entry))
+        if item.how is How.EMPTIED:
+            await reopen(self._session, item.entry.write_cap)
+        for cap in dict.fromkeys(filter(None, (item.place.directory, item.holder, target.cap))):
+            await sealing.lift(self._session, cap)
+        await holder.rename(item.entry.name, target, name, replace=False)
+        self.begun = True
+
+    async def _refill(self, place: Place) -> None:
+        """Moves names from a directory's own trash back into it, and does the same in the directories that it has."""
+
+        async def restore(item: Item) -> None:
+            if item.label:
+                await self._bring_back(item, directory)
+            elif item.inside and not await has_other_names(self._session, item.entry):
+                await self._refill(item.inside)
+
+        assert place.directory
+        directory, items = Directory(self._session, place.directory), await self._present(place)
+        await each(chosen := self._chosen(items), restore, _AT_ONCE)
+        if self._everything:  # Earlier directories of one name are merged into the latest.
+            back = {fold(one.name): one for one in chosen if one.inside and one.entry.counted}
+            for item in sorted(items, key=lambda one: -one.removed_us):
+                if item.inside and item.entry.counted and back.get(fold(item.name), item) != item:
+                    await self._bring_back(item, directory)
+
+    async def _may_merge(self, entry: Entry, there: Entry | None) -> bool:
+        if there and not (isinstance(there.cap, WriteCap) and there.cap.directory):
+            return False
+        return not await has_other_names(self._session, entry)
+
+    async def _merge(self, item: Item, inside: Place, target: Directory) -> None:
+        items = [one for one in await self._present(inside) if not one.label or self._taken_apart(item)]
+        async with self._taking_from(item.edge if item.label else None):
+            await each(self._chosen(items), partial(self._bring_back, target=target), _AT_ONCE)
+        if item.entry.given:
+            log.warning("%r is restored into a newer directory, so whoever had its cap needs that one's", item.path)
+        if await items_at(self._session, inside):
+            return
+        if not inside.directory:
+            with suppress(UnvouchedError):  # The entry stays, since the disks that return may have more.
+                await is_unmade(self._session.file(inside.trash))
+                await discard(self._session, [item])
+            return
+        with suppress(NoSuchEntryError, NotFoundError, NotEmptyError, ConflictError):  # Its cap may still be in use.
+            await reopen(self._session, item.entry.write_cap)
+            await Directory(self._session, item.holder).remove(item.entry.name, seen=item.entry, final=True, wait=True)
+
+    @asynccontextmanager
+    async def _taking_from(self, top: Edge | None) -> AsyncIterator[None]:
+        """What the block takes out of a removed tree must not make the rest pass for one that someone works in."""
+
+        def renewed(now: Entry | None) -> Entry | None:
+            is_same = now and now.fingerprint == fingerprint_of(before)
+            return now.but(fingerprint=fingerprint_of(after)) if now and is_same else now
+
+        before: set[Stamp] = set()
+        if not (top and top.entry.fingerprint):
+            yield
+            return
+        async with self._session.chores.taking.setdefault(top.entry.cap, asyncio.Lock()):
+            with suppress(TenfoldError):
+                before = {*await stamps_under(self._session, top.entry)}
+            yield
+            with suppress(TenfoldError):
+                if len(before) > 1:
+                    after = before.intersection(await stamps_under(self._session, top.entry))
+                    await Table(self._session, top.holder).edit(lambda rows: rows.swap(top.entry.name, renewed))
+
+    async def _count_again(self, item: Item) -> bool:
+        """Has a hard link's entry keep its file alive again. Returns False if that has ended.
+
+        Every session gives it the same token, and does so before that is counted, so no token is ever without an entry.
+        """
+
+        def counted(now: Entry | None) -> Entry | None:
+            if not (now and now.names_same(entry)):
+                return now
+            return now.but(owned=now.owned or now.kind is Kind.FILE, register=number, token=token, former_register=0)
+
+        session, entry = self._session, item.entry
+        number = entry.register or entry.former_register
+        token = int.from_bytes(tagged_hash("restored", entry.name.encode())[:8]) >> 1 or 1
+        is_as_removed = entry.register and entry.token != token
+        if not number or (is_as_removed and entry.token in await Register(session, entry).tokens()):
+            return True
+        register = Register(session, entry.but(register=number, token=token))
+        with preparing():
+            if await presence(register.file) is Presence.EXISTS and await register.tokens():
+                now, _, _ = await Table(session, item.holder).edit(lambda rows: rows.swap(entry.name, counted))
+                if now and now.names_same(entry) and await register.count_again():
+                    return True
+        if not await self._look(item):
+            raise NoSuchEntryError(f"{item.name!r} has just left the trash")
+        return False
+
+    async def _link_again(self, item: Item, copy: Entry) -> bool:
+        """Returns False if the file has ended, or if the copy shows that someone has begun to end it.
+
+        An unsharing makes the copy and then reads the register, so one of the two sees the other.
+        """
+
+        async def is_copied() -> bool:
+            return await presence(file) is Presence.EXISTS
+
+        file = self._session.file(copy.write_cap)
+        if not isinstance(item.entry.cap, WriteCap):  # See `unshare/outward_links.py`.
+            return False
+        if await is_copied() or not await self._count_again(item) or await is_copied():
+            return False
+        with preparing():
+            await file.delete(missing_ok=True, itself=True)
+        return True
+
+    async def _take_copy(self, trash: Directory, item: Item, copy: Entry) -> bool:
+        """Gives a hard link's entry a file of its own. Returns False if its content is gone.
+
+        That gets a fresh key, since whoever could write beside the link's other name can work out the copy's.
+        """
+
+        async def fetch() -> int | None:
+            for source in copy, item.entry, copy:  # Whoever is ending the file may not have copied it yet.
+                if source is item.entry and await _has_lost_its_register(session, source):
+                    continue
+                with suppress(NotFoundError):
+                    assert source.cap
+                    return await session.file(source.cap).look(partial(download, source, content))
+            return None
+
+        async def give(new: Entry, rows: Rows) -> None:
+            old = await rows.found(copy.name, item.entry)
+            await rows.set(old.name, new.but(ctime_ns=old.ctime_ns, fingerprint=UNKNOWN))
+            await rows.discard(old.but(copy_key=b"") if new == copy else old)
+
+        async def receive(rows: Rows) -> None:
+            await give(await rows.receive(arrival), rows)
+
+        session = self._session
+        fresh = copy.but(cap=trash.new_entry("", Kind.FILE).cap)
+        with preparing(), scratch_file(session.folder) as content:
+            mtime_ns = await fetch()
+            if not ((now := await self._look(item)) and now.names_same(item.entry)):
+                return True  # Another restore has come first.
+            if mtime_ns is None:
+                return False
+            try:
+                async with trash.expecting(fresh) as arrival:
+                    await making(partial(upload, session, fresh.write_cap, content, mtime_ns), may_owe)
+                    await trash.edit(receive)
+            except RefusedError as refusal:
+                if not (refusal.short_bytes and await presence(session.file(copy.write_cap)) is Presence.EXISTS):
+                    raise
+                await adopt(session, copy.write_cap)
+                await trash.edit(partial(give, copy))
+                log.warning("%r had no room for a fresh key; if its other name was shared, unshare it", item.path)
+        return True
+
+    async def _filed(self, item: Item) -> Item:
+        """Only an entry of a trash can be moved, and only once its row is dropped. This raises what prevents that."""
+        if not (item.label and (directory := item.place.directory)):
+            return item
+        table, key = Table(self._session, directory), f"{item.name}{HIDDEN}{item.label}"
+        with preparing():
+            if item.row:
+                await file_rows(self._session, directory, [item.row])
+                item = item._replace(entry=await self._look(item) or item.entry, row=None)
+            with suppress(NotFoundError):
+                if (await table.get_each([key]))[0] != [None]:
+                    kept, _, _ = await table.edit(lambda rows: rows.swap(key, dropped))
+                    if kept:
+                        raise NoSuchEntryError(f"{item.name!r} has just been deleted for good")
+        return item
+
+    async def _look(self, item: Item) -> Entry | None:
+        with suppress(NotFoundError):
+            return (await Table(self._session, item.holder).get_each([item.entry.name]))[0][0]
+        return None
+
+
+async def refill(session: Session, directory: WriteCap, name: str) -> None:
+    """Restores all that has been removed from under a directory that is in use."""
+    item = Item(Place.of(directory), directory, Entry.for_cap(name, directory, owned=True), name or ".")
+    await Restoring(session, item, everything=True).refill()
+
+
+async def _has_lost_its_register(session: Session, link: Entry) -> bool:
+    """Then its file has ended. If it leads to one all the same, an unsharing has turned it to that file's heir."""
+    if not isinstance(link.cap, WriteCap):
+        return False
+    register = Register(session, link.but(register=link.register or link.former_register))
+    return await presence(register.file) is not Presence.EXISTS
+
+
+def _listed(paths: list[str]) -> str:
+    shown, more = sorted(paths)[:_NAMES_SHOWN], len(paths) - _NAMES_SHOWN
+    return ", ".join(map(repr, shown)) + f" and {more} more" * (more > 0)

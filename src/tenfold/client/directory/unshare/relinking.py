@@ -1,0 +1,101 @@
+"""Keeping a member's aliases, and the links in a tree, leading to the files that they unshare.
+
+An old file is deleted before every link to it has been met, and the command may die in between. So for each file that
+has a link, the member first notes which index is to follow its own. A repeat that finds a file under the later index
+knows what the link stood for. The notes hold no key.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trees.walking import Walk, listing
+from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
+from tenfold.format.crypto import tagged_hash
+
+Link = tuple[Directory, Entry]
+
+
+def notes_cap(aliases: WriteCap) -> WriteCap:
+    return WriteCap(tagged_hash("unshared", aliases.body), directory=True)
+
+
+class Relinking:
+    def __init__(self, session: Session, aliases: Directory | None) -> None:
+        self.moved: dict[bytes, WriteCap] = {}
+        """The fresh caps, by the indexes of the files and pointers that they replace."""
+        self._session, self._aliases = session, aliases
+        self._notes = notes_cap(aliases.cap.write_cap()) if aliases else None
+        self._noted: dict[str, bytes] = {}
+        """For the name of each note, the earlier index."""
+        self._earlier: defaultdict[bytes, set[bytes]] = defaultdict(set)
+        self._linked: set[bytes] = set()
+        self._known: list[Link] = []
+
+    async def prepare(self, walk: Walk) -> None:
+        """`walk` has been through the tree."""
+        for note in (await listing(self._session, self._notes)).entries:
+            assert note.cap
+            self._noted[note.name] = note.cap.index
+            self._earlier[bytes.fromhex(note.name.partition("-")[2])].add(note.cap.index)
+        self._known = await self._all_aliases()
+        links = [item.entry for item in walk.items] + [entry for _, entry in self._known]
+        self._linked = {link.cap.index for link in links if link.cap and not link.counted}
+
+    async def expect(self, former: Sequence[Cap], new: WriteCap) -> None:
+        """The file with these caps is about to be closed."""
+        notes = {f"{old.hex()}-{new.index.hex()}": old for old in self._indexes(former) & self._linked}
+
+        async def add(rows: Rows) -> None:
+            for name, old in notes.items():
+                await rows.set(name, Entry.for_cap(name, VerifyCap(old)))
+
+        if self._notes and notes:
+            await Table(self._session, self._notes).make_and_edit(add)
+            self._noted |= notes
+
+    def note_moved(self, former: Sequence[Cap], new: WriteCap) -> None:
+        self.moved |= dict.fromkeys(self._indexes(former), new)
+
+    async def relink_aliases(self, former: Sequence[Cap]) -> None:
+        indexes = self._indexes(former)
+        await each([link for link in self._known if link[1].cap and link[1].cap.index in indexes], self._relink)
+
+    async def relink(self, links: Iterable[Link]) -> bool:
+        """`links` are in directories that have their fresh keys. Returns False if one is no longer where it was."""
+        return all(await each([*links, *await self._all_aliases()], self._relink))
+
+    async def forget(self) -> None:
+        """Every link has been met."""
+        done = [name for name, old in self._noted.items() if old in self.moved]
+
+        async def drop(rows: Rows) -> None:
+            for name in done:
+                await rows.set(name, None)
+
+        if self._notes and done:
+            await Table(self._session, self._notes).edit(drop)
+
+    def _indexes(self, former: Sequence[Cap]) -> set[bytes]:
+        return {index for cap in former for index in (cap.index, *self._earlier.get(cap.index, ()))}
+
+    async def _all_aliases(self) -> list[Link]:
+        return [(self._aliases, entry) for entry in await self._aliases.entries()] if self._aliases else []
+
+    async def _relink(self, link: Link) -> bool:
+        holder, entry = link
+        if not ((old := entry.cap) and (new := self.moved.get(old.index))):
+            return True
+        new = self.moved.get(new.index, new)  # It may have been put under an old key meanwhile, and moved again.
+        cap = new if isinstance(old, WriteCap) else new.read_cap() if isinstance(old, ReadCap) else new.verify_cap()
+
+        def relinked(now: Entry | None) -> Entry | None:
+            return now.but(cap=cap) if now and now.cap == old else now
+
+        now = await holder.edit(lambda rows: rows.swap(entry.name, relinked))
+        return bool(now and now.cap == cap)
