@@ -13,7 +13,9 @@ from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, Kept
 from tenfold.protocol.wire.messages import Fetch, Look, Write
 from tenfold.protocol.wire.status_messages import GetStatus
 from tenfold.server.history.keeper import SETTLE_S
+from tenfold.server.history.lists import KeptList
 from tenfold.server.history.rebuilding import BATCH_VERSIONS, VERSIONS_AT_ONCE
+from tenfold.server.history.undo import WINDOW_LEVEL, Tip, Undo
 from tests.simulation.by_hand import Hand
 from tests.simulation.disk import SimDisk
 from tests.simulation.test_meddling_servers import always
@@ -334,3 +336,31 @@ async def test_a_version_that_was_just_replaced_outlasts_three_lost_disks(world,
     await empty_and_wait(grid, holders[:3])
     await settled()
     assert await contents(file) == [b"0", b"1", b"2", b"3"]
+
+
+@on_device()
+async def test_a_version_of_which_no_hash_could_be_proved_is_mended_with_its_holes(world, grid):
+    async def lose_its_records():
+        async with KeptList.changing(server.server.shares, file.cap.index) as kept:
+            entry = kept.entries[-1]
+            hashes = await (await kept.view(entry)).hashes([(WINDOW_LEVEL, 0)])
+            await kept.amend(entry, Undo({node: Tip(hashed) for node, hashed in hashes.items()}))
+
+    file, server = await grid.create(b""), world.servers[0]
+    await file.write(300_000, b"after a hole")
+    await file.replace(b"other")
+    await settled()
+    await server.run(lose_its_records())
+    await repair(grid.peers, file.cap.index)
+    assert await shelved(server, file) == 2
+    assert len({server.server.store.archive.card(file.cap.index).digest for server in world.servers}) == 1
+
+
+@on_device()
+async def test_a_repair_that_cannot_succeed_ends_and_says_why(world, grid):
+    file, _ = await edited(world, grid)
+    await asyncio.sleep(600)
+    for server in world.servers[:8]:
+        spoil(server, "kept-0", 0.1)
+    with pytest.raises(UnavailableError, match="on 8 of the file's servers, which find too few shares"):
+        await asyncio.wait_for(repair(grid.peers, file.cap.index), 60)

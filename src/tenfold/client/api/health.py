@@ -270,6 +270,7 @@ async def _mend_history(inspection: _Inspection) -> None:
     if not (header and header.history and header.history.kept != NO_NAME):
         return
     stall_s = STALL_S + header.size / _SLOWEST_BYTES_S
+    stuck: set[bytes] = set()
 
     async def is_mended(key: bytes) -> bool:
         lacking, falls, progressed_at, verify = MAX_LISTED, 0, now(), True
@@ -280,17 +281,22 @@ async def _mend_history(inspection: _Inspection) -> None:
             if isinstance(reply, KeptLacking) and reply.versions:
                 if reply.versions < lacking and falls < MAX_LISTED:
                     falls, progressed_at = falls + 1, now()
+                    stuck.discard(key)
                 lacking = reply.versions
+            if isinstance(reply, Refused) and reply.reason == Reason.INCOMPLETE:
+                stuck.add(key)
             verify &= not reply or (isinstance(reply, Refused) and reply.reason != Reason.INCOMPLETE)
             await asyncio.sleep(_PAUSE_S)
         return False
 
     holders = peers.groups.holders(header.index).servers
     keys = [key for key, share in inspection.offers if holders[share] == key]
-    if failed := (await together(map(is_mended, keys), TOTAL_SHARES)).count(False):
+    mended = await together(map(is_mended, keys), TOTAL_SHARES)
+    if failed := {key for key, is_done in zip(keys, mended, strict=True) if not is_done}:
+        why = "find too few shares in reach to rebuild them" if failed <= stuck else "go on trying to fetch them"
         raise UnavailableError(
-            f"the current version is repaired, but earlier ones are still missing on {failed} of the file's servers,"
-            " which go on trying to fetch them"
+            f"the current version is repaired, but earlier ones are still missing on {len(failed)} of the file's"
+            f" servers, which {why}"
         )
 
 

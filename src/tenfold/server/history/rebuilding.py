@@ -1,8 +1,11 @@
 """Getting the earlier versions of one file that this server lacks, with no key.
 
-A holder asks for all lists and adopts what four have. It rebuilds only the chunks in which each version differs from
-the next. Those are found from hashes alone, so many versions are fetched at once, each against a next that may itself
-still be on its way. They are put on the shelf in batches, newest first, so an interruption costs only one batch.
+A holder asks for all lists and adopts what four have, unless that would give way at once. If it is full, lower versions
+of its own then give way, so it ends with the list that it would have had if it had missed nothing.
+
+It rebuilds only the chunks in which each version differs from the next. Those are found from hashes alone, so many
+versions are fetched at once, each against a next that may itself still be on its way. They are put on the shelf in
+batches, newest first, so an interruption costs only one batch.
 """
 
 import asyncio
@@ -17,7 +20,7 @@ from tenfold.format import chunks, tree
 from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
-from tenfold.format.tree import Node
+from tenfold.format.tree import EMPTY, Node
 from tenfold.peers.diff import Side
 from tenfold.peers.fetch import MiscodedError, decoded
 from tenfold.peers.gathering import FetchError
@@ -30,7 +33,7 @@ from tenfold.protocol.file.state import Copy
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.lists import Entry, KeptList
 from tenfold.server.history.space import NoRoomError, Space
-from tenfold.server.history.undo import Source, Undo, difference, stacked
+from tenfold.server.history.undo import Source, Tip, Undo, difference, stacked
 from tenfold.server.limits.budget import Chore
 from tenfold.server.membership import Membership
 from tenfold.server.repair.supply import time_soon
@@ -73,6 +76,14 @@ class _Adoptee(NamedTuple):
     size: int
 
 
+def _sequence(version: Kept) -> int:
+    return version.sequence
+
+
+def _offered(header: Header, offer: Offer, now_s: int) -> Kept:
+    return Kept.of(header, now_s - (keeping.vouched_age_s(offer.ages_s) or 0))
+
+
 class Rebuilder:
     def __init__(self, shares: Shares, membership: Membership, keeper: Keeper, space: Space) -> None:
         self._shares, self._membership, self._keeper, self._space = shares, membership, keeper, space
@@ -95,8 +106,22 @@ class Rebuilder:
         # Putting held versions away can show that more are lost.
         while result is Result.DONE and (offers := await self._lacking(lists, own, share, tried)):
             tried.update(offer.id for offer in offers)
-            result = await self._take_all(lists, await lists.headers(offers), share, shortfall)
+            headers = await self._staying(lists, await lists.headers(offers))
+            result = await self._take_all(lists, headers, share, shortfall)
         return result if lists.has_quorum else Result.UNHEARD
+
+    async def _staying(self, lists: Lists, headers: list[Header]) -> list[Header]:
+        """Without those that are too many. Their holders are about to drop them, or have missed a higher one."""
+        state = await self._store.load(lists.index)
+        held, own = self._keeper.held(lists.index), await KeptList.read(self._shares, lists.index)
+        if not ((newest := state.newest()) and newest.history):
+            return headers
+        known = {header.id: _offered(header, lists.offers[header.id], own.now_s) for header in headers}
+        known |= {copy.header.id: Kept.of(copy.header, ended_s) for copy, ended_s in held if ended_s is not None}
+        known |= {entry.kept.id: entry.kept for entry in own.entries}
+        versions = sorted((one for one in known.values() if one.sequence < newest.sequence), key=_sequence)
+        surplus = set(keeping.surplus(versions, newest.history.time_us, own.now_s))
+        return [header for header in headers if header.id not in surplus]
 
     async def _take_all(self, lists: Lists, headers: list[Header], share: int, shortfall: Shortfall) -> Result:
         shortfall.versions = len(headers)
@@ -150,7 +175,10 @@ class Rebuilder:
                 kept.stored.anchor = current.header.id
                 filled = await together((self._fill(kept, *one, shortfall) for one in rotten), VERSIONS_AT_ONCE)
                 failed = filled.count(False) + await self._adopt(kept, adoptees, current, shortfall)
+                await kept.tidy(keeping.erased_below(state))
                 kept.put()
+        if adoptees:
+            await self._space.adopted(kept.stored.owner)
         shortfall.versions -= len(headers) - len(rotten) - len(adoptees)
         return Result.FAILED if failed else result
 
@@ -158,15 +186,15 @@ class Rebuilder:
         """The version, if it is to be adopted besides those others."""
         header, now_s = source.side.header, kept.now_s
         present: list[Entry | _Adoptee] = [*kept.entries, *others]
-        version = Kept.of(header, now_s - (keeping.vouched_age_s(offer.ages_s) or 0))
-        versions = sorted([version, *(one.kept for one in present)], key=lambda one: one.sequence)
+        version = _offered(header, offer, now_s)
+        versions = sorted([version, *(one.kept for one in present)], key=_sequence)
         at = versions.index(version)
         next_us = versions[at + 1].time_us if versions[at + 1 :] else kept.stored.current_us
         if version.expires_s <= now_s or keeping.is_lapsing(offer.ages_s, now_s - next_us // 10**6, version.days):
             return []
         size = sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1]
         added = size + sum(one.size for one in present) - (kept.card.kept_bytes if kept.card else 0)
-        fits = len(versions) <= keeping.MAX_VERSIONS and self._space.has_room(header, added)
+        fits = self._space.has_room(header, added, keeping.rank(version, next_us))
         return [_Adoptee(source, version, size)] if fits or keeping.guarded(versions, now_s) == at else []
 
     async def _adopt(self, kept: KeptList, adoptees: list[_Adoptee], current: Copy, shortfall: Shortfall) -> int:
@@ -211,7 +239,9 @@ class Rebuilder:
                 undo = await kept.undo(entry)
                 if lost := ChunkSet.of(tree.span_of(node) for node, tip in undo.tips.items() if tip.is_lost):
                     filled = await difference(source, None, lost, self._space.keeping(kept))
-                    await kept.amend(entry, Undo(stacked([filled, undo]).tips, undo.windows | filled.windows))
+                    # That leaves out the holes, and what lies beyond the end.
+                    rest = Undo({node: Tip(EMPTY) if tip.is_lost else tip for node, tip in undo.tips.items()})
+                    await kept.amend(entry, Undo(stacked([filled, rest]).tips, undo.windows | filled.windows))
         except (FetchError, Refusal, MiscodedError, NoRoomError) as error:
             return not isinstance(error, FetchError | Refusal)
         shortfall.versions -= 1

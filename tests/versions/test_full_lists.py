@@ -1,0 +1,133 @@
+"""Repair where versions give way, because a file has too many or its owner's allowance is full."""
+
+import asyncio
+import random
+
+import pytest
+
+from model.thinning import RULES, exhaust_thinning
+from tenfold.client.api.health import repair
+from tenfold.protocol.file import keeping
+from tenfold.protocol.wire.history_messages import GetKept
+from tenfold.protocol.wire.messages import Fetch, Write
+from tenfold.server.history.lists import KeptList
+from tests.versions.helpers import contents, on_device, settled, shelved
+from tests.versions.test_keeping import publish
+from tests.versions.test_mending import empty_and_wait, spoil, until_up
+
+MOST = 8
+PERIOD_US = 1 << 30
+
+
+@pytest.fixture
+def short_lists(monkeypatch):
+    monkeypatch.setattr(keeping, "MAX_VERSIONS", MOST)
+
+
+async def shelves(world, file):
+    """The distinct lists."""
+    lists = [await server.run(KeptList.read(server.server.shares, file.cap.index)) for server in world.holders(file)]
+    return {tuple((entry.kept.sequence, entry.is_whole) for entry in kept.entries) for kept in lists}
+
+
+async def save(world, file, count, size=5000):
+    for _ in range(count):
+        await file.replace(text := world.random.randbytes(size))
+        await asyncio.sleep(1)
+    return text
+
+
+async def miss_a_lasting_version(world, grid, file, away, size=5000):
+    """Those servers keep the version before it, which all others drop since it lasted only a moment."""
+    await file.replace(world.random.randbytes(size))
+    await asyncio.sleep(0.2)
+    for server in away:
+        server.kill()
+    text = await save(world, file, 1, size)
+    for machine in world.network.machines.values():
+        machine.skew_s += PERIOD_US / 10**6
+    await save(world, file, 1, size)
+    for server in away:
+        server.start()
+    await settled()
+    await settled()
+    return text
+
+
+@pytest.mark.usefixtures("short_lists")
+@on_device()
+async def test_a_holder_with_a_full_list_gets_a_missed_version_in_the_place_of_a_lower_one(world, grid):
+    await save(world, file := await grid.create(b""), 3 * MOST)
+    text = await miss_a_lasting_version(world, grid, file, world.servers[:2])
+    assert [len(shelf) for shelf in await shelves(world, file)] == [MOST] and text in await contents(file)
+
+
+@on_device()
+async def test_a_holder_at_the_end_of_an_allowance_gets_a_missed_version_and_then_rests(world, grid):
+    await publish(world, grid, quotas={grid.peers.key: 3_000_000})
+    await save(world, file := await grid.create(b"0"), 3 * MOST, 150_000)
+    text = await miss_a_lasting_version(world, grid, file, world.servers[:2], 150_000)
+    (shelf,) = await shelves(world, file)
+    assert len(shelf) < 2 * MOST and text in await contents(file)
+    fetched = []
+    world.hold(Fetch, sources=world.servers, where=fetched.append)
+    await repair(grid.peers, file.cap.index)
+    assert not fetched
+
+
+@pytest.mark.usefixtures("short_lists")
+@on_device()
+async def test_a_version_that_has_given_way_on_all_but_two_holders_is_not_listed(world, grid):
+    await save(world, file := await grid.create(b""), 3 * MOST)
+    world.hold(GetKept, sources=world.servers)
+    text = await miss_a_lasting_version(world, grid, file, world.servers[:2])
+    assert len(await shelves(world, file)) == 2
+    assert len(texts := await contents(file)) == MOST + 1 and text in texts
+
+
+@pytest.mark.usefixtures("short_lists")
+@on_device()
+async def test_an_emptied_holder_fetches_only_the_versions_that_the_others_are_going_to_keep(world, grid):
+    await save(world, file := await grid.create(b"0"), 3 * MOST)
+    fetched = set()
+    world.hold(Fetch, sources=world.servers, where=lambda fetch: fetch.kept and fetched.add(fetch.version))
+    await empty_and_wait(grid, world.servers[:1])
+    await settled()
+    assert len(await shelves(world, file)) == 1 and len(fetched) == MOST
+
+
+@pytest.mark.usefixtures("short_lists")
+@on_device()
+async def test_after_random_damage_all_holders_have_one_whole_list_of_saved_versions(world, grid):
+    rng, file, texts = random.Random(world.random.random()), await grid.create(b"0"), [b"0"]
+    for _ in range(6):
+        for _ in range(rng.randrange(2, 2 * MOST)):
+            missed = world.hold(Write, targets=rng.sample(world.servers, rng.randrange(1, 4)))
+            texts.append(rng.randbytes(rng.choice([9, 5000, 40_000, 300_000])) + rng.choice([b"", texts[-1][:50_000]]))
+            await file.replace(texts[-1])
+            missed.lift()
+            await asyncio.sleep(rng.choice([0, 0, 0.3, 2, 20]))
+        await repair(grid.peers, file.cap.index)
+        for server in (victims := rng.sample(world.servers, 3)):
+            if (harm := rng.choice(["none", "wipe", "kept-0", "kept-table"])) == "wipe":
+                server.wipe()
+            else:
+                spoil(server, harm, rng.random())
+                server.kill()
+            server.start()
+        await until_up(grid, victims)
+    await settled()
+    await repair(grid.peers, file.cap.index)
+    assert len(await shelves(world, file)) == 1
+    assert [await shelved(server, file) for server in world.servers] == [MOST] * 10
+    assert len(found := await contents(file)) == MOST + 1 and found == [text for text in texts if text in found]
+
+
+def test_in_the_model_all_holders_end_with_the_list_of_one_who_missed_nothing():
+    result = exhaust_thinning(saves=4, moments=6, losses=1)
+    assert not result.failure and result.saves > 1000
+
+
+@pytest.mark.parametrize(("rule", "failure"), [*zip(RULES, ["dropped", "thin", "chased", "unreadable"], strict=True)])
+def test_the_model_fails_without_any_one_rule(rule, failure):
+    assert exhaust_thinning(saves=5, moments=8, losses=0, without=rule).failure == failure
