@@ -50,7 +50,13 @@ The price is that a member who uses no device between the naming of the trustees
 A second succession must not look at the first term's enrolments again, since a thief's are still among them and would now be "before the theft". The model has that rule.
 
 Old passes have to stay valid in deeds. That would have let a former keeper who is a member fill anyone's quota, so a server now takes such a deed only from its owner. The first version checked only the header that was written, and missed
-that a write can bring its base's header too. Authors' names stay forgeable by someone who has both the old seed and the file's write cap: a reader has no list of own keys, and cannot date a version.
+that a write can bring its base's header too.
+
+Someone with both the old seed and a file's write cap can still sign as any member whom that seed invited. A reader has no list of own keys, and cannot date a version. It can tell which keys are exposed, though:
+all but those that have the present keeper's badge and no device key. Showing those authors as unknown would take every name from every history on the day of a succession, so they are shown as "Ana (unverified)", and left out of `authors`.
+The cost is that their honest versions are marked too, and so are those of a newer member who has been rekeyed. Signing with own keys would end that, but changes the header.
+
+Guests and strangers share one allowance of sessions, and the successor calls as one of them. Whoever filled it kept the successor out, so the oldest now makes way.
 
 ## Measured
 

@@ -11,7 +11,7 @@ from model.keepers import board, signer
 from tenfold.admin.census import Census
 from tenfold.admin.estate import Heir
 from tenfold.errors import RefusedError, TenfoldError
-from tenfold.format.authors import author_of, make_credit
+from tenfold.format.authors import make_badge, make_credit
 from tenfold.format.deed import Pass, Role, make_deed
 from tenfold.format.refusal import Reason
 from tenfold.protocol.membership import spreading
@@ -27,6 +27,7 @@ from tenfold.protocol.wire.keeper_messages import Enrol, GetEnrolments, PutInher
 from tenfold.protocol.wire.messages import Look, Refused
 from tenfold.protocol.wire.status_messages import Leave
 from tenfold.server.server import Server
+from tenfold.server.serving.connection import MAX_CONNECTIONS
 from tests.simulation.machines import SimDevice, outcome
 from tests.simulation.test_stolen_keys import seizures, view_on
 from tests.simulation.world import COOPERATIVE, identity, simulated
@@ -245,17 +246,60 @@ async def test_a_member_can_enrol_only_a_few_keys(world):
     assert (await ask(device, world.roster.servers[0], Enrol(bytes(32), b""))).reason == Reason.TOO_LARGE
 
 
-@pytest.mark.xfail(strict=True, reason="a reader has no list of own keys, and cannot tell when a version was signed")
+@pytest.mark.parametrize("badge", ["the former keeper's", "none", "the successor's"])
 @simulated(packets=True, converges=False, history=True)
-async def test_a_former_keeper_cannot_name_another_as_an_author(world, monkeypatch):
+async def test_a_former_keeper_cannot_name_another_as_an_author(world, monkeypatch, badge):
+    async def saved_as(member, badge):
+        forge = functools.partial(make_credit, member, badge)
+        monkeypatch.setattr("tenfold.client.write.author.make_credit", lambda _, __, *rest: forge(*rest))
+        [revision] = await device.run(device.grid.file((await device.create(b"text")).cap).history())
+        return revision.author, [author.key for author in revision.authors]
+
     device, _ = await prepare(world)
+    victim, newcomer = identity("victim", Role.MEMBER), signer("newcomer")
+    assert await saved_as(victim.signer, victim.badge) == ("victim", [victim.key])
     await take_over(world, world.roster)
-    victim = identity("victim", Role.MEMBER)
-    forge = functools.partial(make_credit, victim.signer, victim.badge)
-    monkeypatch.setattr("tenfold.client.write.author.make_credit", lambda _, __, *rest: forge(*rest))
-    read_key = (await device.create(b"forged")).cap.read_cap().read_key
-    authors = [author_of(header, read_key, *world.roster.keepers) for header in world.headers.values()]
-    assert victim.key not in [author.key for author in authors if author]
+    assert await saved_as(newcomer, make_badge(world.keeper, newcomer.key, "new")) == ("new", [newcomer.key])
+    shown = b"" if badge == "none" else victim.badge
+    if badge == "the successor's":  # As after `coop rekey`. Any reader of the victim's files can copy it.
+        world.amend(device_keys={victim.key: signer("device").key})
+        device = world.device()
+        shown = make_badge(world.keeper, victim.key, "victim")
+    name, proved = await saved_as(victim.signer, shown)
+    assert name.endswith(" (unverified)")
+    assert not proved
+
+
+@simulated(packets=True)
+async def test_strangers_who_fill_the_allowance_of_sessions_do_not_keep_a_successor_out(world):
+    await prepare(world)
+    for server in world.servers:
+        connections = server.server.connections
+        connections.places.take(b"", MAX_CONNECTIONS)
+        while not connections.places.has_room(b""):
+            connections.places.take(b"", -1)
+    nobody = signer("nobody")
+    stranger = device_of(world, Identity(nobody, Pass.issue(nobody, Role.MEMBER, nobody.key)))
+    for server in world.roster.servers:
+        assert await ask(stranger, replace(server, keys=ServerKeys(1)), News(first_serial(1)))
+    assert not any(server.server.connections.places.has_room(b"") for server in world.servers)
+    await take_over(world, world.roster)
+    await spread(world)
+
+
+@pytest.mark.xfail(strict=True, reason="groups never merge, and a successor believes a split only from four servers")
+@simulated(packets=True, converges=False)
+async def test_a_server_whose_groups_alone_a_thief_has_split_takes_the_successors_roster(world):
+    _, stolen_at_s = await prepare(world)
+    base, misled, thief = world.roster, world.servers[0], world.device()
+    split = replace(base.amended(), least_bits=base.placement.bits + 1)
+    world.network.partition([misled, thief], [*world.servers[1:], *world.devices[:-1]])
+    await ask(thief, base.by_key[misled.key], News(split.serial, split.sign(COOPERATIVE)))
+    await world.until(lambda: misled.roster[0].serial == split.serial)
+    await take_over(world, base, stolen_at_s)
+    world.network.heal()
+    await asyncio.sleep(150)
+    assert misled.roster[0].serial == world.roster.serial
 
 
 @simulated(packets=True)
