@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.client.history.revision import log
 from tenfold.protocol.file import keeping
+from tenfold.protocol.wire.history_messages import KeptHeaders
 from tests.versions.helpers import contents, later, moment, on_device, settled
 
 
@@ -84,3 +85,30 @@ async def test_a_file_without_history_does_not_pass_for_unchanged_by_its_time_of
     before = await moment(grid)
     await file.replace(b"noise", mtime_ns=5000)
     assert [change.action for change in await grid.path(file.cap).restore_to(before)] == ["inexact"]
+
+
+DRIFTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a version does not age while it is repaired")
+
+
+@pytest.mark.parametrize("delay_s", [0, pytest.param(2, marks=DRIFTS)])
+@on_device()
+async def test_a_gap_is_still_told_of_after_every_disk_was_refilled(world, grid, delay_s):
+    file = await grid.create(b"a")
+    await file.append(b"b")
+    await asyncio.sleep(1.5)
+    time = await moment(grid)
+    await file.append(b"c")
+    await settled()
+    for first in range(0, 24, 3):
+        for server in (world.servers * 3)[first : first + 3]:
+            server.kill()
+            server.wipe()
+            server.start()
+        for _ in range(10):
+            slow = world.hold(KeptHeaders)
+            await asyncio.sleep(delay_s)
+            slow.release()
+        await settled()
+    revision = await file.revision(at=time)
+    assert await revision.read() == b"a"
+    assert revision.doubt
