@@ -4,38 +4,96 @@ import asyncio
 
 import pytest
 
-from tenfold.errors import UnavailableError
+from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Look, Write
-from tests.versions.helpers import contents, on_device, settled
+from tenfold.server.history.keeper import REVIEW_S, UNDECIDED_S
+from tests.versions.helpers import contents, on_device, settled, shelved
 from tests.versions.test_mending import empty_and_wait
 
-UNNAMED = pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="a holder drops a small edit that it has not seen named as kept"
-)
+
+async def save(world, saving, missing):
+    missed = world.hold(Write, targets=missing)
+    await saving
+    await asyncio.sleep(0.3)
+    missed.lift()
 
 
-@pytest.mark.parametrize("plot", ["restart", pytest.param("edit", marks=UNNAMED)])
+async def restart(world, servers):
+    for server in servers:
+        server.kill()
+        server.start()
+    await world.until(lambda: all(server.server and server.server.membership.ready for server in servers))
+
+
+def holds(servers, file):
+    return [len({copy for copy, _ in server.server.store.holds(file.cap.index)}) for server in servers]
+
+
+@pytest.mark.parametrize("plot", ["plain", "restart before", "restart after", "late lists"])
+@pytest.mark.parametrize("change", ["edit", "whole"])
 @on_device()
-async def test_a_version_outlasts_three_lost_disks_although_three_others_missed_its_successor(world, grid, plot):
-    async def save(saving, missing):
-        missed = world.hold(Write, targets=missing)
-        await saving
-        await asyncio.sleep(0.3)
-        missed.lift()
-
+async def test_a_version_outlasts_three_lost_disks_although_three_others_missed_its_successor(
+    world, grid, change, plot
+):
     file = await grid.create(b"0")
     await asyncio.sleep(5)
     holders, unrepaired = world.holders(file), world.hold(Look, sources=world.servers)
-    await save(file.write(0, b"1") if plot == "edit" else file.replace(b"1"), holders[7:])
-    await save(file.replace(b"2"), holders[4:7])
-    if plot == "restart":
-        for server in holders[4:7]:
-            server.kill()
-            server.start()
-        await world.until(lambda: all(server.server and server.server.membership.ready for server in holders))
-    await save(file.replace(b"3"), holders[:1])
+    unlisted = world.hold(GetKept, sources=world.servers)
+    await save(world, file.write(0, b"1") if change == "edit" else file.replace(b"1"), holders[7:])
+    await save(world, file.replace(b"2"), holders[4:7])
+    if plot == "restart before":
+        await restart(world, holders[4:7])
+    await save(world, file.replace(b"3"), holders[:1])
     await asyncio.sleep(1)
     unrepaired.release()
+    if plot == "restart after":
+        await restart(world, holders[4:7])
+    if plot == "late lists":
+        await settled()
+    unlisted.release()
     await empty_and_wait(grid, holders[:3])
     await settled()
     assert await contents(file) == [b"0", b"1", b"2", b"3"]
+    await settled()
+    assert [await shelved(server, file) for server in holders] == [3] * 10
+
+
+async def with_unnamed_edit(world, grid):
+    """Three holders have had "1", which is not kept, and have missed the two saves that would tell them so."""
+    file = await grid.create(b"0")
+    await file.write(0, b"1")
+    await settled()
+    holders, unrepaired = world.holders(file), world.hold(Look, sources=world.servers)
+    await save(world, file.write(0, b"2"), holders[:3])
+    await save(world, file.replace(b"3"), holders[:3])
+    await file.replace(b"4")
+    unrepaired.release()
+    return file, holders
+
+
+@on_device()
+async def test_a_copy_that_the_missed_saves_did_not_name_is_freed(world, grid):
+    file, holders = await with_unnamed_edit(world, grid)
+    await settled()
+    await settled()
+    assert await contents(file) == [b"0", b"2", b"3", b"4"]
+    assert [await shelved(server, file) for server in holders] == [3] * 10
+    assert holds(holders, file) == [0] * 10
+
+
+@pytest.mark.parametrize("end", ["erased", "overdue"])
+@on_device()
+async def test_an_undecided_copy_does_not_stay_for_ever(world, grid, end):
+    world.hold(GetKept, sources=world.servers)
+    file, holders = await with_unnamed_edit(world, grid)
+    await settled()
+    assert holds(holders[:3], file) == [1] * 3
+    if end == "erased":
+        await file.delete()
+        await asyncio.sleep(5)
+    else:
+        for server in holders:
+            server.skew_s += UNDECIDED_S
+        await asyncio.sleep(REVIEW_S)
+        await settled()
+    assert holds(holders, file) == [0] * 10

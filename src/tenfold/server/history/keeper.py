@@ -3,6 +3,9 @@
 A save pays only for a *hold*: the replaced copy stays in its file's row, as under a pin. The log needs no word of that,
 since replaying it replaces the same copies again. About a minute later the file is *settled*: what its held copies do
 not share with the current one is closed and copied to the shelf, and the current one becomes the anchor.
+
+A server that has missed some saves may not know whether they named the copy that it had. It holds such an *undecided*
+copy without listing it, until repair brings the fellow holders' lists and headers.
 """
 
 import asyncio
@@ -20,6 +23,7 @@ from tenfold.format.chunks import MAX_CHUNKS, RECORD_BYTES
 from tenfold.format.history import NO_NAME
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
+from tenfold.peers.kept import Lists
 from tenfold.protocol.file import keeping
 from tenfold.protocol.file.chunk_set import first_chunks
 from tenfold.protocol.file.state import Copy, FileState
@@ -40,6 +44,8 @@ MAX_WAITING_FILES = 8192
 """Each stays decoded in memory. With more, rewrites have to wait."""
 HURRIED_HOLDS = 64
 """Of one file."""
+UNDECIDED_S = 3600.0
+"""The version that would tell may have given way, so an undecided copy stays only for about this long."""
 _BATCH_FILES = 256
 _BATCH_S = 10.0
 """Files that fall due within this time share their syncs."""
@@ -65,6 +71,8 @@ class Keeper:
         self._hurried: dict[bytes, None] = {}
         self._overtaken: dict[bytes, bytes] = {}
         """By file, a copy that was saved. The notice of a save that this server missed has replaced its own."""
+        self._undecided: dict[bytes, dict[Header, int]] = {}
+        """By file, each with when it was replaced."""
         self._settled: dict[tuple[bytes, bytes], None] = {}
         """By file and version, the holds that end once the archive is synced."""
         self._wake = asyncio.Event()
@@ -99,7 +107,7 @@ class Keeper:
         self._hold(index, leaving, new.headers(), new.floor().id, self._overtaken.pop(index, b"") or old.floor().id)
         after = new.copies[0].header.history if new.copies else None
         if not after or after.since != before.since:
-            if index in self._waiting or self._archive.card(index):
+            if index in self._waiting or index in self._undecided or self._archive.card(index):
                 self._queue(index, hurried=True)
         elif after.kept != before.kept and all(copy.header.id != new.copies[0].header.parent for copy in leaving):
             self._on_gap(index)
@@ -115,18 +123,30 @@ class Keeper:
     def _hold(
         self, index: bytes, leaving: Sequence[Copy], others: list[Header], floor_id: bytes, old_floor_id: bytes = b""
     ) -> None:
-        kept, card = keeping.to_keep([*(copy.header for copy in leaving), *others], floor_id), self._archive.card(index)
+        known = [*(copy.header for copy in leaving), *others]
+        kept, card = keeping.to_keep(known, floor_id), self._archive.card(index)
         for copy in leaving:
             is_replaced = copy.header.id == old_floor_id != floor_id
             if copy.header in kept or (is_replaced and any(keeping.is_surely_named(copy.header, h) for h in others)):
-                holds = self._store.hold(index, copy.header.id, max(0, self._host.wall_us() // 10**6).to_bytes(8))
-                self._queue(index, hurried=holds >= HURRIED_HOLDS)
+                self._keep(copy.header, self._now_s())
+            elif keeping.may_be_named(copy.header, known, floor_id) and self._has_room_for_undecided(index):
+                self._store.hold(index, copy.header.id, b"")
+                self._undecided.setdefault(index, {})[copy.header] = self._now_s()
+                self._queue(index)
+                self._on_gap(index)
             elif card and copy.header.id.startswith(card.anchor):
                 self._store.hold(index, copy.header.id, b"")
                 self._queue(index)
             else:
                 continue
             self._settled.pop((index, copy.header.id), None)
+
+    def _now_s(self) -> int:
+        return max(0, self._host.wall_us() // 10**6)
+
+    def _keep(self, header: Header, ended_s: int) -> None:
+        holds = self._store.hold(header.index, header.id, ended_s.to_bytes(8))
+        self._queue(header.index, hurried=holds >= HURRIED_HOLDS)
 
     def _queue(self, index: bytes, *, hurried: bool = False) -> None:
         if hurried:
@@ -151,10 +171,48 @@ class Keeper:
             found[index] = found.get(index, 0) ^ digest_of(one for one in held if (index, one) not in self._settled)
         return found
 
+    # ---- Undecided copies ----
+
+    def _has_room_for_undecided(self, index: bytes) -> bool:
+        others = self._undecided.get(index)
+        return len(others) < HURRIED_HOLDS // 2 if others else len(self._undecided) < MAX_WAITING_FILES
+
+    async def decide(self, lists: Lists) -> None:
+        """Keeps or frees a file's undecided copies, as far as the other holders' lists and headers tell."""
+        if not (asked := list(self._undecided.get(index := lists.index, ()))):
+            return
+        vouched = [offer.id for offer in lists.offers.values() if offer.is_vouched]
+        lowest = min((header.sequence for header in asked if header.id not in vouched), default=math.inf)
+        later = [one for one in lists.offers.values() if any(at.sequence > lowest for at in one.by_server.values())]
+        known = await lists.headers(later)
+        state, held = await self._store.load(index), self.held(index)
+        known += [*state.headers(), *(one.copy.header for one in held)]
+        saved = state.floor().id, *vouched, *(one.copy.header.id for one in held if one.ended_s is not None)
+        kept, undecided = keeping.to_keep(known, *saved), self._undecided.get(index, {})
+        for header in filter(undecided.__contains__, asked):
+            if header.id in vouched or header in kept:
+                self._keep(header, undecided[header])
+            elif keeping.may_be_named(header, known, *saved):
+                continue
+            self._end_doubt(header)
+
+    def _end_doubt(self, header: Header) -> None:
+        """The next settling frees the copy, unless it has been kept."""
+        del self._undecided[header.index][header]
+        if not self._undecided[header.index]:
+            del self._undecided[header.index]
+        self._queue(header.index)
+
+    def _give_up_undecided(self, age_s: float) -> None:
+        for header, ended_s in [one for file in self._undecided.values() for one in file.items()]:
+            if abs(self._now_s() - ended_s) >= age_s:
+                self._end_doubt(header)
+
     # ---- In the background ----
 
     def ask_for_room(self, size: int, for_repair: bool) -> asyncio.Event | None:
         """Has history give way until the store has so much free. The event is set when it has done what it can."""
+        self._give_up_undecided(0)
         if not ((is_enough := self._space.want(size, for_repair=for_repair)) or self._waiting):
             return None
         self._hurried |= dict.fromkeys(islice(self._waiting, _BATCH_FILES))
@@ -172,7 +230,7 @@ class Keeper:
                         await self._pass()
                 finally:
                     ended.set()
-                if self._waiting or self._archive.size:
+                if self._waiting or self._undecided or self._archive.size:
                     await wait(self._wake, 0 if self._due(0) else _BATCH_S if self._waiting else SETTLE_S)
                 else:
                     await self._wake.wait()
@@ -207,6 +265,7 @@ class Keeper:
             await asyncio.sleep(0)
         if self._host.now() >= self._reviewed_at + REVIEW_S:
             self._reviewed_at = self._host.now()
+            self._give_up_undecided(UNDECIDED_S)
             await self._review()
             owners |= dict.fromkeys(self._archive.accounts)
         await self.sync()
@@ -231,6 +290,9 @@ class Keeper:
         index, stored = kept.index, kept.stored
         state = await self._store.load(index)
         everything, erased_below = self.held(index), keeping.erased_below(state)
+        for header in [one for one in self._undecided.get(index, ()) if one.sequence < erased_below]:
+            self._end_doubt(header)
+        everything = [one for one in everything if one.copy.header not in self._undecided.get(index, ())]
         held = [one for one in everything if (index, one.copy.header.id) not in self._settled]
         if not kept.entries:
             stored.share = held[-1].copy.share if held else own_share or 0
@@ -276,7 +338,7 @@ class Keeper:
         """From the newest to the oldest, each as an undo of the one after it."""
         anchor = kept.check_anchor()
         if anchor and all(one.copy.header.id != anchor.header.id for one in held):
-            held = [Held(anchor, None), *held]
+            held = sorted([Held(anchor, None), *held], key=lambda one: one.copy.header.version)
         base = current
         for done, (copy, ended_s) in enumerate(reversed(held)):
             self.left_to_settle[kept.index] = len(held) - done

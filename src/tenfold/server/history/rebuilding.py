@@ -99,6 +99,7 @@ class Rebuilder:
         await lists.ask((*seat.holders, *self._membership.former(index), *more_sources))
         if not all(offer.is_vouched for offer in lists.offers.values()):
             await lists.ask(key for key in seat.stand_ins if key not in lists.replies)
+        await self._keeper.decide(lists)
         result, tried = Result.DONE, set[bytes]()
         own = await KeptList.read(self._shares, index)
         if (anchor := own.anchor()) and anchor.missing:
