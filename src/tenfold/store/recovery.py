@@ -17,13 +17,14 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
 from tenfold.protocol.file.state import FileState
-from tenfold.store import format1, format4, mirrors, salvage
+from tenfold.store import mirrors, salvage
 from tenfold.store.checkpoint import checkpoint
 from tenfold.store.delta import Delta, Run
 from tenfold.store.errors import ForgottenError
 from tenfold.store.frames import Frame
 from tenfold.store.graves import PLOT
 from tenfold.store.heads import PINNED
+from tenfold.store.legacy import format1, format4, old_catalog
 from tenfold.store.log import LOG_NAMES
 from tenfold.store.log_reading import Replayed, find_start, read_log
 from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
@@ -91,7 +92,7 @@ async def _open(parts: Parts, *, new: bool, is_older: bool, thorough: bool) -> P
     is_listed = catalog_whole = not (is_older and has_old) and await catalog.open()
     if is_converted := has_old and not catalog.root.checkpoint:
         logger.info("converting the data folder to format %d", FORMAT)
-        catalog_whole = await salvage.convert(parts, lost)
+        catalog_whole = await old_catalog.convert(parts, lost)
     if is_older:  # Until here its release could still open it, as it must if there is no room to convert it.
         await write_manifests(volume)
     missing_plots = await parts.graves.open(catalog.meta)
