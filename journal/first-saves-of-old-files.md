@@ -68,7 +68,7 @@ starts, reads and saves takes two rounds for the save.
 
 Under a standing claim, a notice counts only where no higher claim has been granted. A rival that came in that gap of one round cost the writer three more.
 A holder now keeps claims waiting for the notice of a write that it has just acknowledged, for 300 ms at most. That only delays claims, as
-the network may anyway, so no rule and no model changed. The rival pays half a round on average, and all 300 ms if the writer has died.
+the network may anyway, so no rule changed. `model/held_claims.py`, written afterwards, checks that with restarts and dead writers. The rival pays half a round on average, and all 300 ms if the writer has died.
 
 The first version left a claim unanswered for ever if its own write overtook it at a holder that was still waiting. That was found by reading, and has a test.
 
