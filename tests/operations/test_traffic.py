@@ -53,6 +53,11 @@ def test_a_limit_that_no_server_could_keep_is_refused(line, complaint):
         settings(line)
 
 
+def in_vain_bytes_s(small_bytes_s):
+    """What a resting server is sent. The planner has the same estimate: see `journal/monthly-traffic.md`."""
+    return 2000 + small_bytes_s / 4
+
+
 def live_a_month(limit_bytes, small_bytes_s, bulk_bytes_s=lambda day: 0):
     """Returns what was used, the minutes for which the server was slowed, and those for which it rested, by day."""
     month, slowed, rested = Month.around(at(2027, 1, 9), 1), 0, Counter()
@@ -63,7 +68,7 @@ def live_a_month(limit_bytes, small_bytes_s, bulk_bytes_s=lambda day: 0):
             day, planned = (now_s - month.start_s) / 86400, account.plan()
             if planned.is_spent:
                 rested[int(day)] += 1
-                moved.append(((2000 + small_bytes_s(day) / 4) * 60, 0))
+                moved.append((in_vain_bytes_s(small_bytes_s(day)) * 60, 0))
                 continue
             bulk = min(wanted := bulk_bytes_s(day), 2 * (planned.bulk_bytes_s or wanted))
             slowed += bulk < wanted
@@ -107,6 +112,17 @@ def test_a_server_keeps_its_limit_unless_calls_in_vain_would_take_most_of_it(see
     limit_bytes, days = 100 * GB * 30 ** draw.random(), [10 ** draw.uniform(2, 7) for _ in range(31)]
     small_bytes_s = (seed + 1) / 4 * limit_bytes / (31 * 86400)
     assert live_a_month(limit_bytes, lambda day: small_bytes_s, lambda day: days[int(day)])[0] <= limit_bytes
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="calls to a resting server pass its limit")
+@pytest.mark.parametrize(("limit_gb", "excess"), [(100, 3), (3000, 4), (500, 10), (100, 90), (3000, 90)])
+def test_no_demand_takes_a_server_over_its_limit(limit_gb, excess):
+    """Until none does, it may add about a quarter of its limit to what it would be sent if it never ran."""
+    limit_bytes, month_s = limit_gb * GB, 31 * 86400
+    used_bytes, *_ = live_a_month(limit_bytes, lambda day: excess * limit_bytes / month_s, lambda day: 10**7)
+    assert used_bytes < in_vain_bytes_s(excess * limit_bytes / month_s) * month_s + 0.27 * limit_bytes
+    if used_bytes > limit_bytes:
+        pytest.fail(f"used {used_bytes / limit_bytes:.2f} times the limit")
 
 
 async def test_the_count_outlasts_restarts_and_wrong_clocks_and_ends_on_the_day_of_renewal(tmp_path):

@@ -9,24 +9,38 @@ import os
 import sys
 import time
 import traceback
+from functools import partial
 
 from tests.history.record import EDITS, Violation
 from tests.simulation import commuting, copies, crowds, schedule
 from tests.simulation.planted import BUGS
 
-KINDS = {"plain": schedule, "crowds": crowds, "copies": copies, "commuting": commuting}
+KINDS = {
+    "plain": schedule.run_schedule,
+    "crowds": crowds.run_schedule,
+    "copies": copies.run_schedule,
+    "commuting": commuting.run_schedule,
+    "plain-without-history": partial(schedule.run_schedule, history=False),
+    "copies-without-history": partial(copies.run_schedule, history=False),
+}
 
 
 def kinds_of(seed):
-    """A seed that ends in 7 has copied devices. In 99, volunteers come and go, slowly. In 3, it is also a crowd."""
-    return ("commuting",) if seed % 100 == 99 else {3: ("plain", "crowds"), 7: ("copies",)}.get(seed % 10, ("plain",))
+    """A seed that ends in 7 has copied devices. In 99, volunteers come and go, slowly. In 3, it is also a crowd.
+
+    A fifth also run without history, like a grid that has been upgraded and has not yet switched it on.
+    """
+    if seed % 100 == 99:
+        return ("commuting",)
+    kinds = {3: ("plain", "crowds"), 7: ("copies",)}.get(seed % 10, ("plain",))
+    return (*kinds, f"{kinds[0]}-without-history") if seed // 100 % 10 in (4, 8) else kinds
 
 
 def summarise(run):
     seed, kind = run
     counts, started = collections.Counter(), time.process_time()
     try:
-        world, violations = KINDS[kind].run_schedule(seed)
+        world, violations = KINDS[kind](seed)
     except Exception:
         return run, [Violation("the schedule raised", traceback.format_exc())], counts
     counts.update(f"{'edits' if call.kind in EDITS else 'reads'} {call.outcome.value}" for call in world.history.calls)
@@ -70,7 +84,7 @@ def main():
     with BUGS[args.plant]() if args.plant else contextlib.nullcontext():
         if args.seed is None:
             return bool(run_many(range(args.first, args.first + args.count * args.step, args.step), args.jobs))
-        world, violations = KINDS[args.kind or kinds_of(args.seed)[0]].run_schedule(args.seed)
+        world, violations = KINDS[args.kind or kinds_of(args.seed)[0]](args.seed)
     print(world.story(), f"trace {world.network.trace.hexdigest()}", *violations, sep="\n")
     return bool(violations)
 

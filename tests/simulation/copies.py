@@ -15,12 +15,12 @@ from tests.history.recorder import version_of
 from tests.simulation.liars import Liar
 from tests.simulation.loop import KilledError
 from tests.simulation.machines import outcome
-from tests.simulation.schedule import Schedule, has_history
+from tests.simulation.schedule import Schedule
 from tests.simulation.world import World
 
 
-def run_schedule(seed):
-    world = World(seed, packets=True, history=has_history(seed))
+def run_schedule(seed, *, history=True):
+    world = World(seed, packets=True, history=history)
     return world, world.run(lambda world: Copies(world).play())
 
 

@@ -33,14 +33,9 @@ AT_HOME_TRIP_S = 0.1
 """Schedules of this pace have hard disks and home lines: limited bandwidth, and round trips of 20 to 250 ms."""
 
 
-def has_history(seed):
-    """A fifth have none, like a grid that has been upgraded and has not yet switched it on."""
-    return seed // 100 % 10 not in (4, 8)
-
-
-def run_schedule(seed, only=None):
+def run_schedule(seed, only=None, *, history=True):
     """Returns the world and the violations. `only` names the one kind of fault to use. Else odd seeds have packets."""
-    world = World(seed, packets=not only and seed % 2 == 1, history=has_history(seed))
+    world = World(seed, packets=not only and seed % 2 == 1, history=history)
     return world, world.run(lambda world: Schedule(world, only, ends_in_a_race=not only and seed % 10 == 4).play())
 
 
@@ -131,6 +126,9 @@ class Schedule:
         await self._check_watchers()
         if self._ends_in_a_race:
             await self._overtake(files[0].cap)
+            world.found += await leftovers(world)
+            await world.converge()
+            await self._check_watchers()
         world.found += shown.violations()
 
     def _go_home(self, devices):

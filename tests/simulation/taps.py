@@ -130,7 +130,7 @@ class Observer:
     def _in_full(self, end, look, body):
         """The other taps get a report with the header that its asker already has. `through_taps` removes it again."""
         report = messages.decode_reply(body)
-        if all(own for own, _ in report.copies):
+        if not look.knows or all(own for own, _ in report.copies):
             return body
         known = (one.raw for name, one in reversed(self._world.headers.items()) if name.startswith(look.knows))
         end.filled = next(known, b"")

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from itertools import product
 from unittest import mock
 
 import pytest
@@ -46,7 +47,8 @@ def test_only_the_parts_whose_chunks_a_colleague_has_reached_are_sent_again():
     results = []
     play()
     [(_, sendings)] = results
-    if sendings >= 1.6:  # Not an assertion, so that wrong content is no expected failure.
+    assert 1 < sendings < 2.3
+    if sendings >= 1.6:  # Not an assertion, so that wrong content, or more waste, is no expected failure.
         pytest.fail(f"sent {sendings:.1f} times")
 
 
@@ -64,18 +66,22 @@ async def test_one_that_fits_into_a_turn_leaves_the_file_plain(world):
     assert stat.offset > 5 and Header.parse(stat.header).plain
 
 
-@pytest.mark.parametrize(("after_s", "short_ends"), [(5, False), (30, False), (30, True)])
+@pytest.mark.parametrize(("after_s", "short_ends"), list(product((5, 30), (None, False, True))))
 @simulated(packets=True, converges=False)
 async def test_it_lands_in_a_file_that_is_emptied_meanwhile_and_later_appends_fill_the_gap(world, after_s, short_ends):
     theirs, data = await world.device().create(bytes(900_000)), random.Random(1).randbytes(1_200_000)
     file = await world.device().open(theirs.cap)
     file.device.set_line(20, 0.3)
-    # With the short first part of a striped save it would hear of the rival early, and need no gap.
-    world.patches.enter_context(mock.patch("tenfold.client.write.multipart.is_worth_it", return_value=short_ends))
+    if short_ends is not None:
+        world.patches.enter_context(mock.patch("tenfold.client.write.multipart.is_worth_it", return_value=short_ends))
     large = file.append(data)
     await asyncio.sleep(after_s)
     await theirs.truncate(0)
     gapped = await large
     filled = await theirs.append(b"more" * 50_000)
     assert await theirs.read() == data + b"more" * 50_000
-    assert Header.parse(filled.header).chunks == Header.parse(gapped.header).chunks
+    before, after = Header.parse(gapped.header), Header.parse(filled.header)
+    if after_s == 5 and short_ends is not False:  # By its short first part it hears of the rival early.
+        assert before.plain and after.plain
+    else:
+        assert after.chunks == before.chunks

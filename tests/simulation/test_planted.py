@@ -43,8 +43,8 @@ CAUGHT_BY = {
 LIKELY_SEEDS = {"acknowledge-when-overtaken": range(4, MAX_SEEDS, 10), "no-record-of-grants": (61,)}
 
 
-def assert_caught(bug, check, only, likely=()):
-    seeds = sorted(range(MAX_SEEDS), key=lambda seed: seed not in likely)
+def assert_caught(bug, check, only, likely=(), seeds=range(MAX_SEEDS)):
+    seeds = sorted(seeds, key=lambda seed: seed not in likely)
     with BUGS[bug]():
         caught = (seed for seed in seeds if any(found.check == check for found in run_schedule(seed, only)[1]))
         seed = next(caught, None)
@@ -55,6 +55,12 @@ def assert_caught(bug, check, only, likely=()):
 @pytest.mark.parametrize("bug", BUGS)
 def test_the_bug_is_caught(bug):
     assert_caught(bug, *CAUGHT_BY[bug], LIKELY_SEEDS.get(bug, ()))
+
+
+def test_chance_alone_catches_an_acknowledgement_of_an_overtaken_write():
+    """Seeds that end in 4 have a scripted race. Of the others about one in a hundred loses an edit."""
+    bug, unscripted = "acknowledge-when-overtaken", [seed for seed in range(800) if seed % 10 != 4]
+    assert_caught(bug, *CAUGHT_BY[bug], (308, 343, 407, 527, 570, 647, 728), unscripted)
 
 
 def test_pauses_alone_catch_an_acknowledgement_of_an_overtaken_write():

@@ -31,7 +31,8 @@ async def spread(world, file):
     return holders
 
 
-@pytest.mark.parametrize(("length", "is_foreseen"), [(100, True), (5 * CHUNK_BYTES, True), (100, False)])
+@pytest.mark.parametrize("is_foreseen", [True, False])
+@pytest.mark.parametrize("length", [100, 5 * CHUNK_BYTES])
 @simulated()
 async def test_an_edit_whose_fetch_overtakes_the_write_that_it_follows_keeps_the_claim(world, length, is_foreseen):
     """One whose place is known beforehand fetches from the saved version instead, and need not wait."""

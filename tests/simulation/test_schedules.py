@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation import copies
+from tests.simulation.__main__ import KINDS
 from tests.simulation.schedule import run_schedule
 
 BATCH = 10
@@ -25,6 +26,16 @@ def test_random_schedules_with_copied_devices_keep_the_promises(first):
     for seed in range(first, first + 10 * BATCH, 10):
         _, violations = copies.run_schedule(seed)
         assert not violations, f"python -m tests.simulation --seed {seed}\n{violations[0]}"
+
+
+@pytest.mark.parametrize(
+    ("kind", "seeds"),
+    [*(("plain", range(first, first + BATCH)) for first in range(400, 440, BATCH)), ("copies", range(407, 500, 10))],
+)
+def test_random_schedules_without_history_keep_the_promises(kind, seeds):
+    for seed in seeds:
+        _, violations = KINDS[name := f"{kind}-without-history"](seed)
+        assert not violations, f"python -m tests.simulation --seed {seed} --kind {name}\n{violations[0]}"
 
 
 def test_a_seed_replays_exactly_in_any_process_and_after_any_other_seed():
