@@ -90,3 +90,56 @@ in turn so that those who watch versions see the new name before the old one goe
 `killed-move-ends-cap`, `killed-move-shares-pointer` and `sleeping_mv_deletes_file` each wait for a move with both names, and
 `final-rm-after-killed-move` for its register. `members/test_killed_moves.py` kills a real process after every save instead, and
 `test_sleeping_commands.py` wakes one at every step. `test_legacy_moves.py` makes the old checks on the states that 0.5.0 stored.
+
+## The steps of a move and of a link, as of 0.6.0
+
+| Save | The old name shows | The new name shows |
+|---|---|---|
+| 1. Mark the source's row as *leaving* | the file | nothing, or what it had |
+| 2. Add an *arriving* row, or give the *replaced* row an heir | the file | nothing, or what it had |
+| 3. **Give the verdict** | nothing | the file |
+| 4, 5. Rewrite the two rows | nothing | the file |
+
+    verdict's secret = H("move-verdict", source's secret ‖ file's index ‖ `token` ‖ `serial`); random for a symlink or link
+
+- Whoever reads a marked row asks for the verdict, which costs one more read. While too few of its servers answer, that name and its directory's listing are unavailable.
+- Whoever changes a marked row first calls the move off, unless it is decided. The write cap of either directory is enough. A mover that is still running starts again, up to eight times, and then reports a conflict.
+- A process with the write cap rewrites a decided row that it sees. It calls an open move off after 15 minutes, and `tenfold tidy` does so at once.
+- From step 2 on, those who may read or write the destination can learn the file's cap, even if the move is called off.
+
+A directory must not end up under itself. Paths do not show that, since they may start at an alias or lead through a link:
+
+- Between steps 2 and 3, a move reads every directory under the moved one, through trashes and arriving rows
+  (`nesting.py`). If it finds the destination, it is refused. If that takes another move's row, it calls that move off and
+  reads again. Of several moves that would close a ring, the last to add its row sees all the others.
+- Before step 2, a move reads the given path to the destination again, and is refused if that leads through the directory. It
+  calls off any move of a name on that path.
+
+So moving a tree takes a round trip for each level and about 3 s for 1,000 directories, and needs them all to be available. A rename
+within one directory reads nothing. A tree is emptied only after it has lost its name, so what is moved out of it meanwhile stays whole.
+A move that finds its directory *closing* saves that directory once, which stops the removal. A move onto an empty directory removes that first, as a change of its own.
+
+A move changes no key, so it takes no [caps back](../docs/directories.md#taking-caps-back). `tenfold mv` says so when it leaves a directory that is marked `given`, or that
+it reached by a link, a bare cap or an alias other than `home:`. The other front ends cannot say so.
+
+`ln` gives the source a register, adds an arriving row and a pending token, saves the source's directory if that still has the entry, and gives the verdict.
+
+| Field | Tokens |
+|---|---|
+| `counted` | of the names that keep the file alive |
+| `pending` | of names that are being made. Each counts if its [verdict](../docs/directories.md#moving) says so, and whoever needs the count calls an open one off |
+| `in_use` | of names that are known not to be in the trash. A name leaves this before it is removed or replaced, so `rm -r` first reads every directory of its tree. An `ln` that may start or end in a removed tree, through a link or between two aliases, empties it |
+| `ending` | of names that are being replaced or removed. If that command dies, `rm --final`, `unshare` or a rename over another of the file's names looks through your trees for its row, and frees it or files it in the trash |
+
+### What older releases left
+
+The code for these is in `client/directory/legacy/`.
+
+| Left by | What happens now |
+|---|---|
+| `ln` of a directory, up to 0.5.0 | The second name keeps the directory alive. While both are in use, a mount shows the second as a symlink, and [refuses removals](../docs/mount.md#names-and-links) under the first. To make the second a link, check that the first name is still there, remove the second with `tenfold rm -r`, and repeat the `ln` |
+| A killed move, up to 0.5.0, with both names | They are hard links until the move is repeated. Of a directory, `tidy` or a mount makes the old name a link. If the other name is not under your aliases or the mount, a mount shows a symlink |
+| The same, with a hidden row that still counts as a name | `rm --final`, `unshare` and a rename over the file look through your trees for the row, and free it. If it is out of reach, `rm --final` says that the caps still work |
+| The same, with pointers that no entry lists | They are kept in a directory with the secret `H("strays", file's secret)`, until the entry takes them in or the file is deleted |
+| A register, up to 0.5.0 | It is an array of the counted tokens, with −1 − token for one in use and −token for a barred one. Its next change makes it a map |
+| A ring of directories, by 0.3.0 | It is freed with its last outer name. `tidy` removes the names that close it, and moves a ring that has dropped out into `home:`, if an alias or a link still leads to it |

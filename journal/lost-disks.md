@@ -105,3 +105,24 @@ the claim, which then began the file anew (`fb36703`).
   locked again. The mount now revives the lease itself.
 - **"A new key has no old version."** Its own first attempt can be one, sent just before the era began. While 17 real servers
   reopened their groups, 11 of 129 new files failed for that. With the fix, none of 170 did.
+
+## Directories after lost disks, as of 0.6.0
+
+`revive -r`, `check -r` and `repair -r` find all that a tree depends on by one walk (`belongings.py`): trashes, hidden rows, registers, pointers, copies, conflicts, leases and change logs.
+A trash or one of the member's lists is begun empty if fewer than three shares are left. A change log is always begun empty, and a lease with an unknown holder.
+After lost disks, empty files, registers and the files of verdicts are made before anything names them, so a command that dies leaves none that seems lost. A device goes by the groups that it has heard from, which include the directory's.
+An older new entry's file of which there is no trace is made empty. A register of which there is none stands for other names, until the file is next linked. A removal then keeps the file, and says so.
+A row whose verdict may be on the lost disks counts as a link to the moved file, and becomes one when it is next changed.
+A revived directory may lack its last changes, so its rows may be wrong about what they own. An expected file that exists is given its name.
+Then the member's trees are read, and a file that two rows own is counted under both, as a hard link.
+The other row may be out of the member's reach. Servers remember a move's [verdict](../docs/directories.md#moving) and a hard link's register, and their keys follow from the old entry, so an entry that has one becomes a link.
+For an entry with the token 0, the register must not have been deleted before the directory's names last changed: release 0.4.0 gives that token to a name that it moves back.
+A move by that release leaves no trace.
+
+Servers that have lost their disks cannot tell a trash that was on them from one that was never made. So a directory's header says that it has a trash, from
+the save that drops its first filed row. While that trash is missing, `trash list`, `trash restore` and `unshare` are
+unavailable, and removed names stay held. They are filed once the disks are back, or `revive -r` has begun an empty trash. Releases before 0.5.0 did not set the mark.
+
+A directory of which there is no trace has the only keys of what is under it. So for a tree that has one, `trash list`, `trash empty`, `unshare` and `rm -r --final` are unavailable,
+though `rm -r` works. If the disks will not return, `tenfold revive PATH /dev/null` begins it empty, and `revive -r` does so with one that has been removed.
+A final removal that meets such a directory, or a missing trash, only after taking the name exits with 5. Its rows stay, and are freed once the disks are back. Only a directory whose row says `never_named` is deleted unread.

@@ -89,3 +89,39 @@ saved 3 MB. What they gained was time: the uplink now stays full, at 18 Mbit/s. 
 file than 37 kB, most of which is whole 4 KiB chunks and ten signed headers.
 
 A single command is slower than it was, because it does its clean-up before it exits.
+
+## Each operation's saves, as of 0.6.0
+
+So a key is in a directory before its file takes any space, and stays there until the file is deleted. While the file
+has no name, the key is in a *hidden row*, which listings leave out. `rm --final notes` goes like this:
+
+1. One edit turns the entry `notes` into a hidden row marked *discarded*. The name is gone.
+2. The file is deleted.
+3. The row is dropped, along with the directory's next edit or half a second later.
+
+If the device dies after step 1, the next process with the write cap that lists the directory, or uses a name near that
+one, sees the row and does steps 2 and 3. It may belong to any device or member. `tenfold tidy` visits a whole tree for
+that purpose.
+
+| Operation | Saves, in order; the one in bold is the moment at which it takes effect |
+|---|---|
+| Make an empty file or a directory | **Add the entry**, marked *new*; make the file; clear the mark |
+| Upload a file | Add a hidden row, *expected*; upload; **turn the row into the entry** |
+| Move a file or tree to the trash | **Turn its entry into a held row**; add it to the [trash](../docs/directories.md#the-trash); drop the row |
+| Replace a file, or remove it for good | **Turn its entry into a discarded row**; delete; drop the row |
+| Remove an empty directory | Mark the entry *closing*; **mark the directory as emptied**, if it is still empty; take the entry to the trash. A final removal deletes it instead |
+| Remove a tree for good | **Turn its entry into a discarded row**; empty each directory from the top down, 256 names at a time; drop the row |
+| Rename within a directory | **One edit** |
+| Move to another directory | Mark both rows; **[give the verdict](../docs/directories.md#moving)**; rewrite the rows |
+| Rename over a file | Mark both rows; **[point that file at the new one](../docs/directories.md#a-name-keeps-its-cap)**; rewrite the rows |
+
+A process renews all its rows in a directory by one save, every 5 s. Where that save takes more than a quarter of a second, it renews
+them less often, and asks for up to 5 minutes in place of 15 s. Otherwise renewals would take a tenth of a 1 Mbit/s line.
+
+Clocks only decide when another process steps in. Discarding an expected row and giving it its name are both edits of
+one directory, so only one of them succeeds: a wrong clock can cost an upload, but never a file that has a name.
+
+If the maker of an empty file or a directory fails, it sets the entry's `until_s` to 1, deletes the file unless someone else has made it, and then drops the entry.
+
+An error that says "not applied" (exit codes 2, 3 and 4) means that no name has changed. A `cp -r` that is refused midway, as for its quota, says instead that some files were copied. A failure after the bold step,
+or part of the way through a tree, is reported as "outcome unknown", and the command can be repeated.

@@ -41,3 +41,22 @@ At a full quota, `trash empty` above both names needs no room. Nor does `rm -r -
 - `mv -f` puts its own copy in the trash before the rename is refused.
 
 **Tests.** `tests/members/test_removed_links.py` has the refusals. `test_link_copies.py` now runs with the link out of reach, and takes the room away at each step.
+
+## Every case, as of 0.6.0
+
+| What would end the file | The link is in a trash that you can reach | It is out of your reach |
+|---|---|---|
+| `rm --final` | Refused, naming the link, unless that is deleted too | A copy |
+| `trash empty`, expiry | The file's entry stays, unless the link goes too | A copy |
+| `unshare` | The file is left and reported. A link inside the tree gets a copy | A copy |
+| A rename over it | A copy | A copy |
+
+`rm --final` is also refused if all the other names are in trashes that you can reach and count there, as those in a removed tree do.
+A link that has got a copy comes back as a file of its own.
+
+    copy's secret = H("link-copy", register's secret ‖ the link's token)
+
+- A copy is charged to the member who made it, until the link leaves its trash. They cannot free it sooner if that trash is out of their reach.
+- `unshare` and a final removal say that a copy stays. It has the file's last content, and whoever can write the link's directory can restore it, until `tenfold trash empty` is run there.
+- No trash gives way to it. One copy may pass the quota by 0.5 MB, if it takes the place of the member's own file. Without room for the copies, the command is refused and the file stays. `rm` of the file's cap needs no room.
+- Whoever could write the other name's directory can work out the copy's key. So a restore copies it once more, to a fresh key. Without room for that it keeps the key, and says so.

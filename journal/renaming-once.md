@@ -121,3 +121,34 @@ Making the new file a pointer would spare its users an error. It was not built: 
 
 **The tests that replaced others** had the same assertions, but less reach. The rotation test stopped after one rename and three numbers, where the case ran a till through twenty.
 The tests of 0.5.0's rows had no file that a mount held, and no deeper directory. Nothing tested a record with another file's counts for precedence or room. Each now has a test.
+
+## The steps and cases, as of 0.6.0
+
+The entry lists the pointer, so a name costs one however often it is saved, and `tenfold cap` goes on printing the same
+cap. Name and caps change at one moment, wherever the rename is cut off:
+
+1. One edit marks both rows as *renaming*. Each name still shows its own file.
+2. One save makes the replaced file a pointer. **This is the rename.** Whoever meets a marked row asks that file. An edit through a cap
+   comes before this save and is replaced, or after it and lands in the new file.
+3. The name's older pointers, which lead through the replaced file, are turned to the new one. One edit then rewrites both rows.
+
+Any writer of the directory may do step 3. Before step 2, one who wants to change either name calls the rename off, by a save of
+the same file, and its process starts again. So does one who has seen the marks for 5 s. Each attempt has a higher *turn*, so a process that wakes
+up late can neither decide a rename nor turn a pointer back. If the replaced file has another name or is lost, the name's first pointer decides in its place.
+
+For a move from another directory, the replaced file first *announces* its pointer, and the move's verdict then decides for both names and the caps.
+An edit through a cap waits 3 s for that verdict, and then calls the move off. Holders of those caps can learn the moved file's only once the mover has begun to save the verdict of done.
+
+| Case | The old file's cap |
+|---|---|
+| Another file is renamed over it | shows the new file |
+| One program renames it within its directory, and removes it after giving its name to another file, as vim does. That may take 10 s, and 10 s more for each MB of the new file, up to 5 minutes | shows the new file. What another device saves to the old one meanwhile is kept in a file such as `note (conflict 1a2b3c4d).txt`. If that copy has no room, or the old file is saved yet again or is a hard link with `once` counts, the old file itself gets such a name and keeps its caps, and the new one gets a copy of its counts. Any other with counts gets the new file's content and counts, and its name back; the new file then ends |
+| Another device gives it the name while `put` is uploading to that name | shows the new content, which is copied into that file |
+
+The directory's readers get a key that follows the pointer, but not the key of the file that was replaced.
+
+### Once counts
+
+A rename over a file that has [`once` counts](../docs/api.md#repeating-an-edit) is refused. If the file lives on as a hard link, the rename saves it with a new *fence*,
+between reading and saving the row or pointer that decides. An edit numbered 1 that meets a fence first saves the row and the pointer that led to it, and holds only
+under that fence. So either the rename finds the count, or the edit finds the rename. Such an edit also asks, and fences, the file that its entry's `aside` names.

@@ -37,3 +37,50 @@ With real processes, after a `kill -9`: `mv` exits with 4, a mount says `EBUSY` 
 **The cost.** Moves between directories fail while the command runs, mail delivery included. In the fuzzer, where up to six commands race with it in a tree of five files, 22% of the runs ask for a repeat.
 
 **What no seal stops.** A member who hands out a fresh cap during the run, as by `ln alias: d/old/x`, has shared it again. The command fails if it meets such a link, but cannot know of one that is gone by then.
+
+## The steps and cases, as of 0.6.0
+
+`tenfold unshare PATH` copies a file, or each file and directory of a tree from the top down, to a fresh key:
+
+1. Each of the file's names records the fresh key in `next_cap`.
+2. The content is copied. That needs room for a second copy of up to eight files at a time.
+3. **The old file is closed**, by a save on the very version that was copied. Its caps now say that it is deleted, and its names lead to the copy.
+4. The entries are rewritten, and the old file and its pointers are deleted. That is [final](../docs/protocol.md#deletions), even for a changed client.
+
+So every confirmed write is in the copy, wherever the command is cut off. Until it is then repeated, a file that has a
+`next_cap` cannot be linked or moved to another directory. A copy that is refused for room is called off, and so is one whose file is restored from the trash.
+That saves the old file once, so that step 3 needs a newer copy, and then deletes the copy unless it has changed.
+
+A directory's hidden rows are freed as soon as it has its fresh key. So a removed or replaced file loses its caps even if a mount has it open.
+
+Links in the tree and the member's own aliases are changed to the new caps. So that a repeat can do that, each linked file's old and new index are first noted
+in a directory with the secret `H("unshared", secret of the list of aliases)`. A `next_cap` that is found inside the tree was open to the tree's old caps, so that file is copied twice.
+A file with a hard link outside the tree is left as it is, and reported. The old caps can still read such a directory, so its links into the tree
+are changed only by a repeat that takes it too. The notes are kept until then. A colleague has no access to them, so the member who began should repeat the command.
+
+### The seal
+
+Each directory is visited once, and its copy is **sealed** until the command ends. So is a directory that is made in a sealed one.
+No name can be moved or linked between a sealed directory and another: commands exit with 4, a mount says `EBUSY`, and a synced folder waits. That includes mail delivery from `tmp` to `new`.
+Making, editing and removing files, and renaming within one directory, go on working. If that changes a name which the command is just about to copy, it asks for a repeat.
+
+The seal is an empty file, which [section 142](../docs/format.md) of each directory names, and it holds while that file exists.
+
+| What lifts it | When |
+|---|---|
+| The command itself | As it ends, well or not |
+| Another `unshare` of the tree or of a part, or a restore from the trash there | At once |
+| Any session that uses the directory above the tree, where a held row has the file | From 15 minutes after the command was killed or suspended |
+
+A command whose seal has been lifted exits with 5, and must be repeated. So must one that finds a link to a fresh key in a directory that old caps could still read.
+
+### Links that lead out
+
+`unshare` cannot take back the caps of a file outside the tree, and any writer of the tree can move a file out and put a link in its place.
+So it refuses a tree that has links which lead out with a write cap, and names them. Remove them, or choose:
+
+| Option | Each such link | One in the tree's trash |
+|---|---|---|
+| None | Is refused | Gets a read cap instead. A hard link is restored as a copy |
+| `--links copy` | Is replaced by a copy of its file or tree, and of whatever that tree's links lead to. The originals stay | Gets a read cap instead |
+| `--links keep` | Stays, and its caps go on working | Stays |

@@ -58,3 +58,69 @@ In the simulator, `remove()` returns after one round trip, where it took two. Th
 - **A clock that was 90 days ahead emptied the trash, and one that was behind made its removals expire at once.** Servers now tell their time in `Usage`.
   The label could not be corrected instead, since every session that files a row must come to the same name, and asking first would add a round to `remove()`.
 - **A save was still refused with room in the trash, in about 1 run of 50.** A smaller edit followed the version that settles a refused one, fitted, and so barred its repeat. Nothing follows such a version now.
+
+## Every case, as of 0.6.0
+
+A removed entry first becomes a held row whose key ends in a label. Half a second later it is added to the trash under the label and
+its name, by an edit that finds the row still there. Restoring drops the row, and is then a [move](../docs/directories.md#moving). The row of a symlink or link has
+the key of a file that is never made, and the entry in its `digest`.
+
+| Removed | The trash gets |
+|---|---|
+| A file, symlink or link; a tree, by `tenfold rm -r`; a file that a symlink or link replaces | its entry, with the letter `r`. The caps work until that is deleted |
+| An empty directory, or a tree that a synced folder removes | its entry, with `e`. An empty one refuses new names until it is restored |
+| A journal or write-ahead log that SQLite or DuckDB itself removes on a mount, under its lock on the database | its entry, with `s` |
+| A hard link whose file has another name in use | a link to the file, with the register's number in `former_register`. It does not count as a name, and [gets a copy](../docs/directories.md#removed-hard-links) if the file ends |
+| A name that the same process made in the last 5 s, such as a journal | nothing, unless it has replaced another, was renamed, has an earlier time, or anyone else has saved to it. Only the version that was seen is deleted, and a later one goes to the trash |
+| A file that `tenfold mv -f` replaces | a copy under a fresh key, made before the rename, since its own [caps stay with the name](../docs/directories.md#a-name-keeps-its-cap). Nothing if it is empty. The copy may pass the quota by 1 MB, provided that you are at most 0.5 MB over after the move. Only your own file that never had a hard link counts as freed by that. If that is not enough, the trash gives way as for any save, but not the same command's other copies. If it cannot be made, nothing is moved. An edit that comes after it is kept as a [conflict copy](../docs/directories.md#a-name-keeps-its-cap) |
+| A version that a synced folder replaces by what [may be a backup's](../docs/synced-folder.md#nothing-is-lost) | a copy under a fresh key and a conflict name. If the quota has no room, the save is refused. Unless the file has an older time, its label's four digits are `ffff`, and it gives way before any other entry |
+| A file that is overwritten in any other way, or replaced by a rename through any other front end | nothing: that is a save |
+
+An entry with the letter `c` leads to another trash. `unshare` gives the new trash one named `.` that leads to the old one, and then moves that to fresh keys like the rest of the tree.
+Releases up to 0.5.0 deleted an empty directory, and left such an entry. It is restored as a new directory.
+
+### Restoring
+
+A restore only adds names. A directory comes back with its key, so its caps work again. If another directory has its name by then, its names are moved into that one.
+Nothing is taken out of a removed directory that still has another name, or whose cap was handed out and whose name is free. It comes back whole instead.
+
+A directory with `e` or `c` comes back with the names that were removed from under it since `began_us`:
+
+| Removed | `began_us` is |
+|---|---|
+| By one program on a mount, such as `rm -r` | when that program listed the directory |
+| By a synced folder | when it began to follow the deletion. It cannot tell a slow `rm -r` from two commands, so a file that you deleted up to 30 s before its directory comes back too, without a notice |
+| By separate commands or calls | the first of the removals that had no pause of 5 minutes between them. The first restore records it |
+
+The restore names everything that it leaves in the trash. `--all` brings that back too, except logs with `s`: beside its database, a spent log would undo later commits. Such a log is restored only by its own path.
+
+| Date | Taken from |
+|---|---|
+| The label's, which orders removals | the remover's clock, if two of seven servers are within 2 s of it; otherwise the middle one of theirs |
+| The start of the 30 days, in `ctime_ns` if that is over a minute after the label's | the later of the remover's date and the servers' at filing. Nothing is filed while too few answer |
+| Their end | both the expiring device's clock and the servers' |
+
+So nothing expires early unless a device and four of the seven servers are wrong at once. A fast clock keeps its removals for longer.
+
+What is in the trash can still be saved to, by its cap or by a program that works in it. So the remover records a `fingerprint` of the names, sizes and times of saving under the entry,
+which takes one read for each file. An entry that no longer matches does not expire or give way. After its 30 days it gets its name back, or a conflict name if that is in use or it has `s`.
+So does one that could not be read at its removal. One from an earlier release is judged by the dates of its files. One that cannot be read now stays, and so does a directory whose own trash has something that is not due.
+Each file is checked again by the save that deletes it. For that, a discarded row keeps its fingerprint, and one edit gives each of a directory's names such a row.
+Inner trashes go the same way, up to the removal at `judged_us`. What is saved meanwhile comes back with the directories that lead to it, though the rest of the tree may have gone.
+
+### Giving way
+
+When a save is refused for quota, the device reads the listed trashes, and those under its aliases and the caps that it was given. It deletes
+the oldest entries that are charged to the file's owner, each whole, and saves again. If they would not be enough, it deletes none.
+On more than ten servers the deleted files can still be counted for 3 s. A save that is refused in that time waits it out, and is tried again before any more is deleted.
+It passes over an entry if anything under it is another member's, has one of this member's aliases, is being saved or saved into, or is a directory with another name.
+A hard link counts only with its last name. Restoring and filing delete nothing: they may pass the quota by 1 MB.
+
+A file with [history](../docs/history.md#space) that had its name a day ago gives way only if its versions can stay, for `restore --at`. Meanwhile its row's ending starts with `history`.
+Its entry then stays in the trash unlisted, so that emptying erases them. A tree that was removed whole, or a hard link, is passed over for that day.
+
+Beyond that 1 MB there is no room for a trash, and the rows stay held. They are listed, can be emptied and give way, but are restored only once someone with room has filed them.
+A member who is refused because the trash is charged to a colleague takes its cost over.
+
+No path leads to the trash of a directory that release 0.3.0 deleted or unshared. Until it expires, `tenfold tidy` prints its read cap to each member who has put something there,
+and `cp -r` copies from it. In the copy, a name that its label makes too long is cut to 255 bytes.
