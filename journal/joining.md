@@ -34,3 +34,9 @@ length comes first, so the message names the block, tells a typo from a cut, and
 are ignored. The test changes, drops and inserts a letter at every place: all are refused, and over 99% are placed in
 their block. Blocks were first joined by dashes; a code broken before a dash then reaches the command line as an
 option, so they are joined by dots.
+
+## Key files without a checksum, as of 0.6.0
+
+Files from before 0.3.0 have none. In those, the pass proves the seed and the cooperative's key, the roster proves the cooperative's seed, and a
+member's key is checked against their name when their code is printed. Nothing proves a member's secret or device key, or a quota in the
+list of members. A device's file gets its checksum once it has been used on the grid, and the list at the next invitation.

@@ -66,3 +66,113 @@ In the last row, files wait in memory for a checkpoint that cannot keep up. That
 With 2,220,000 files (`--bare`, one run) the start took 363 MiB, and the most at any time was 479. A new file cost 250 µs, as in the smaller store.
 But the start took 22 s of processor time, against 32 before. The store had been filled as fast as it could take files, so its frames had 26,000 changes each, while a slice stops at 2 MiB.
 So the start applied 1.9 million changes one by one, instead of an eighth of the table. A long checkpoint should write several slices; that was not tried.
+
+## How the store works, as of 0.6.0
+
+### Heads stay in memory, and rows on disk
+
+A file's *head* has 137 bytes: its summary, the number of its last change, where its row lies, and enough about its shares, payer and packs for background work to pass it over.
+Servers [compare](../docs/finding-shares.md) summaries and ask each other what changed after a number, without touching the disk. A row is read when its file is used, and stays for about 2,000 more files.
+
+The catalog is made of 4 KiB blocks, and nothing that is in use is overwritten. A *commit* writes the changed rows and a *frame* into free blocks, then a *root* that names the frame, and so
+frees the blocks of what it replaced. The root has the frame's checksum and each head has its row's, so no other row passes for it. A frame has the changed heads and the next *slice* of the whole table, so the last round of frames has every head, and a start reads only those.
+On a full disk a checkpoint takes as many commits as it needs. A *sweep* moves rows to the front when blocks that are partly dead take too much room.
+
+### Deleted files leave the memory
+
+Deletions never end, so not even their heads can stay. Once their rows take 4 MiB, some are moved into *plots*: files that
+each hold up to 1,024 *graves* for one range of storage indexes. Only about 200 bytes for each plot stay in memory.
+
+A server that has graves reads one plot's list, 80 kB at most, when it is asked about a file that has no row. That
+includes a new file. Graves still take part in comparisons, so that a new holder learns of them. So a comparison reads
+80 bytes for each, and a server that joins checks two signatures for each.
+
+### A save reads nothing but the row
+
+A copy is its version's hash tree, cut off wherever the rest can be looked up. Take a file of 32 MiB. Its row has one
+*tip*: the root's hash, and the place of a *map*. The map has the tree down to the 256 segments, and each segment's tip
+has the place of its 32 records, which lie just before their leaves. So a chunk with its proof is two reads.
+
+Now a member edits chunk 5. The write brings that record and the 13 hashes beside its path, which the server has
+checked against the signed root. The store splits the row's tip into 14: one for the new record, and 13 that take those
+hashes and point into the old map. Neither the map nor the segment is read.
+
+Further edits split further tips, and those stay in the row. They are *folded* into a new map when the old one happens
+to be in memory, when there are 512 nodes, or when all rows together have too many. A larger file has a map for each
+32 MiB. A map of over 1,024 nodes is written in *pages* of about 256, into a pack for such maps alone, and a read decodes only its own page.
+
+The same steps work on any base. A server that missed the version before, or has none, still has every hash that the
+new chunk's proof needs. Its other tips then have older records beneath them, or nothing, until repair fills them in.
+What it lacks is a bitmap of at most 128 KiB, of which the log gets only the changes. So there is no limit to the places that can be edited meanwhile.
+
+### Checkpoints are rare
+
+The log is overwritten in place, so its sync has no metadata to commit. A frame's mirror follows it, and reaches the
+disk with the next sync, so a sync for a save of one or two chunks moves two blocks. New records wait in memory, and go to a pack in
+runs of a megabyte. A checkpoint syncs the pack, commits the changed rows to the catalog, and so frees
+the log. It runs about once a minute, or after 40 MiB of log, 2,048 changed files or four idle seconds. Each store has
+its own period, so that a file's holders do not pause together.
+
+A large upload is staged straight into a pack. Its commit syncs that pack, and logs only where the records lie. What repair
+has staged waits for a checkpoint. So does any save that finds the log at its limit, which is how a slow disk pushes back.
+
+### One queue owns the disk
+
+Whatever a disk has been handed, it does before the next save's sync. So the store hands it one job at a time, of one
+seek or one megabyte, in this order:
+
+| Work | While members are using the disk |
+|---|---|
+| The log | Goes next, unless a read has waited 30 ms behind syncs. If three or more reads are waiting, each earns them half a sync's time first, up to 300 ms |
+| Members' small reads | Are dropped if their connection closes |
+| Uploads and large reads | |
+| Repair, then checkpoints, then cleaning | Rest three times as long as each job took, so together they get a quarter of the time. The last two do not rest when saves would wait or be refused for it |
+| Scrubbing | Rests thirty times as long. While it is behind its timetable, it counts as repair |
+
+Work that has waited too long goes first, so nothing starves. Repair does so with one job in half a second. While the processor is slow to pass answers back, up to eight small reads are handed over together, so that the disk does not idle.
+
+A queue of six reads or more that keeps growing for 1.5 s, or one that is 3 s old, is an overload. A backlog that is draining is not, nor one that a
+busy processor causes. The server then refuses reads of chunks: none while the queue is 100 ms old, and all at three times that. Saves go on, and so do
+looks and claims that need no chunks. Holders refuse the same files, so that the reads which they let in add up to whole answers
+(`server/limits/overload.py`).
+
+While syncs take under 2 ms they run on the event loop, and so do those of under 5 ms for up to a fifth of its time. After a slower one
+they run in a thread. A write or sync that did hold up the loop for longer, or took half a second in a thread, bars the loop for a hundred times as long, up to a minute, for the data folder and the key folder alike. So
+a quick disk's first stall stops the whole server, as a pause would, and later stalls stop only its disk.
+
+### Superseded versions
+
+A version that leaves its file's state stays readable for 5 s, and for as long as a reader's pin names it: 30 s by
+default, and 12 hours at most. Pins and the versions that they keep are written with the row, so they outlast a restart. A kill loses one of under a minute until the reader renews it.
+
+| Bound | Value |
+|---|---|
+| Each log file | 64 MiB, or a sixty-fourth of a smaller disk |
+| Superseded versions in their 5 s; pins | 4,096 each |
+| Tree nodes that wait in rows to be folded; nodes of cached maps | 600,000; 200,000 |
+| Threads, open files | 1, 128 |
+
+| Module | Job |
+|---|---|
+| `store.py`, `delta.py` | The interface. |
+| `trees.py`, `_trees.c`, `reading.py`, `maps.py`, `regions.py` | Copies: applying a change, reading, maps, folding. |
+| `heads.py`, `packed.py`, `rows.py`, `files.py`, `graves.py` | The table of heads; rows, those in use, superseded versions and pins; deleted files. |
+| `cells.py`, `_cells.c`, `parity.py`, `frames.py`, `log.py`, `log_reading.py`, `catalog.py`, `mirrors.py`, `packs.py`, `manifest.py` | What is on disk. |
+| `disk.py`, `_writeback.c`, `volume.py`, `arm.py` | The operating system, which the simulator replaces; waiting for it; the queue. |
+| `checkpoint.py`, `cleaner.py`, `upkeep.py` | Background work, and when it runs. |
+| `recovery.py`, `shortfall.py`, `salvage.py`, `legacy/`, `parts.py` | Opening a folder; noting missing packs; going through every row; converting an old one; what the rest share. |
+
+### Tests and benchmarks
+
+`tests/store/` runs the store on the simulator's disk against a model: random edits with kills and power cuts, a power
+cut after each disk write, failed syncs, random damage, and full disks. `TENFOLD_STORE_SEEDS=2000 pytest tests/store`
+runs more seeds. `tests/simulation/test_damaged_disks.py` zeroes up to 6% of the sectors on all ten servers at once.
+
+`bench/store.py` times the store alone, `bench/many_files.py` its start and memory, and `bench/one_server.py` a whole server. `python -m bench.field` has the rows
+`cold`, `overload`, `start` and `scattered` for full servers on hard disks. [performance.md](../docs/performance.md) has the
+figures.
+
+### Earlier formats
+
+`legacy/format1.py` describes format 1. In format 4, what a copy lacks was always a list of spans, and the catalog was a series of frames like the log's. In format 3, every frame of the log started a block, and none had extents.
+Format 2 also had no graves, no spares and no mirror of leaves, and kept a map in two or three mirrors; such a map is written again when it is next read.

@@ -84,3 +84,75 @@ a test in `tests/cluster/`.
 One of these took a second try. With ten servers and the client squeezed onto two cores that other work also used, 4,096
 simultaneous creates still ended in "unavailable" errors. Letting a save wait longer while its servers were still answering
 earlier requests did not cure that, and was left out. Keeping at most 64 saves on their way from a device, not 512, did.
+
+## The strength of short hashes, each operation's cost, and the tags in use, as of 0.6.0
+
+**Why 24 bytes are enough.** The writer chooses every hashed piece, with a random salt in it. A server that wants another
+piece accepted needs a second preimage, which costs 2¹⁹² hashes, or 2¹⁴² if it may hit any one of 2⁵⁰ stored nodes. A
+collision costs 2⁹⁶, and only the writer can use one, to give one version two contents.
+Full hashes would add 32 bytes to each record, and an inner node would no longer fit in one SHA-256 block.
+
+**Why 18 bytes are as strong as 24.** Two nodes can collide only under one lock, and a chunk that unseals has a lock that its writer cannot choose.
+
+| To find | Hashes, with an opener | Without |
+|---|---|---|
+| Two contents under one leaf, for a writer | 2¹²⁸ | 2⁹⁶ |
+| A second valid record of a chunk that unseals, for a writer | 2⁹⁶ | 2⁹⁶ |
+| The same for a server, in any one of 2⁵⁰ stored nodes | 2¹⁴² | 2¹⁴² |
+| The same in a chunk that the server chooses. Forging a signature is cheaper, at 2¹²⁶ | 2¹⁴⁴ | 2¹⁸⁸ |
+| The opener of any one of a million closed chunks | 2¹⁰⁸ | |
+
+These follow from the format. c is the number of chunks touched and h the tree's height: 8 at 1 MiB, 19 at 2 GiB. Times are
+in [performance.md](../docs/performance.md).
+
+| Operation | Fetched | Sent to each of ten servers | A server's work |
+|---|---|---|---|
+| Stat | each holder's headers | | |
+| Read | 3 × (1,475c + about 32h) | | 5c hashes and a path, on three servers |
+| Write or append | as a read, of the one or two chunks covered only in part; otherwise just a path | header + 1,475c + about 32h | one signature, 5c hashes, a path to each of two roots |
+| Truncate, shorter | the new last chunk | header + at most 1,475 + up to 64h | the same |
+| Truncate, longer | a path | header + up to 32h | the same |
+| Create | | 1,475c + a header and a path per MiB | three signatures, 6c hashes |
+| Insert or remove | the one or two chunks at the ends of the range, and the pages above them | as a write of those and the new bytes | the same |
+| Replace | 3 × 25 bytes per old chunk, and a hash for each 128 KiB that is kept | as a write of the chunks that it lacks | reads and checks the old version to send its salts |
+| Rebuild a share | 3 × 1,475c: 1.08 times the data | | decode and code again |
+| Store | | | 1,475c and about 64c of tree; the records of ten shares are 3.60 times the data |
+
+A 4 KiB write to a 2 GiB file thus sends about 26 KB in all if it is aligned, and 41 KB if it straddles two chunks.
+
+`replace` finds the old chunks by their checksums, without fetching them. It seals each find under the chunk's old salt, which gives
+the old leaf only if the chunk is the same. That trial ciphertext is never sent: a chunk that differs gets a fresh salt.
+
+| Tag | Used for |
+|---|---|
+| `signing-seed`, `read-key`, `history-key`, `index` | hashes that derive keys |
+| `cap` | a cap's checksum |
+| `pointer`, `pointer-check`, `pointer-heir`, `pointer-read`, `pointer-write` | [pointers](../docs/format.md#pointers) |
+| `ticket`, `upload` | the name of an [unfinished upload's ticket](../docs/saving.md#repeating-an-interrupted-upload), and the fingerprint in it |
+| `salts` | the secret from which a large change's [salts](../docs/format.md#sealing) are derived |
+| `cache`, `properties` | the keys of a file's part of a [device's cache](../docs/reading.md#the-devices-cache), and of its WebDAV properties on the device |
+| `extents`, `nonce` | the key and the nonce that seal a table of [extents](../docs/format.md#extents) |
+| `child-mask`, `digest-mask`, `aliases`, `names`, `lease`, `lease-mask` | [directories](../docs/directories.md), and [the mount's locks](../docs/mount.md#the-lease) |
+| `move-verdict`, `link-verdict`, `first-register` | [moves and hard links](../docs/directories.md#moving) |
+| `trash`, `trashes`, `no-file`, `removed`, `restored` | [the trash](../docs/directories.md#the-trash) |
+| `seal`, `seal-mask`, `unshared` | [taking caps back](../docs/directories.md#taking-caps-back) |
+| `ancestor`, `ancestor-mask` | the directories that one was made from by `unshare`, in section 134 |
+| `change-log`, `change-log-mask` | the secret and the read cap of a [synced directory's change log](../docs/folder-design.md#the-change-log-and-the-sweep) |
+| `offer`, `offered`, `combined`, `mailbox` | [combined appends](../docs/saving.md#many-appenders): an offer's key and digest, a receipt, and a writer's signature for a mailbox |
+| `header`, `claim`, `notice` | a statement's id, and the signature over that id |
+| `badge`, `credit`, `authored` | [authors](../docs/format.md#authors) |
+| `pass`, `deed` | the cooperative's and the owner's signatures |
+| `hello`, `roster`, `move`, `tenure`, `holder`, `term`, `council`, `progress`, `succession` | signatures of the [protocol](../docs/protocol.md) and of [membership](../docs/membership.md) |
+| `invited-seed`, `device-seed`, `code`, `code-block` | hashes in invitations |
+| `edition`, `quota-shelf`, `quota-node` | the name by which a patch is asked for, and the tree over the [list of quotas](../docs/membership.md#rosters-and-addresses) |
+| `record`, `roster-mark` | a [key file's](../docs/format.md#key-files) checksum, and a [roster's mark](../docs/membership.md#rosters-and-addresses) |
+
+| Byte | Hash |
+|---|---|
+| `K` | a chunk's key |
+| `M`, `S` | the multiplier of a file's [checksums](../docs/format.md#checksums), and the mask of one |
+| `P` | a piece |
+| `N` | an inner node of a piece tree |
+| `L` | a leaf: the top of a piece tree |
+| `o`, `m`, `O`; `p`, `n`, `l` | an [opener](../docs/format.md#openers), the mask of its tag, and its lock; as `P`, `N` and `L`, in a chunk that has one |
+| `T` | an inner node of the file tree |

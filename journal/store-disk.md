@@ -209,3 +209,51 @@ edits ended as unknown. A save now waits for the cleaner instead. That alone was
 - **A store that is never idle kept deleted files' space for a minute.** The cleaner waits for a checkpoint, and a member who retried a refused
   upload every second kept the store from idling. The first guess, that staged parts pinned the packs, was true of a few servers only. A store now
   checkpoints early once deletions have freed a sixteenth of its free space.
+
+## Every kind of damage, and the rules for space, as of 0.6.0
+
+| What happened | What the store does |
+|---|---|
+| The process was killed, or the power failed | Replays the log. Nothing acknowledged is lost. |
+| A record rotted, or cannot be read | Costs that chunk. The server validates records on the way out, and [repair](../docs/repair.md) fetches it again. What cannot be read is never copied or overwritten, so its pack stays. |
+| A pack is missing, is shorter than its live bytes, or has a damaged inode | Logs an error at the start, and counts those chunks as missing until repair has them. |
+| Reads fail in both manifests, in both mirrors of the catalog, or in several blocks of the log | Refuses to start, and gives nothing up. For a row or a grave that is wanted later it tries for a minute, and then stops. If the error lasts, run `fsck`, or copy the folder with `ddrescue`: the rows below then apply. |
+| A segment's leaves rotted | Makes them again from their mirror and its records. Only if one chunk has lost all three are the segment's 32 chunks fetched again. |
+| Cells of a map, grave, row or log frame rotted, or got a sector that belongs elsewhere | Uses the spares or the mirror, and writes it afresh. |
+| A map lost more than half of a stripe | The chunks that it covered, 32 MiB of the file at most, are fetched again. |
+| Both mirrors lost one cell of a logged save, or two cells in one stripe of rows | Marks that file as *lost*. If it finds that while running, it reopens first, and reads every row. The server vouches for every other file, and for this one once it has adopted its state from the other holders. |
+| A log or a file of graves is missing or destroyed, or all four copies of a name in the log are gone, or a part of the table of heads | Logs an error, keeps every file, and comes up *fresh*. |
+| The log's last frame is bad, and nothing shows that it was synced | Drops it as torn. It may have been acknowledged, so the disk [vouches for no file](../docs/membership.md) until the server has caught up. |
+| Some files were put back from a backup, even one from before the folder was emptied | One mirror of the catalog costs nothing, and an old pack costs the chunks that it lacks. With old logs or both mirrors, the folder counts as fresh or old, and claims only the chunks that it has. Old `kept-…` files cost what repair brings back. |
+| One mirror of the catalog is gone | Copies the other, and does without it for as long as the disk is full. |
+| The manifests are gone | Writes them again. |
+| Both mirrors of the catalog are gone | Starts fresh, with only what the logs still have: the last minutes' saves. A server that is running writes them again at its next checkpoint, if it still has one open. Otherwise the files that are not in use are lost. |
+| The folder was emptied, or a pack or a log was removed or replaced, under a running server | Notices at the next checkpoint or large save, and reopens. |
+| A sync failed | Stops for good, and the server exits. The kernel then counts those bytes as written, and no later sync would move them. So a start writes again whatever it has recovered from the end of the log and the catalog. |
+| The folder is in a newer format | Refuses to open it, and changes nothing. |
+
+- The last fifth of the disk is [kept](../docs/volunteers.md#quotas) for repair and for overwrites. Data that finds no room waits
+  while the store frees what is dead. For that it also drops superseded versions early, and then the pins of repair.
+- Repairs begin only as far as they can all end, since an outdated share is freed once its successor is whole. One that does not fit
+  at all stops when a tenth of the disk is left.
+- A disk with under two free inodes counts as full.
+- Data is refused only if live data leaves no room, beside what the log, the catalog and the copy of one pack need.
+  Emptying a pack can pass the volunteer's limit until that pack is removed. Reads, restarts, claims and deletions go on, and so do edits in place of up to 32 KiB of records while the ballast lasts.
+  The log and the catalog use their own blocks again, so this also holds on a disk that another program has filled. Such a server goes on recording the versions that it misses: about two for each file that it has.
+  Then it refuses those too, and still restarts and deletes. `status` and `doctor` name it. A filesystem that never overwrites in place, such as btrfs or ZFS, needs the ballast for all of this.
+  Small edits have as much room on a store that starts near or above the volunteer's limit.
+- The space of a deleted or replaced version comes back after the next checkpoint, unless a reader has pinned it. That
+  is within ten seconds on a store that is idle or short of room, and within about a minute otherwise.
+- A deleted file keeps its last header, so that it stays deleted: about 1.6 kB of disk, and [no memory](rows-on-disk.md#deleted-files-leave-the-memory).
+- A pack with nothing live in it is removed. Others are emptied by copying what is live:
+
+| The store is | A pack is emptied when it is dead by more than |
+|---|---|
+| keeping a save waiting for room | a thirty-second |
+| idle for four seconds, or short of room | an eighth |
+| taking up to 50 saves a second | a half |
+| busier | three quarters, once a quarter of all packs and 32 MiB more are dead |
+
+Less than 128 KiB of dead bytes in a pack is worth a copy only for a waiting save. While there is room, the pack that is
+being filled is left until a sixty-fourth of the store is dead in it. Packs are a thirty-second of the store,
+from 2 to 128 MiB, and smaller on a disk of under 128 MiB.
