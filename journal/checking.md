@@ -247,3 +247,69 @@ about 3 in 100,000 (95% confidence).
   if that holder had got the claim first, and it has no key with which to settle the matter.
 - A power cut everywhere, an unsaved version and three holders that are away but not revoked can together keep that
   file unavailable until one returns. [Lost disks](lost-disks.md) says why, and what ends it.
+
+## Every check and fault, as of 0.6.0
+
+| Check | Fails when |
+|---|---|
+| stale read, save below a saved version | A call names a version older than one confirmed before it began. |
+| edit not applied exactly once | No order of the edits gives the confirmed sizes: an edit was lost or repeated, a failed one took effect, or a condition was ignored. |
+| wrong data | A read's bytes are those of no version that it may show. |
+| false conflict | A conditional edit failed though nobody else had edited. |
+| watch went back | A watch gave a version twice or out of order. |
+| shown and dropped | A later save or read lacks a version that a read had shown, where it [must stay](../docs/reading.md#only-a-version-that-stays). A repeat of a final deletion stands for that one. With liars, only for a version that a notice or seven acknowledgements showed, and not together with copied devices. |
+| confirmed by too few, called saved too early | Fewer than seven servers had held seven different shares. Simulator only. |
+| sequence lowered, acknowledged but lost | A server went back on one disk, while running or across a restart. |
+| pruned early | A server dropped a version before a newer one was known to be saved, or acknowledged by seven. Simulator only. |
+| deletion undone | A server that knew a deletion to be saved went back on it. Simulator only. |
+| a deleted file is charged, a replaced version is kept | That is still so 40 s after the faults of a random schedule, with no further save. |
+| a chunk saved on too few | A version was called saved, though one of its chunks had never been on seven servers. Simulator only. |
+| a saved chunk given up | A server freed its only record of a chunk of the saved version. Simulator only. |
+| a move thinned a chunk | A server freed a share, and fewer different servers then held different shares of some chunk. Simulator only. |
+| two versions under one number | Two versions with one sequence number were stored. |
+| storm | In five seconds of a random schedule, one machine sent another over 200 requests of one kind, bulk data aside, or the grid polled each councillor of each group over 450 times on average. |
+| leak | Five minutes after its last call, a device still has a socket, a stream, a session or room in its window. Over packets only. |
+| unexpected error | A call raised something other than a Tenfold error, or a process logged a traceback. |
+
+The random schedules have history on. After the faults they, and the chaos test, read some of each file's earlier versions, and each counts as a read that began when the file was made.
+A version that a watch gave counts as confirmed. A confirmed edit must be applied once, and a failed one never. One that is reported unknown, is cancelled, or dies with
+its device may be applied once or not at all.
+
+The history does not say how many holders a read heard, so the other checks let any read show an edit that is under way and later fails.
+On a real grid, `tests/audit/staying.py` checks that it does not.
+
+When the faults stop, each of these must come true within 40 s, in turn: a read succeeds; the newest recoverable
+version has ten shares; a save succeeds; ten servers hold it, or a later deletion with the proof of a final one. The simulator also validates every share that is left,
+and every share that a server with a rotten disk sends.
+
+Odd seeds run over packets (`packets.py`), with the product's own sessions, pacing and relays, and take nearly twice as long. The others, and scripts
+unless they pass `packets=True`, run over whole messages (`network.py`), where a partition cuts a device off and a script can count round trips.
+`tests/net/wire.py` puts the transport alone on one household's line.
+
+A fifth of the seeds run with history off, and a tenth run again as a crowd of appenders (`--kind crowds`).
+A schedule has 10 to 24 servers, up to four devices and five files, and two to five rounds of calls and faults.
+
+| Where | Faults |
+|---|---|
+| Network | Delay, loss, resets, requests delivered again, partitions (also one-way), one kind of message held back, spoilt writes |
+| Packets | Also reordering, copies, replayed sessions, full queues, closed ports, and routers that block datagrams, lose 30% or drop full ones |
+| Servers | Kills, also after a chosen disk write; pauses and suspensions; power cuts everywhere; joining, retiring, revoking |
+| Disks | Lost and torn unsynced writes; hung and full disks; on up to three servers, old and empty disks and rot |
+| Devices | Kills, pauses, suspensions, cancelled calls, wrong and stepping clocks |
+| Liars | Up to three replay, deny, pretend to store, disown, stall or garble; the other seven then suffer no faults |
+| Plots | A save that three miss and others forget; holders that return after stand-ins have saved; liars and laggards that answer first; holders that miss edits in turn; a notice that dies with its writer; a changed client that saves over a deletion |
+
+In 15% of schedules only three servers are harmed, and then every call must succeed, except a snapshot of an interrupted
+write that fewer than three of the other seven have. In 17% the product's limits
+are lowered, so that small files reach multi-part uploads, incomplete copies, cache evictions and the cleaner.
+
+In one schedule of a hundred, volunteers switch their servers off in turn while repair takes 30 to 100 s for one share. The file must
+then be readable whenever all are up, and each server must end in the slot where it began.
+
+In one of ten, any rival makes devices [combine their appends](../docs/saving.md#many-appenders), and liars replay offers and receipts.
+In another, devices are copied with their standing claims, and the copies race and die. Notices are lost, disks emptied, and liars change sides.
+The checker lets a confirmed edit go missing only if there is a liar, saves returned without their notices, and a conflict has the edit's bytes.
+
+A quarter of the schedules have home lines, with their bandwidth and round trips of up to 250 ms, and hard disks.
+Tests of overload give requests and openings a cost in processor time. Threads, real sockets and TCP's congestion control are not covered. Nearly all
+schedules have one to four groups in place of the product's 32 or more, and 15% have the placement of 0.1.0.

@@ -142,3 +142,30 @@ subtrees between versions, so one costs the chunks that changed. Since an insert
 
 A hostile holder of the write cap can shorten the list too. Servers could go on keeping a dropped entry for some days, which needs no format.
 Making a file plain again counts as a rewrite of it, so the version before would cost its full size.
+
+## The writer's rules and the costs, as of 0.6.0
+
+| Problem | What the writer does |
+|---|---|
+| Half-empty chunks waste space | It packs new bytes together with up to seven neighbouring chunks, whenever that saves one |
+| Scattered chunks take a request each | Each megabyte of the file reserves up to 16 chunks at a time for its own growth |
+| A later read cap could open removed text | A chunk that loses bytes is sealed again without them, and one that loses all becomes a hole |
+| Quotas count holes | A file never has more than 1.3 times the chunks of a plain one. A `splice` that would leave more writes the file plain again, and `replace` moves its last chunks into the gaps |
+| A table is not worth having for a few bytes | A file stays plain if that sends at most four chunks more |
+
+A file of up to 128 KiB is compared with its old content, which takes fewer round trips. Content that appears twice is kept once
+and sent once. The same search lets a device bring an old local copy up to date.
+
+Chunks that release 0.2.0 or 0.1.0 wrote have no checksum. They are still found before the first change of a save and after its
+last. Those in between are sent once more, and then have one.
+
+An append also gives a file a table if another device overtakes it after it has been sending for over 30 s. What it has sent then stays in
+its chunks, so it lands however often others append. That can leave up to 2 MiB of free chunks, which quotas count and later appends fill.
+
+| In a file with a table | Against a plain file |
+|---|---|
+| A write in place | The same round trips. The header is up to 530 bytes longer |
+| An insertion or a removal | Mostly one or two chunks, and at most nine, besides the new bytes. With pages, one more for each level |
+| An append | The same round trips. With pages, one more chunk for each level |
+| A read or an edit, once the device has that part of the table | The same round trips. One more if an edit needs neighbouring chunks that the device lacks |
+| The same on a device that lacks it | Up to one more round trip, and one for each level of pages: one level up to about 3,000 scattered insertions, and two up to about 700,000 |

@@ -176,3 +176,15 @@ figures.
 
 `legacy/format1.py` describes format 1. In format 4, what a copy lacks was always a list of spans, and the catalog was a series of frames like the log's. In format 3, every frame of the log started a block, and none had extents.
 Format 2 also had no graves, no spares and no mirror of leaves, and kept a map in two or three mirrors; such a map is written again when it is next read.
+
+## Words, as of 0.6.0
+
+| Word | Meaning |
+|---|---|
+| Pack | An append-only file of records |
+| Row, catalog | What a server knows of one file, apart from its records; the file on disk that has all rows |
+| Map, tip | A share's hash tree on disk, with the places of its records; a node of a row's tree that leads into a map or to records |
+| Cell, spare | A sector with a checksum; a cell of parity from which others are rebuilt |
+| Grave, plot | A deleted file's row, once it has left the catalog; a file of graves |
+| Shelf, undo, anchor | The packs of earlier versions; how one differs from a newer one; the copy that the newest is laid over |
+| Fresh | Of a store that is new or may have forgotten something. Its server catches up as if the disk were empty |
