@@ -1,0 +1,190 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, and what failed. It is a record of its time, and a later entry may replace it.
+[The manual](../docs/architecture.md) describes today's product. Some entries end with details that it leaves out.
+
+- [`bugs/`](bugs/) has a file for each bug, with its cause and what was done. Search it by symptom, with `git grep`.
+- [`patches/`](patches/) has the code of designs that lost or were not finished. Each was made for the code of its day.
+
+## Format and sizes
+
+- [The share format: a tree of pieces in each chunk, one sparse tree over the chunks](share-format.md)
+- [The unit of an edit: 4 KiB chunks](edit-unit.md)
+- [Insertions and removals](insertions.md)
+- [Opening a chunk in one pass](opening-in-one-pass.md)
+- [The bytes of a small edit](shortened-writes.md)
+- [Who saved a version](authors.md)
+
+## What saves and reads guarantee
+
+- [Racing devices](racing-devices.md)
+- [Never older data: seven denials, and reads that stay](seven-denials.md)
+- [A save goes on waiting for seven stored notices](seven-notices.md)
+- [Lost notices, and deletions that stay](lost-notices.md)
+- [What seven of ten, and four, cannot decide](limits-of-seven-and-four.md)
+- [When a writer may say "not applied"](refusals.md)
+- [Repeating an edit exactly once](repeating.md)
+- [A claim that two copies of a device use](twins.md)
+- [What one liar could still do](liars.md)
+- [Keeping earlier versions](earlier-versions.md)
+- [Telling an outage from a queue](giving-up-in-an-outage.md)
+- [Two readers that mixed versions: `follow` and DuckDB](appended-and-size.md)
+
+## Small saves
+
+- [The path of a warm save](save-path.md)
+- [One round trip for a session's first save](first-save.md)
+- [Saves that take a third round](first-saves-of-old-files.md)
+- [Saves that meet on one open file](following.md)
+- [Rounds that a save need not take](rounds.md)
+- [Polling with a round, not after it](early-polls.md)
+- [The slow tail: how many servers to ask](slow-tail.md)
+- [The slowest 1% of saves in the field](field-tail.md)
+- [History is not what makes the slowest saves slow](history-and-the-tail.md)
+- [Giving far servers at most three slots: not built](far-servers.md)
+- [One small save, by each way in](ways-in.md)
+
+## Busy files
+
+- [Combining the appends of many devices](combined-appends.md)
+- [The busiest file could not drain a backlog](busiest-file.md)
+- [One busy writer, interrupted three times a second](interrupted-writer.md)
+
+## Large transfers
+
+- [Bulk transfers](bulk.md)
+- [A large save goes to seven holders first](seven-first.md)
+- [Sending a large save once](sending-a-large-save-once.md)
+- [Repeating an interrupted upload](resuming.md)
+- [What a small file costs to send](small-files.md)
+
+## Processor time
+
+- [What a save waits for, and what the device does for it](device-work.md)
+- [A device's processor time for a small save](device-time.md)
+- [A server's part in a save](server-path.md)
+- [Half a holder's work for a small save](half-the-work.md)
+- [A server's way from a datagram to its reply](request-path.md)
+- [A small read: the device's time, and whom it asks for chunks](read-path.md)
+- [The processor time of a small save, with two rounds](processor-time.md)
+- [Trials on every packet that were not kept](packets-and-wake-ups.md)
+
+## The network
+
+- [The wire](wire.md)
+- [Connections on home lines](connections.md)
+- [A save with no handshake](no-handshake.md)
+- [One socket, one timer, one record of a request](one-socket.md)
+- [Servers that nobody can call](closed-servers.md)
+- [Ten writes on one thin uplink](uplink.md)
+- [Small saves on a thin line](thin-lines.md)
+- [Uploads beside other programs, and replies on a thin line](crowded-lines.md)
+
+## A server's disk
+
+- [The server's store](store.md)
+- [The store on a full hard disk, and under damage](store-disk.md)
+- [The store's work for a save, a read and an upload](store-work.md)
+- [Rows stay on disk, in a catalog that uses its blocks again](rows-on-disk.md)
+- [A large map is written in pages, in a pack of its own](paged-maps.md)
+- [A copy's gaps are a bitmap](gaps-as-bitmaps.md)
+- [Incomplete shares](incomplete-shares.md)
+
+## Membership
+
+- [Ten slots and a council, without leases](membership.md)
+- [Rings, balance and room](placement.md)
+- [Knowing that a disk is old, and what that allows](old-disks.md)
+- [Telling an interrupted write from a lost save, and going on when nobody can](lost-disks.md)
+- [Returning servers and their slots](returning-servers.md)
+- [Voting before adopting the group](voting-before-adopting.md)
+- [Bringing membership's work near the least that is needed](membership-work.md)
+- [Rosters that descend from each other](roster-descent.md)
+- [A roster that scales](a-roster-that-scales.md)
+
+## Repair
+
+- [Finding missing shares without visiting files](repair-digests.md)
+- [One reconciler](reconciler.md)
+- [The order of repair](repair-order.md)
+- [Repair and scrubbing beside members](repair-beside-members.md)
+- [Rebuilding a file once for all its missing shares](rebuilding-once.md)
+- [Audits among fellow holders](audits-among-holders.md)
+
+## Scale and overload
+
+- [Following the bottleneck to 900 servers](scale.md)
+- [A thousand servers through a storm](a-thousand-servers.md)
+- [Nights off, revocations and full disks](after-the-storm.md)
+- [The storm on 900 servers, with members' round trips](storm-on-home-lines.md)
+- [What servers say to each other in calm](chatter.md)
+- [No work starts without credit](credit.md)
+- [Refusing overload at the device](overload-at-the-device.md)
+
+## The cooperative
+
+- [Joining with one code while the cooperative's key is offline](joining.md)
+- [Quotas that servers check for themselves](quotas.md)
+- [Servers in homes: a changing address, a cap, and upgrades](volunteers.md)
+- [A monthly limit on traffic](monthly-traffic.md)
+- [Shutting out a stolen device](stolen-devices.md)
+- [Replacing the keeper](succession.md)
+- [Shutting older devices out](shutting-older-devices-out.md)
+
+## Directories
+
+- [Directories](directories.md)
+- [Directory format 3](directory-format-3.md)
+- [Keeping names, files and quota in step](names-and-space.md)
+- [One module for what a row counts as](rules-for-a-row.md)
+- [Moves that keep everything in the tree](moves.md)
+- [A move takes effect at one save](atomic-moves.md)
+- [Saving by renaming](save-by-renaming.md)
+- [Keeping a cap through a rename](pointers.md)
+- [A rename over a file takes effect once](renaming-once.md)
+- [`unshare` seals its tree instead of searching it](sealed-unsharing.md)
+- [Links that lead out of a tree that is being unshared](links-out-of-an-unshared-tree.md)
+
+## The trash
+
+- [A trash that 0.3.0 can live beside](trash.md)
+- [The trash keeps every name, and decides when it restores or expires](trash-decides-late.md)
+- [A tree expires one directory at a time, and what has changed stays](expiring-trees.md)
+- [Whoever ends a file copies it for its removed hard links](removed-hard-links-get-copies.md)
+- [A file does not end under a removed hard link](removed-hard-links-refuse.md)
+- [A deleted tree goes to the trash in one step](whole-trees-to-the-trash.md)
+
+## The synced folder
+
+- [A synced folder](synced-folder.md)
+- [Who writes to the change log, and how far it reaches back](change-log.md)
+- [What a synced folder checks before it acts](folder-checks.md)
+- ["All synced" is true](folder-status.md)
+- [What was left out stays out](left-out.md)
+- [Shared directories inside a folder, and directories left off a device](folder-links-and-skips.md)
+- [A synced folder with 50,000 files](large-folders.md)
+- [A database belongs to folders or to mounts](databases-have-sides.md)
+
+## Other front ends
+
+- [The command line, the blocking API and fsspec](front-ends.md)
+- [An app for members](app.md)
+- [The mount: what two devices may do to one file](mount.md)
+- [The mount: round trips that programs wait for](mount-round-trips.md)
+- [An open file on the mount has one identity](one-inode.md)
+- [The fsspec connector refuses archives, and writes past caches](fsspec-without-its-insides.md)
+- [Wheels and Windows](installing.md)
+
+## Checks and reviews
+
+- [Checking the promises: the checker, the simulator, and what they found](checking.md)
+- [Checking the promises from outside](audit.md)
+- [Random histories of every command that changes names](random-histories-of-names.md)
+- [A review of the design of 0.2.0](design-review.md)
+- [A second reading against the threat model](security-reading.md)
+
+## Figures of earlier releases
+
+- [The baseline](baseline.md)
+- [The figures of release 0.1.0](first-release-figures.md)
+- [The figures of 0.2.0](second-release-figures.md)
