@@ -109,6 +109,19 @@ async def test_a_restore_makes_its_room_from_what_was_added(world, grid, into):
 
 
 @on_device()
+async def test_a_restore_at_a_full_quota_makes_a_directory_before_what_was_added_can_go(world, grid):
+    root, texts, before = await two_days_old(world, grid, ["d/a", "b"])
+    await (root / "new").mkdir()
+    await (root / "d/a").rename(root / "new/a")
+    await root.grid.aliases.create("away")
+    await (root / "d").rename(root.grid.path("away:d"))
+    await fill_quota(root / "new/note")
+    await root.restore_to(before)
+    assert await read(root, texts) == texts
+    assert [entry.name for entry in await root.entries()] == ["b", "d"]
+
+
+@on_device()
 async def test_what_a_restore_needs_does_not_give_way_to_it(world, grid):
     """History does not guard a file of today, so it would be gone for good."""
     root, texts, _ = await two_days_old(world, grid, "a")
