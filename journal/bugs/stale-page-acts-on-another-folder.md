@@ -1,14 +1,21 @@
-# An old page of the app acted on another folder
+# An old page of the app acted on whatever had the name by then
 
-**Found by:** leaving a question open, giving its folder's name to a private one, and then answering. *Get the code* gave out the private
-folder's cap. *Stop sharing* erased its earlier versions, and left the shared one shared. *Delete* put it in the trash.
+**Found by** reading, then shown in Chromium on a real grid. After two folders had swapped names, an old page put the wrong one back in time, uploaded into it and
+synced a private folder into it. *Put back* brought a later file of the same name. Settling a conflict trashed a directory in which a file had just been edited.
+An upload over a file without history did not say that nothing is kept.
 
-**Cause:** An address had only the name.
+**Cause.** Addresses name places by path, because they may hold no cap. A first fix added a hash of the entry to three links, and checked it before the handler ran.
+Every other link had to remember it, and the check and the step were two lookups.
 
-**Fix:** These links carry a hash of the entry's index, from the list on, and a request whose name has another is refused. A version would
-have refused a busy folder for ever. The check and the step are two lookups, so a swap in the moment between them still passes.
+| Option | Verdict |
+|---|---|
+| Add that check to more links | Keeps both faults |
+| Look up once, and go on from the bare cap | Atomic, but messages lose the path, and `unshare` needs the name |
+| Pin the path (**chosen**) | The lookup that finds the caps is the check. Paths and links that are made from a pinned place keep the pin |
 
-**Also found:** A long name is cut to fit a conflict's mark, so taking the mark off gave a name that nothing had. The page showed one side, and
-settling left both files. The original is now looked for among its neighbours; if several fit, the page refuses.
+The first two were not built. A synced folder keeps its pin only until it is first bound, since `unshare` rightly gives its directory another cap.
+*Put back* names the time of the removal. A conflict's loser is compared again as it loses its name, a tree by its fingerprint.
 
-**Tests:** `tests/app/test_stale_pages.py`, and `test_a_conflict_is_settled_though_the_copys_name_was_cut`.
+**Left as it is.** Going back in time also undoes what changed after the preview. Refusing would let a program that keeps spoiling files block its own cure, and the step can be undone.
+
+**Tests.** `tests/app/test_stale_pages.py` and `test_conflicts.py`.

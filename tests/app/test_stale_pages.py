@@ -1,6 +1,12 @@
 """A page may stay open for days, while its names come to mean other things."""
 
+from datetime import datetime, timedelta
+
 import pytest
+
+from tenfold.client.api.blocking import connect_blocking
+from tests.app.member import invite
+from tests.live_grid import wait_for
 
 
 @pytest.mark.parametrize(
@@ -26,3 +32,101 @@ def test_a_button_spares_another_folder_that_has_taken_the_name(ann, clicks):
     assert ann.cli("history", "home:plans/diary").text == versions
     assert not ann.page.locator("#code").count()
     ann.sees("since you looked", "[role=alert]")
+
+
+def swap(ann):
+    ann.cli("mv", "home:plans", "home:old plans")
+    ann.cli("mv", "home:other", "home:plans")
+
+
+@pytest.fixture
+def plans(ann):
+    for name in ("plans", "other"):
+        ann.cli("mkdir", f"home:{name}")
+    ann.click("Files", "plans")
+
+
+def test_nothing_is_added_to_another_folder_that_has_taken_the_name(ann, plans):
+    swap(ann)
+    ann.upload({"secret": b"for the plans"})
+    ann.sees("since you looked", "#uploads")
+    ann.click("Files", "old plans", "New folder")
+    ann.cli("mv", "home:old plans", "home:older plans")
+    ann.cli("mv", "home:plans", "home:old plans")
+    ann.page.get_by_label("Name").fill("new")
+    ann.click("Make it")
+    assert ann.cli("ls", "home:old plans").text == ""
+    ann.sees("since you looked", "[role=alert]")
+
+
+def test_another_folder_that_has_taken_the_name_is_not_put_back_in_time(ann, plans):
+    then = datetime.now().replace(microsecond=0) + timedelta(seconds=1)
+    wait_for(lambda: datetime.now() > then)
+    for name in ("plans", "other"):
+        ann.cli("put", "-", f"home:{name}/new", stdin=b"new")
+    ann.click("Go back in time")
+    ann.page.get_by_label("Time").fill(then.isoformat(timespec="seconds" if then.second else "minutes"))
+    ann.click("Show what would change")
+    swap(ann)
+    ann.click("Put it back")
+    assert ann.cli("ls", "home:plans").text == "new"
+    ann.sees("since you looked", "[role=alert]")
+
+
+def test_put_back_brings_nothing_but_what_was_listed(ann):
+    ann.cli("put", "-", "home:note", stdin=b"listed")
+    ann.cli("rm", "home:note")
+    ann.click("Trash")
+    ann.sees("note")
+    ann.cli("put", "-", "home:note", stdin=b"never meant for this folder")
+    ann.cli("rm", "home:note")
+    ann.click("Put back: note")
+    assert ann.cli("ls").text == ""
+    ann.sees("since you looked", "[role=alert]")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["before the click", "before the first pass"])
+def test_a_local_folder_is_not_poured_into_another_that_has_taken_the_name(shared_grid, computer, is_restarted):
+    ann = computer("ann", invite(shared_grid))
+    for path in ("plans/inner", "other"):
+        ann.cli("mkdir", "-p", f"home:{path}")
+    (ann.user / "plans").mkdir()
+    (ann.user / "plans/secret").write_bytes(b"for the plans")
+    ann.click("Files", "plans", "Sync to this computer")
+    ann.page.get_by_label("Let me choose first").set_checked(is_restarted)
+    ann.click("Start syncing")
+    if is_restarted:
+        ann.click("Sync it")
+        ann.stop()
+    swap(ann)
+    if is_restarted:
+        ann.start()
+    ann.click("Resume" if is_restarted else "Sync it")
+    ann.sees("since you looked")
+    assert ann.cli("ls", "home:plans").text == ""
+
+
+def test_an_upload_replaces_only_the_file_that_it_asked_about(ann):
+    def agree_late(dialog):
+        swap(ann)
+        dialog.accept()
+
+    for name in ("plans", "other"):
+        ann.cli("put", "-", f"home:{name}", stdin=name.encode())
+    ann.click("Files")
+    ann.page.once("dialog", agree_late)
+    ann.upload({"plans": b"new"})
+    ann.sees("since you looked", "#uploads")
+    assert ann.cli("get", "home:plans").stdout == b"other"
+
+
+def test_an_upload_says_whether_the_old_content_is_kept(ann):
+    with connect_blocking(ann.home) as grid:
+        grid.path("home:old").link(grid.path(grid.create(b"old", history=False).cap))
+        grid.path("home:new").create(b"new")
+    ann.click("Files")
+    asked = []
+    ann.page.on("dialog", lambda dialog: (asked.append(dialog.message), dialog.dismiss()))
+    with ann.page.expect_navigation():
+        ann.upload({"old": b"", "new": b""})
+    assert ["lost for good" in question for question in asked] == [True, False]

@@ -70,6 +70,11 @@ class NotKeptError(ConflictError):
         super().__init__(f"someone else keeps changing {name!r}")
 
 
+class ReplacedError(ConflictError):
+    def __init__(self, name: str) -> None:
+        super().__init__(f"{name!r} has been moved, removed or replaced since you looked, so nothing was done")
+
+
 class HasCountsError(RefusedError):
     def __init__(self, name: str) -> None:
         super().__init__(

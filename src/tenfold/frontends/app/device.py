@@ -10,6 +10,7 @@ import msgspec
 
 from tenfold.base.tasks import Tasks
 from tenfold.client.api.grid import Grid, connect
+from tenfold.client.directory.path import GridPath
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.records import read_record, write_record
 from tenfold.frontends.app.folder import RunningFolder
@@ -24,6 +25,8 @@ _LOOK_S = 2.0
 class Settings(msgspec.Struct):
     folders: dict[str, str] = {}
     """By local folder, the place on the grid. That starts with an alias, so no cap is written down."""
+    pins: dict[str, str] = {}
+    """By local folder, the mark of the directory that the member chose."""
     has_saved_code: bool = False
 
 
@@ -49,18 +52,19 @@ class RunningDevice:
             return
         self.grid = await self._stack.enter_async_context(connect(self.home))
         self.has_joined = True
-        self.folders = {top: RunningFolder(self.home, at, Path(top)) for top, at in self.settings.folders.items()}
+        self.folders = {top: self._started(top) for top in self.settings.folders}
         (tasks := Tasks[None]()).start(None, self._keep_notifying())
         self._stack.push_async_callback(tasks.close)
         self._stack.push_async_callback(self.space.close)
 
-    def add_folder(self, place: str, top: Path) -> None:
-        self.settings.folders[str(top)] = place
-        self.folders[str(top)] = RunningFolder(self.home, place, top)
+    def add_folder(self, place: GridPath, top: Path) -> None:
+        self.settings.folders[str(top)], self.settings.pins[str(top)] = str(place), place.pin
+        self.folders[str(top)] = self._started(str(top))
         self.save()
 
     async def remove_folder(self, folder: RunningFolder) -> None:
         del self.settings.folders[str(folder.top)], self.folders[str(folder.top)]
+        self.settings.pins.pop(str(folder.top), None)
         self.save()
         await folder.close()
 
@@ -69,6 +73,9 @@ class RunningDevice:
 
     async def close(self) -> None:
         await asyncio.gather(*(folder.close() for folder in self.folders.values()), self._stack.aclose())
+
+    def _started(self, top: str) -> RunningFolder:
+        return RunningFolder(self.home, self.settings.folders[top], Path(top), self.settings.pins.get(top, ""))
 
     async def _keep_notifying(self) -> None:
         notifier = Notifier()

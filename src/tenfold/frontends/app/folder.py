@@ -24,8 +24,8 @@ _RETRY_S = 10.0
 
 
 class RunningFolder:
-    def __init__(self, home: Path, place: str, top: Path) -> None:
-        self.place, self.top, self._home = place, top, home
+    def __init__(self, home: Path, place: str, top: Path, pin: str) -> None:
+        self.place, self.top, self._home, self._pin = place, top, home, pin
         self._failure: Health | None = None
         self._has_begun = False
         self._thread, self._stop = LoopThread(), asyncio.Event()
@@ -60,7 +60,7 @@ class RunningFolder:
                     await asyncio.sleep(LOOK_S)
                 # A folder tells its connection which trash to spare and which changes to log, so each has its own.
                 async with connect(self._home) as grid:
-                    await sync(grid, grid.path(self.place), self.top, self._begin)
+                    await sync(grid, grid.path(self.place).pinned(self._pin), self.top, self._begin)
             except Exception as error:  # The other folders go on.
                 if (failure := _health_after(error)) != self._failure:
                     is_bug = not isinstance(error, TenfoldError | OSError)

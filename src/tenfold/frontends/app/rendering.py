@@ -1,17 +1,16 @@
 """Templates, and how addresses, places, times and errors are written in them. Every value is escaped."""
 
-import hashlib
 from urllib.parse import urlencode
 
 import jinja2
 
 from tenfold.base.secrets import without_secrets
-from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.path import GridPath
 from tenfold.client.history.revision import show_time
 from tenfold.config.units import show_size
 from tenfold.errors import TenfoldError
+from tenfold.frontends.app.wording import for_the_app
 from tenfold.frontends.sync.health import printable
 
 
@@ -20,14 +19,14 @@ def render(template: str, /, **values: object) -> str:
 
 
 def link(page: str, /, **query: object) -> str:
-    """Relative, so that it keeps the secret. Names travel here and not in forms, which would alter their line ends."""
+    """Relative, so that it keeps the secret. Names travel here and not in forms, which would alter their line ends.
+
+    A page may be days old. So a pinned place takes its pin along, to every page but the one that only looks at it.
+    """
+    if isinstance(place := query.get("at"), GridPath) and page != "files":
+        query["meant"] = place.pin
     given = {name: str(value) for name, value in query.items() if value}
     return f"./{page}?{urlencode(given, errors='backslashreplace')}".removesuffix("?")
-
-
-def mark_of(entry: Entry) -> str:
-    """Tells it from whatever else may get its name. It grants nothing, so it can be in an address."""
-    return hashlib.sha256(entry.cap.index if entry.cap else entry.target.encode()).hexdigest()[:16]
 
 
 def explained(error: Exception) -> str:
@@ -37,6 +36,7 @@ def explained(error: Exception) -> str:
 
 
 def sentence(text: str) -> str:
+    text = for_the_app(text)
     return text and text[0].upper() + text[1:].removesuffix(".") + "."
 
 
@@ -56,7 +56,6 @@ _templates.filters |= {
     "size": show_size,
     "sentence": sentence,
     "name": name_of,
-    "mark": mark_of,
     "way": _way_to,
     "whereabouts": lambda place: " / ".join(map(name_of, _way_to(place))),
     "time": lambda time_us: show_time(time_us).replace("T", " "),

@@ -14,10 +14,10 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath
-from tenfold.errors import BadInputError, NotFoundError, RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, ConflictError, NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.frontends.app.device import RunningDevice
 from tenfold.frontends.app.folder import RunningFolder
-from tenfold.frontends.app.rendering import explained, link, mark_of, render, sentence
+from tenfold.frontends.app.rendering import explained, link, render, sentence
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ T = TypeVar("T")
 
 DEVICE = web.AppKey("device", RunningDevice)
 PAGE_ROWS = 50
-_STATUSES = {BadInputError: 400, NotFoundError: 404, RefusedError: 409, UnavailableError: 503}
+_STATUSES = {BadInputError: 400, NotFoundError: 404, ConflictError: 409, RefusedError: 409, UnavailableError: 503}
 _current: ContextVar[object] = ContextVar("visit", default=None)
 
 
@@ -54,18 +54,13 @@ class Visit:
     def place(self) -> GridPath:
         if not isinstance((place := self.grid.path(self["at"] or f"{HOME}:")).root, str):
             raise BadInputError("a code does not belong in an address; add it under Sharing")
-        return place
+        return place.pinned(self["meant"] or self[f"meant at {place}"])
 
     @property
     def folder(self) -> RunningFolder:
         if not (folder := self.device.folders.get(self["folder"])):
             raise BadInputError("that folder is not synced on this computer")
         return folder
-
-    async def check_meant(self) -> None:
-        """A page may be days old. So a link that deletes, shares or unshares says what had the name then."""
-        if self["meant"] and self["meant"] != mark_of(await self.place.entry()):
-            raise BadInputError(f"“{self.place.name}” has been replaced since you looked, so nothing was done")
 
     def typed(self, field: str) -> str:
         """It will be in addresses, so it must not be a code that was pasted into the wrong field."""
@@ -121,7 +116,6 @@ class Pages:
                     await visit.device.connect()
                     if visit.device.has_joined == (page == "join"):
                         return visit.go("" if visit.device.has_joined else "join")
-                    await visit.check_meant()
                     if method == "GET":
                         return await handler(visit)
                     with _changing(visit):

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 
 from tenfold.client.api.grid import Grid
@@ -64,8 +65,12 @@ async def sync(
     choose: Choose = None,
     on_progress: OnProgress = lambda _: None,
 ) -> None:
-    """Until it is cancelled. It outlasts the loss of the network, and of the folder."""
+    """Until it is cancelled. It outlasts the loss of the network, and of the folder.
+
+    The place's pin holds until the folder is first bound. From then on the record tells its directory from others.
+    """
     trail = await _locate_unless_known(place, top, grid.folder)
+    chosen, place = place, replace(place, pins=())
     has_run = is_damaged = False
     while True:
         try:
@@ -76,7 +81,8 @@ async def sync(
                 Pulse(top).beat(behind=LOOKING)
                 with suppress(OSError):  # The last run's status no longer holds.
                     write_status(top, Status(waiting={TOP: CHECKING}))
-                trail = trail or await _locate_patiently(place, folder, grid.folder)
+                is_bound = "directory" in folder.record.notes
+                trail = trail or await _locate_patiently(place if is_bound else chosen, folder, grid.folder)
                 await _bind(folder, grid, trail[-1])
                 on_ready()
                 has_run, is_damaged = True, False

@@ -12,9 +12,9 @@ from typing import IO
 from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
+from tenfold.client.directory.errors import HasCountsError, NotKeptError, ReplacedError, preparing
 from tenfold.client.directory.moves.moving import ATTEMPTS
-from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.path import GridPath, Info
 from tenfold.client.directory.renames.pointers import Kept
 from tenfold.client.directory.shortages.overdraft import Sections, finding_room, may_owe
 from tenfold.client.directory.stored.rows import Rows, removal_time_us
@@ -31,12 +31,19 @@ _SMALL_BYTES = 1 << 17
 """Servers let each of several uploads have the same free room. The overdraft covers a few of this size."""
 
 
-async def force(source: GridPath, target: GridPath, copying: AbstractAsyncContextManager[object]) -> Entry | None:
-    """Renames, and returns the entry that lost its name. If another file has taken that meanwhile, it is copied too."""
+async def force(
+    source: GridPath, target: GridPath, copying: AbstractAsyncContextManager[object], seen: Info | None = None
+) -> Entry | None:
+    """Renames, and returns the entry that lost its name. If another file has taken that meanwhile, it is copied too.
+
+    With `seen`, only that version of the target is replaced.
+    """
 
     async def attempt() -> Entry | None:
         async with copying:
             kept = await _keep(source, target)
+        if seen and kept.entry and not (kept.entry.names_same(seen.entry) and kept.sequence in (0, seen.sequence)):
+            raise ReplacedError(target.name)
         return await source.rename(target, kept=kept)
 
     for _ in range(ATTEMPTS):

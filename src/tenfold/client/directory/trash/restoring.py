@@ -18,7 +18,14 @@ from itertools import pairwise
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind
-from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
+from tenfold.client.directory.errors import (
+    EntryExistsError,
+    NoSuchEntryError,
+    NotEmptyError,
+    ReplacedError,
+    finishing,
+    preparing,
+)
 from tenfold.client.directory.legacy.moves import mark_unfinished
 from tenfold.client.directory.links.link_copies import adopt, download, upload
 from tenfold.client.directory.names import fold
@@ -57,7 +64,9 @@ _AT_ONCE = 16
 _NAMES_SHOWN = 5
 
 
-async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]) -> tuple[Item, int] | None:
+async def find(
+    session: Session, trail: list[Cap | None], names: tuple[str, ...], removed_us: int = 0
+) -> tuple[Item, int] | None:
     """What last had a path, even if it went with a directory above it. `trail` has the directories that are there.
 
     Nothing is taken out of a directory that still has another name. Nor is it out of one whose cap was handed out,
@@ -77,6 +86,8 @@ async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]
                 places[item.inside] = outer or ((item, depth + 1) if is_shared else None)
     for item, outer in sorted(found, key=lambda one: one[0].removed_us, reverse=True):
         if item.entry.former_register or not await is_gone(session, item):
+            if removed_us not in (0, item.removed_us):
+                raise ReplacedError(item.name)
             if outer:
                 log.warning("%r is shared, so all of it is restored", "/".join(names[: outer[1]]))
             return outer or (item, len(names))

@@ -2,17 +2,20 @@
 
 import os
 from contextlib import nullcontext
+from functools import partial
 from typing import NamedTuple
 
 from aiohttp import web
 
-from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.directory.moves.replacing import force
 from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.client.directory.path import GridPath, Info
-from tenfold.errors import BadInputError, ConflictError
-from tenfold.frontends.app.pages.trash import to_trash
+from tenfold.client.directory.trash.fingerprints import take_fingerprint
+from tenfold.client.directory.trash.listing import remove_unless_changed
+from tenfold.errors import BadInputError, ConflictError, RefusedError
+from tenfold.format.caps import WriteCap
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.replaced import info_of
 from tenfold.frontends.sync.ignoring import CONFLICT
@@ -20,6 +23,7 @@ from tenfold.frontends.sync.ignoring import CONFLICT
 pages = Pages()
 
 _LETTER_BYTES = 4
+_CHANGED = "one of the two has changed since you looked, so both are kept; look at them again"
 
 
 class Rivals(NamedTuple):
@@ -27,10 +31,17 @@ class Rivals(NamedTuple):
     copy: GridPath
     infos: dict[GridPath, Info]
     """The original may have been removed since."""
+    states: dict[GridPath, str]
+    """Each changes with any save to that side, or under it."""
+
+    @classmethod
+    async def read(cls, original: GridPath, copy: GridPath) -> "Rivals":
+        infos = {place: await info_of(place) for place in (original, copy) if await place.find()}
+        return cls(original, copy, infos, {place: await _state_of(place, info) for place, info in infos.items()})
 
     @property
     def versions(self) -> str:
-        return "+".join(info.version for info in self.infos.values())
+        return "+".join(self.states.values())
 
 
 @pages("GET", "conflict")
@@ -44,29 +55,54 @@ async def compare(visit: Visit) -> web.Response:
 
 @pages("POST", "conflict")
 async def settle(visit: Visit) -> web.Response:
-    original, copy, infos = rivals = await _rivals(visit)
+    original, copy, *_ = rivals = await _rivals(visit)
     if visit["keep"] == "both":
         await copy.rename(second := copy.parent / visit.new_name(), replace=False)
         return visit.go("", f"Both are kept, as “{original.name}” and “{second.name}”.")
     if visit["keep"] not in ("first", "second"):
         raise BadInputError("choose one of the versions, or both")
     if visit["seen"] != rivals.versions:
-        raise ConflictError("one of the two has changed since you looked, so both are kept; look at them again")
+        raise ConflictError(_CHANGED)
     if not visit["sure"]:
         return visit.page("settle", rivals=rivals)
-    if visit["keep"] == "first":
-        await to_trash(copy)
-    elif original in infos and Kind.DIRECTORY in (info.entry.kind for info in infos.values()):
-        await to_trash(original)
-        await copy.rename(original, replace=False)
-    else:
-        await force(copy, original, nullcontext())
+    try:
+        await keep_only(original if visit["keep"] == "first" else copy, rivals)
+    except ConflictError:
+        raise ConflictError(_CHANGED) from None
     return visit.go("", f"“{original.name}” is settled. The other version is in the trash.")
+
+
+async def keep_only(winner: GridPath, rivals: Rivals) -> None:
+    """Nothing that the member has not seen loses its name, even if it is saved while this runs."""
+
+    async def has_changed(entry: Entry) -> bool:
+        return await _state_of(losing, await losing.info(entry)) != states[losing]
+
+    original, copy, infos, states = rivals
+    loser = infos.get(losing := copy if winner == original else original)
+    if loser and winner == copy and Kind.DIRECTORY not in (info.entry.kind for info in infos.values()):
+        await force(copy, original, nullcontext(), loser)
+        return
+    if loser:
+        holder, now_us = await copy.holder(), copy.grid.peers.host.wall_us()
+        await remove_unless_changed(holder, loser.entry, partial(has_changed, loser.entry), began_us=now_us)
+    if winner == copy:
+        await copy.rename(original, replace=False)
+
+
+async def _state_of(place: GridPath, info: Info) -> str:
+    is_tree = info.entry.kind is Kind.DIRECTORY
+    return f"{info.entry.mark}{await take_fingerprint(place.grid, info.entry) if is_tree else info.version}"
 
 
 async def _rivals(visit: Visit) -> Rivals:
     top = visit.grid.path(visit.folder.place)
     original, copy = top / CONFLICT.sub("", visit["copy"]), top / visit["copy"]
+    if not isinstance((await copy.parent.known_trail())[-1].cap, WriteCap):
+        raise RefusedError(
+            f"you may only read this folder, so your version is only on this computer. Move “{visit['copy']}” in"
+            f" {visit.folder.top} to a folder of your own, or delete it"
+        )
     if original == copy or not await copy.find():
         raise NoSuchEntryError(
             "this conflict is settled already, or its second version is so far only on this computer. If it stays"
@@ -74,7 +110,7 @@ async def _rivals(visit: Visit) -> Rivals:
         )
     if len(copy.name.encode()) > MAX_NAME_BYTES - _LETTER_BYTES:
         original = await _uncut(copy) or original
-    return Rivals(original, copy, {place: await info_of(place) for place in (original, copy) if await place.find()})
+    return await Rivals.read(original, copy)
 
 
 async def _uncut(copy: GridPath) -> GridPath | None:

@@ -37,8 +37,7 @@ async def browse(visit: Visit) -> web.Response:
     return visit.page(
         "files",
         tops=tops,
-        place=place,
-        directory=trail[-1],
+        place=place.pinned(trail[-1].mark),
         part=part,
         infos=await each(part.rows, measured, PAGE_ROWS),
         may_write=isinstance(trail[-1].cap, WriteCap),
@@ -95,14 +94,23 @@ def attachment(name: str) -> dict[str, str]:
 
 
 @pages("GET", "upload")
-async def is_taken(visit: Visit) -> web.Response:
-    return web.json_response(bool(await (visit.place / visit.new_name()).find()))
+async def ask_to_replace(visit: Visit) -> web.Response:
+    """The answer is null if the name is free."""
+    if not (entry := await (place := visit.place / visit.new_name()).find()):
+        return web.json_response(None)
+    await place.open()  # It refuses all but a file.
+    assert entry.cap
+    if (await visit.grid.file(entry.cap).own_header()).history:
+        effect = "What it has now is kept under Versions."
+    else:
+        effect = "This file keeps no earlier versions, so what it has now is lost for good."
+    return web.json_response({"question": f"“{place.name}” is here already. Replace it? {effect}", "mark": entry.mark})
 
 
 @pages("PUT", "upload")
 async def upload(visit: Visit) -> web.Response:
     """Nothing is saved until all has arrived."""
-    place = visit.place / visit.new_name()
+    place = (visit.place / visit.new_name()).pinned(visit["replace"])
     if (visit.request.content_length or 0) > MAX_FILE_BYTES:
         raise BadInputError(f"a file holds at most {show_size(MAX_FILE_BYTES)}")
     with scratch_file(visit.device.home) as content:

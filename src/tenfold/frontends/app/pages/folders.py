@@ -66,7 +66,7 @@ async def add(visit: Visit) -> web.Response:
         _make(top)
         with changing_choices(top) as choices:
             choices.is_paused = True
-    visit.device.add_folder(str(place), top)
+    visit.device.add_folder(place, top)
     if visit["choose"]:
         return visit.go("keep", folder=top)
     return visit.go("", f"Whatever you put in {top} is now saved to Tenfold.")

@@ -8,7 +8,7 @@ from tenfold.client.directory.unshare.outward_links import Choice, OutwardLinksE
 from tenfold.errors import BadInputError, UnavailableError
 from tenfold.format.caps import WriteCap, parse_cap
 from tenfold.frontends.app.pages.files import is_own
-from tenfold.frontends.app.rendering import mark_of, name_of
+from tenfold.frontends.app.rendering import name_of
 from tenfold.frontends.app.visit import Pages, Visit
 
 pages = Pages()
@@ -24,7 +24,7 @@ async def frame(visit: Visit) -> web.Response:
     shared = visit.device.walked.get("shared")
     return visit.page(
         "sharing",
-        places=list(dict.fromkeys(synced + tops)),
+        places=[place.pinned(entry.mark) for place in dict.fromkeys(synced + tops) if (entry := await place.find())],
         is_known=shared is not None,
         part=visit.part(shared or [], str),
         is_whole=True,
@@ -35,12 +35,14 @@ async def frame(visit: Visit) -> web.Response:
 async def contents(visit: Visit) -> web.Response:
     """All whose cap was asked for, on any device. It takes a walk through the whole tree, so the page comes first."""
     walk, walked = Walk(visit.grid, skipping=UnavailableError), visit.device.walked
-    shared: list[tuple[GridPath, bool, str]] = []
+    shared: list[tuple[GridPath, bool]] = []
     for top in await visit.tops():
         if isinstance(cap := await top.cap(), WriteCap):
             known = len(walk.items)
             items = (await walk.through([Place.of(cap)])).items[known:]
-            shared += [(top / one.path, bool(one.removed_us), mark_of(one.entry)) for one in items if one.entry.given]
+            shared += [
+                ((top / one.path).pinned(one.entry.mark), bool(one.removed_us)) for one in items if one.entry.given
+            ]
     if is_whole := not (walk.outage or walk.no_trace):
         walked["shared"] = shared
     return visit.page("shared", part=visit.part(shared, str), is_whole=is_whole)

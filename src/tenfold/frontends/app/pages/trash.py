@@ -5,7 +5,6 @@ from typing import Any
 from aiohttp import web
 
 from tenfold.client.directory.errors import EntryExistsError
-from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.trash.listing import Trashed
 from tenfold.frontends.app.rendering import link
 from tenfold.frontends.app.visit import Pages, Visit
@@ -34,14 +33,11 @@ async def ask_to_delete(visit: Visit) -> web.Response:
 
 @pages("POST", "delete")
 async def delete(visit: Visit) -> web.Response:
-    await to_trash(place := visit.place)
-    return visit.go("files", f"“{place.name}” is in the trash.", at=place.parent)
-
-
-async def to_trash(place: GridPath) -> None:
-    """Even what has only just been uploaded, which would pass for a program's temporary file."""
+    """Even what has only just been uploaded goes to the trash, though it would pass for a temporary file."""
+    place = visit.place
     place.grid.chores.births.forget(await place.entry())
     await place.remove(recursive=True)
+    return visit.go("files", f"“{place.name}” is in the trash.", at=place.parent)
 
 
 @pages("GET", "trash")
@@ -67,8 +63,9 @@ def _listed(visit: Visit, found: list[Trashed]) -> dict[str, Any]:
 
 @pages("POST", "undelete")
 async def undelete(visit: Visit) -> web.Response:
+    removed_ns = int(text) if (text := visit["removed"][:20]).isdecimal() else 0
     try:
-        await (place := visit.place).restore()
+        await (place := visit.place).restore(removed_ns=removed_ns)
     except EntryExistsError:
         raise EntryExistsError("something else has that name now; rename it in your folder, and try again") from None
     return visit.go("files", f"“{place.name}” is back.", at=place.parent)

@@ -53,9 +53,9 @@ async function upload(input) {
     line.textContent = `Saving “${file.name}” (${at + 1} of ${files.length}). Keep this page open…`;
     const address = `${input.dataset.upload}&name=${encodeURIComponent(file.name)}`;
     try {
-      const isTaken = JSON.parse(await ask(address));
-      if (isTaken && !confirm(`“${file.name}” is here already. Replace it?`)) continue;
-      await ask(address + (isTaken ? "&replace=1" : ""), { method: "PUT", body: file });
+      const taken = JSON.parse(await ask(address));
+      if (taken && !confirm(taken.question)) continue;
+      await ask(address + (taken ? `&replace=${taken.mark}` : ""), { method: "PUT", body: file });
     } catch (error) {
       failures.push(`Saving “${file.name}” failed. ${error.message}`);
     }

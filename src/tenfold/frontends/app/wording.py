@@ -1,0 +1,25 @@
+"""The client's messages advise commands. Where the app has a button for the job, they name that instead.
+
+Advice for which it has none stays as it is, since the command is then the only way.
+"""
+
+ADVICE = {
+    "repeat the command": "do this again",
+    "; --partial restores the rest": "; look again at what would change, to put back the rest",
+    "run 'tenfold unshare' again": "choose Stop sharing again",
+    "; 'tenfold trash list' shows what is": "",
+    "'tenfold trash restore --all' brings back what was removed from it": "Trash has what was removed from it",
+    "'tenfold trash restore --all' brings it back too": "you can put it back from there",
+    "'tenfold trash restore' can bring it back": "you can put it back from Trash",
+    "; 'tenfold alias list' shows yours, and 'tenfold alias create' makes one": "",
+    "'tenfold rm' needs no copy": "deleting it under Files needs no copy",
+    "remove it with 'tenfold rm'": "delete it under Files",
+    "overwrite that version with 'tenfold put'": "upload yours over that version, under Files",
+    "see 'tenfold sync --skip'": "choose what this computer keeps",
+}
+
+
+def for_the_app(message: str) -> str:
+    for command, button in ADVICE.items():
+        message = message.replace(command, button)
+    return message

@@ -1,0 +1,91 @@
+"""Settling the rarer conflicts, and steps that a colleague's change overtakes."""
+
+import asyncio
+
+import pytest
+
+from tenfold.client.directory.errors import NoSuchEntryError
+from tenfold.errors import ConflictError
+from tenfold.frontends.app.pages import conflicts
+from tests.app.member import invite
+from tests.live_grid import wait_for
+from tests.versions.helpers import on_device
+
+
+@pytest.mark.parametrize("keep", ["file", "folder"])
+def test_a_file_against_a_folder_is_settled_unless_something_in_that_has_changed(ann, keep):
+    def choose():
+        ann.click("Status", "Choose")
+        side = ann.page.locator(".sides section", has_text="Download" if keep == "file" else "Look inside")
+        side.get_by_role("button").click()
+        ann.sees("Keep only", "h1")
+
+    ann.stop()
+    ann.cli("mkdir", "home:plans")
+    ann.cli("put", "-", "home:plans/beans", stdin=b"theirs")
+    (ann.top / "plans").write_bytes(b"mine")
+    ann.start()
+    wait_for(lambda: "conflict" in ann.cli("ls").text, 120)
+    choose()
+    ann.cli("put", "-", "home:plans/beans", stdin=b"unseen")
+    ann.click("Keep only this one")
+    ann.sees("has changed since you looked")
+    choose()
+    ann.click("Keep only this one")
+    ann.has(*(("plans", b"mine") if keep == "file" else ("plans/beans", b"unseen")))
+    ann.sees("All is saved", "h1")
+    assert "plans" in ann.cli("trash", "list").text
+
+
+def test_a_conflict_in_a_share_that_is_read_only_says_how_to_settle_it(shared_grid, computer, ann):
+    bo = computer("bo", invite(shared_grid, "Bo"))
+    bo.cli("mkdir", "home:minutes")
+    bo.cli("put", "-", "home:minutes/May", stdin=b"draft")
+    ann.cli("ln", bo.cli("cap", "read", "home:minutes").text, "home:minutes")
+    ann.has("minutes/May", b"draft")
+    ann.stop()
+    bo.cli("put", "-", "home:minutes/May", stdin=b"by Bo")
+    (ann.top / "minutes/May").write_bytes(b"by Ann")
+    ann.start()
+    ann.click("Choose")
+    ann.sees("may only read", "[role=alert]")
+    assert {path.read_bytes() for path in (ann.top / "minutes").iterdir()} == {b"by Bo", b"by Ann"}
+
+
+@pytest.mark.parametrize("winner", ["original", "copy"])
+@on_device()
+async def test_a_side_that_is_saved_during_the_settling_keeps_its_name(world, grid, winner):
+    root = grid.path((await grid.create(directory=True)).cap)
+    for name in ("original", "copy"):
+        await (root / name).create(b"seen")
+    rivals = await conflicts.Rivals.read(root / "original", root / "copy")
+    await (loser := root / ("copy" if winner == "original" else "original")).put(b"unseen")
+    with pytest.raises(ConflictError):
+        await conflicts.keep_only(root / winner, rivals)
+    assert [await (await one.open()).read() for one in (root / winner, loser)] == [b"seen", b"unseen"]
+
+
+@pytest.mark.parametrize("step", ["remove", "create"])
+@on_device()
+async def test_a_pinned_step_spares_what_takes_the_name_just_after_its_check(world, grid, step, monkeypatch):
+    async def swapping_after(path):
+        trail = await known_trail(path)
+        if path.pin and not swapped.is_set():
+            swapped.set()
+            await (root / "plans").rename(root / "old plans")
+            await (root / "other").rename(root / "plans")
+        return trail
+
+    root = grid.path((await grid.create(directory=True)).cap)
+    for name in ("plans", "other"):
+        await (root / name).mkdir()
+    plans = (root / "plans").pinned((await (root / "plans").entry()).mark)
+    known_trail, swapped = type(root).known_trail, asyncio.Event()
+    monkeypatch.setattr(type(root), "known_trail", swapping_after)
+    if step == "create":
+        await (plans / "new").create(b"new")
+        assert await (root / "old plans/new").find()
+    else:
+        with pytest.raises(NoSuchEntryError):
+            await plans.remove(recursive=True)
+    assert await (root / "plans").entries() == []
