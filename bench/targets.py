@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Runs the loopback rows of docs/performance.md one after another, and prints a line for each.
+"""Runs the lesser rows of docs/performance.md, and prints a line for each.
+
+Those on loopback run one after another. Those of a group in the field run at once, each on its part of the cores.
 
 A wait is printed as p50/p99/slowest in milliseconds, and an operation's cost as µs of the device's CPU, µs of each
 server's, and bytes sent.
@@ -7,6 +9,7 @@ server's, and bytes sent.
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -33,6 +36,31 @@ GROUPS = {
     },
     "rest": {"bulk": "bulk.py", "commands": "commands.py", "rivals": "rivals.py --seconds 6"},
 }
+EASY = "--easy --servers 10"
+FIELD_GROUPS = {
+    "ledgers": {
+        "ledger": "ledger --easy --households 4 --seconds 8",
+        "busy": f"busy {EASY} --server-cores 10 --files 100 --largest 16000000 --seconds 24",
+    },
+    "lines": {
+        "neighbour": "neighbour --easy --servers 12 --seconds 24",
+        "blackout": "blackout --servers 15 --rate 50 --households 30 --files 400",
+        "large": f"large {EASY}",
+        "once": "once --servers 10 --count 1",
+    },
+    "storms": {
+        "cold": "cold --servers 10",
+        "four-holders": "four-holders --servers 15 --seconds 25 --others 2000",
+        "storm": "storm --servers 15 --rate 50 --households 20 --files 750",
+        "refill": "refill --up 20 --seconds 24",
+    },
+    "ways": {
+        "ways": "ways --servers 15 --repeats 3",
+        "trees": f"commands {EASY}",
+        "insertions": f"insertions notebook csv {EASY}",
+        "scattered": "ledger scattered --easy --households 2 --devices 2 --seconds 12 --uplink 1000",
+    },
+}
 _DETAILS = {
     "start_lag",
     "counts",
@@ -47,12 +75,15 @@ _DETAILS = {
 
 def brief(value: Any) -> str:
     if isinstance(value, list):
-        return str(max(value))
+        numbers = value and all(isinstance(item, int | float) for item in value)
+        return str(max(value)) if numbers and len(value) > 3 else ",".join(map(brief, value[:3]))
     if not isinstance(value, dict):
         return str(value)
     if "p50_ms" in value:
-        waits = "/".join(f"{value[name] or float('inf'):.4g}" for name in ("p50_ms", "p99_ms", "max_ms"))
-        return waits + ("" if value["confirmed"] == 1 else f" ({value['confirmed']:.2%} confirmed)")
+        shown = [name for name in ("p50_ms", "p99_ms", "max_ms") if name in value]
+        waits = "/".join(f"{value[name] or float('inf'):.4g}" for name in shown)
+        rate = f" at {value['per_s']}/s" if "per_s" in value else ""
+        return waits + rate + ("" if value.get("confirmed", 1) == 1 else f" ({value['confirmed']:.2%} confirmed)")
     return " ".join(f"{name} {brief(item)}" for name, item in value.items() if name not in _DETAILS)
 
 
@@ -67,13 +98,24 @@ def run(command: str) -> str:
     return brief({name: item for name, item in report.items() if not name.endswith("_fault")})
 
 
+def run_in_field(command: str, cores: list[int]) -> str:
+    confined = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-m", "bench.field", *command.split()]
+    printed = subprocess.check_output(confined, cwd=Path(__file__).parent.parent)
+    return "; ".join(brief(json.loads(line)) for line in printed.splitlines())
+
+
 def main() -> None:
+    groups = GROUPS | FIELD_GROUPS
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("groups", nargs="*", metavar="GROUP", help=f"of {', '.join(GROUPS)}; all by default")
+    parser.add_argument("groups", nargs="*", metavar="GROUP", help=f"of {', '.join(groups)}; by default, loopback's")
+    cores = sorted(os.sched_getaffinity(0))
     for group in parser.parse_args().groups or GROUPS:
-        rows = GROUPS[group]
-        with ThreadPoolExecutor(len(rows) if group == "far" else 1) as pool:  # The far rows mostly wait.
-            for name, line in zip(rows, pool.map(run, rows.values()), strict=True):
+        rows = groups[group]
+        each = len(cores) // len(rows)
+        parts = [cores[n * each : (n + 1) * each] for n in range(len(rows))]
+        with ThreadPoolExecutor(len(rows)) as pool:
+            lines = map(run, rows.values()) if group in GROUPS else pool.map(run_in_field, rows.values(), parts)
+            for name, line in zip(rows, lines, strict=True):
                 print(f"{name}: {line}", flush=True)
 
 
