@@ -129,6 +129,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [A monthly limit on traffic](monthly-traffic.md)
 - [Shutting out a stolen device](stolen-devices.md)
 - [Replacing the keeper](succession.md)
+- [Rules for rare recoveries](rare-recoveries.md)
 - [Shutting older devices out](shutting-older-devices-out.md)
 
 ## Directories
@@ -157,6 +158,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 ## The synced folder
 
 - [A synced folder](synced-folder.md)
+- [The synced folder in rare cases](folder-rare-cases.md)
 - [Who writes to the change log, and how far it reaches back](change-log.md)
 - [What a synced folder checks before it acts](folder-checks.md)
 - ["All synced" is true](folder-status.md)
