@@ -1,7 +1,11 @@
 """Full disks still take overwrites. One whose reserve has gone too refuses even a view or a roster, and must go on."""
 
 import asyncio
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from unittest import mock
+
+import pytest
 
 from tenfold.errors import RefusedError
 from tenfold.store.errors import DiskFullError
@@ -27,6 +31,50 @@ async def test_disks_that_refuse_growth_take_overwrites_at_once(world):
         data, started_at = rng.randbytes(size // 8 if step % 20 else size), world.clock()
         await device.run(rng.choice(files).write(rng.randrange(size - len(data) + 1), data))
         assert world.clock() - started_at < 1
+
+
+@contextmanager
+def without_room_for_shares(servers):
+    def save(real_save, index, state, delta=None):
+        if delta:
+            raise DiskFullError("the disk is full")
+        real_save(index, state)
+
+    with ExitStack() as patches:
+        for store in (server.server.store for server in servers):
+            patches.enter_context(mock.patch.object(store, "save", partial(save, store.save)))
+        yield
+
+
+async def are_told_of_full_disks(edits, within_s):
+    done, waiting = await asyncio.wait([asyncio.ensure_future(outcome(edit)) for edit in edits], timeout=within_s)
+    return not waiting and all("disks are full" in str(edit.result()) for edit in done)
+
+
+@pytest.mark.xfail(strict=True, reason="a server with no room for the base says only that it lacks it")
+@simulated()
+async def test_rivals_are_told_of_full_disks_that_have_no_room_for_the_unsaved_base(world):
+    file = await world.device().create(b"_")
+    rivals = [await world.device().open(file.cap) for _ in range(6)]
+    await asyncio.sleep(5)
+    with without_room_for_shares(world.servers[:5]):
+        assert await are_told_of_full_disks([file.append(b"on five disks")], 10)
+        assert await are_told_of_full_disks([rival.write(0, b"!") for rival in rivals], 10)
+    await file.append(b"room again")
+
+
+@pytest.mark.xfail(strict=True, reason="each batch finds out for itself, and takes two turns to")
+@simulated(converges=False)
+async def test_edits_that_queue_behind_a_refused_one_are_soon_told_of_full_disks(world):
+    async def write_after(wait_s, rival):
+        await asyncio.sleep(wait_s)
+        await rival.write(0, b"!")
+
+    file = await world.device().create(b"_")
+    rivals = [await world.device().open(file.cap) for _ in range(7)]
+    with without_room_for_shares(world.servers[:5]):
+        edits = [write_after(step / 2, rival) for rival in rivals for step in range(10)]
+        assert await are_told_of_full_disks(edits, 15)
 
 
 @simulated()
