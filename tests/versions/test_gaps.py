@@ -87,10 +87,7 @@ async def test_a_file_without_history_does_not_pass_for_unchanged_by_its_time_of
     assert [change.action for change in await grid.path(file.cap).restore_to(before)] == ["inexact"]
 
 
-DRIFTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a version does not age while it is repaired")
-
-
-@pytest.mark.parametrize("delay_s", [0, pytest.param(2, marks=DRIFTS)])
+@pytest.mark.parametrize("delay_s", [0, 2])
 @on_device()
 async def test_a_gap_is_still_told_of_after_every_disk_was_refilled(world, grid, delay_s):
     file = await grid.create(b"a")

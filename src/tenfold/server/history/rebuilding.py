@@ -80,8 +80,8 @@ def _sequence(version: Kept) -> int:
     return version.sequence
 
 
-def _offered(header: Header, offer: Offer, now_s: int) -> Kept:
-    return Kept.of(header, now_s - (keeping.vouched_age_s(offer.ages_s) or 0))
+def _offered(header: Header, offer: Offer) -> Kept:
+    return Kept.of(header, offer.asked_s - (keeping.vouched_age_s(offer.ages_s) or 0))
 
 
 class Rebuilder:
@@ -117,7 +117,7 @@ class Rebuilder:
         held, own = self._keeper.held(lists.index), await KeptList.read(self._shares, lists.index)
         if not ((newest := state.newest()) and newest.history):
             return headers
-        known = {header.id: _offered(header, lists.offers[header.id], own.now_s) for header in headers}
+        known = {header.id: _offered(header, lists.offers[header.id]) for header in headers}
         known |= {copy.header.id: Kept.of(copy.header, ended_s) for copy, ended_s in held if ended_s is not None}
         known |= {entry.kept.id: entry.kept for entry in own.entries}
         versions = sorted((one for one in known.values() if one.sequence < newest.sequence), key=_sequence)
@@ -187,7 +187,7 @@ class Rebuilder:
         """The version, if it is to be adopted besides those others."""
         header, now_s = source.side.header, kept.now_s
         present: list[Entry | _Adoptee] = [*kept.entries, *others]
-        version = _offered(header, offer, now_s)
+        version = _offered(header, offer)
         versions = sorted([version, *(one.kept for one in present)], key=_sequence)
         at = versions.index(version)
         next_us = versions[at + 1].time_us if versions[at + 1 :] else kept.stored.current_us
