@@ -16,6 +16,17 @@ Every other link had to remember it, and the check and the step were two lookups
 The first two were not built. A synced folder keeps its pin only until it is first bound, since `unshare` rightly gives its directory another cap.
 *Put back* names the time of the removal. A conflict's loser is compared again as it loses its name, a tree by its fingerprint.
 
-**Left as it is.** Going back in time also undoes what changed after the preview. Refusing would let a program that keeps spoiling files block its own cure, and the step can be undone.
+**Steps that this missed.** *Keep both* renamed whatever had the copy's name, and a conflict's winner was not checked during the step. A rename now checks its source's pin in the edit that moves it.
+*Take off* and *Keep here* carry the directory's mark. A release carries the local identity, and a file's stamp, from the page that asks.
+
+Going back in time also undid what changed after its preview. We first left that, since a refusal lets a program that keeps spoiling files block its own cure.
+
+| Option | Verdict |
+|---|---|
+| Compare the lists of changes | Misses new work in a file that is listed already |
+| Spare what is dated after the preview | Trusts other devices' clocks, and names have no dates |
+| Hash the names and versions that would be undone (**chosen**) | Refuses and shows a new preview. Each save and removal checks its part again |
+
+Only after such a refusal does the page offer to undo further changes too. A save that comes between the last check and a removal goes to the trash with its file.
 
 **Tests.** `tests/app/test_stale_pages.py` and `test_conflicts.py`.

@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from tenfold.client.directory.errors import NoSuchEntryError
-from tenfold.errors import ConflictError
+from tenfold.client.history import rewinding
+from tenfold.errors import ConflictError, TenfoldError
 from tenfold.frontends.app.pages import conflicts
 from tests.app.member import invite
 from tests.live_grid import wait_for
@@ -63,6 +64,75 @@ async def test_a_side_that_is_saved_during_the_settling_keeps_its_name(world, gr
     with pytest.raises(ConflictError):
         await conflicts.keep_only(root / winner, rivals)
     assert [await (await one.open()).read() for one in (root / winner, loser)] == [b"seen", b"unseen"]
+
+
+def test_keeping_both_renames_nothing_else_that_has_taken_the_name(ann):
+    ann.stop()
+    ann.cli("put", "-", "home:plans", stdin=b"theirs")
+    ann.cli("put", "-", "home:other", stdin=b"other")
+    (ann.top / "plans").write_bytes(b"mine")
+    ann.start()
+    (copy,) = wait_for(lambda: [name for name in ann.cli("ls").text.splitlines() if "conflict" in name], 120)
+    ann.click("Choose")
+    ann.cli("mv", f"home:{copy}", "home:settled")
+    ann.cli("mv", "home:other", f"home:{copy}")
+    ann.click("Keep both")
+    assert copy in ann.cli("ls").text
+    ann.sees("has changed since you looked")
+
+
+@pytest.mark.parametrize("loser_is_tree", [False, True])
+@pytest.mark.parametrize(("winner", "loser"), [("original", "copy"), ("copy", "original")])
+@on_device()
+async def test_nothing_loses_to_what_takes_the_winners_name_during_the_settling(
+    world, grid, winner, loser, loser_is_tree
+):
+    root = grid.path((await grid.create(directory=True)).cap)
+    await (root / winner).create(b"seen")
+    await ((root / loser).mkdir() if loser_is_tree else (root / loser).create(b"seen"))
+    rivals = await conflicts.Rivals.read(root / "original", root / "copy")
+    await (root / winner).rename(root / "elsewhere")
+    await (root / winner).create(b"unseen")
+    before = [(entry.name, entry.cap) for entry in await root.entries()]
+    with pytest.raises(ConflictError):
+        await conflicts.keep_only(root / winner, rivals)
+    assert [(entry.name, entry.cap) for entry in await root.entries()] == before
+
+
+@pytest.mark.parametrize("target", ["renamed", "inner/moved"])
+@on_device()
+async def test_a_pinned_name_is_not_renamed_once_something_else_has_it(world, grid, target):
+    root = grid.path((await grid.create(directory=True)).cap)
+    await (root / "inner").mkdir()
+    await (root / "plans").create(b"seen")
+    plans = (root / "plans").pinned((await (root / "plans").entry()).mark)
+    await plans.rename(root / "old plans")
+    await (root / "plans").create(b"unseen")
+    with pytest.raises(ConflictError):
+        await plans.rename(root / target)
+    assert not await (root / target).find()
+
+
+@pytest.mark.parametrize("name", ["spoilt", "added/file", "added/another"])
+@on_device()
+async def test_going_back_spares_what_is_saved_while_it_runs(world, grid, name, monkeypatch):
+    async def overtaken(self):
+        await (root / name).put(b"new work")
+        await apply(self)
+
+    root = grid.path((await grid.create(directory=True)).cap)
+    await (root / "spoilt").create(b"good")
+    await asyncio.sleep(100)
+    then_us = grid.peers.host.wall_us()
+    await asyncio.sleep(100)
+    await (root / "added").mkdir()
+    for listed in ("spoilt", "added/file"):
+        await (root / listed).put(b"bad")
+    seen, apply = await rewinding.preview(root, then_us), rewinding._Rewinding._apply
+    monkeypatch.setattr(rewinding._Rewinding, "_apply", overtaken)
+    with pytest.raises(TenfoldError, match=r"changed|version"):
+        await rewinding.rewind(root, then_us, seen=seen.mark)
+    assert await (await (root / name).open()).read() == b"new work"
 
 
 @pytest.mark.parametrize("step", ["remove", "create"])

@@ -5,9 +5,11 @@ import time
 from pathlib import Path
 
 from tenfold.base import system
+from tenfold.client.directory.errors import ReplacedError
 from tenfold.client.directory.names import fold
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync.choices import changing_choices
+from tenfold.frontends.sync.content import stamp_of
 from tenfold.frontends.sync.exclusions import ask_to_release
 from tenfold.frontends.sync.ignoring import OWN_FOLDER, Rules, read_lists
 from tenfold.frontends.sync.status import IN_DOUBT, read_status
@@ -18,14 +20,30 @@ RELEASE_S = 10.0
 """A running folder that is busy for longer takes a release up after the command has ended."""
 
 
-def release(places: list[Path]) -> None:
-    """All of them or none. It waits for a running folder, which keeps out what is made before it has ended a line."""
+def mark_at(place: Path) -> str:
+    """Tells what is there from whatever takes its place, and a file from its later versions."""
+    return _mark(place, identity_at(str(place)))
+
+
+def _mark(place: Path, identity: str) -> str:
+    return f"{identity}+{stamp_of(place.lstat()) if identity and not place.is_dir() else ''}"
+
+
+def release(places: list[Path], pin: str = "") -> None:
+    """All of them or none. It waits for a running folder, which keeps out what is made before it has ended a line.
+
+    With a `pin` from `mark_at`, nothing else is released.
+    """
     releases = sorted(map(_releasable, places), key=lambda one: not one[2])  # Directories first, as the folder does.
+    identities = {place: identity_at(str(place)) for *_, place in releases}
+    for place, identity in identities.items():
+        if pin and _mark(place, identity) != pin:
+            raise ReplacedError(place.name)
     requests = {}
     for top, path, is_directory, place in releases:
         if read_status(top).problems.get(path, "").startswith(IN_DOUBT):
             with changing_choices(top) as choices:
-                choices.vouched[path] = identity_at(str(place))
+                choices.vouched[path] = identities[place]
         else:
             requests[ask_to_release(top, path, is_directory=is_directory)] = top
     running = {top for top in set(requests.values()) if read_status(top).running}

@@ -203,7 +203,7 @@ async def _move(
     moved: Moved | None = None
 
     async def leave(change: Change, rows: Rows) -> tuple[Entry, Ticket]:
-        entry = tickets.next_attempt(await rows.found(name))
+        entry = tickets.next_attempt(terms.movable(await rows.found(name)))
         if entry.next_cap:
             raise BeingUnsharedError(name)
         if legacy_marks.is_half_renamed(entry):

@@ -32,7 +32,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.errors import HasCountsError, NotKeptError, preparing
+from tenfold.client.directory.errors import HasCountsError, NotKeptError, ReplacedError, preparing
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.links.link_copies import Ending, LinkCopies
 from tenfold.client.directory.register import Register, doubt_name, has_other_names
@@ -84,7 +84,7 @@ class Kept(NamedTuple):
 
 
 class Terms(NamedTuple):
-    """What becomes of a file that has the new name."""
+    """What may be moved, and what becomes of a file that has the new name."""
 
     replace: bool
     keep_cap: bool
@@ -92,6 +92,13 @@ class Terms(NamedTuple):
     if_version: str = ""
     kept: Kept | None = None
     """If given, only this may be replaced."""
+    pin: str = ""
+    """If given, only the entry with this mark may be moved."""
+
+    def movable(self, entry: Entry) -> Entry:
+        if self.pin and entry.mark != self.pin:
+            raise ReplacedError(entry.name)
+        return entry
 
 
 class SameFile(Exception):

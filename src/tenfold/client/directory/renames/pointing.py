@@ -59,7 +59,7 @@ async def rename_within(
     """The chores that finish the rename, and free what it has replaced, are added to `freeing`."""
 
     async def begin(rows: Rows) -> _Begun:
-        entry = legacy_marks.unstamped(await rows.found(name))
+        entry = legacy_marks.unstamped(terms.movable(await rows.found(name)))
         await rows.set(name, None)
         heir = entry.but(name=new_name)
         if old := await rows.check(heir, replace=terms.replace):

@@ -8,12 +8,12 @@ from typing import NamedTuple
 from aiohttp import web
 
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import NoSuchEntryError
+from tenfold.client.directory.errors import NoSuchEntryError, ReplacedError
 from tenfold.client.directory.moves.replacing import force
 from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.client.directory.path import GridPath, Info
 from tenfold.client.directory.trash.fingerprints import take_fingerprint
-from tenfold.client.directory.trash.listing import remove_unless_changed
+from tenfold.client.directory.trash.listing import put_back, remove_unless_changed
 from tenfold.errors import BadInputError, ConflictError, RefusedError
 from tenfold.format.caps import WriteCap
 from tenfold.frontends.app.visit import Pages, Visit
@@ -37,7 +37,10 @@ class Rivals(NamedTuple):
     @classmethod
     async def read(cls, original: GridPath, copy: GridPath) -> "Rivals":
         infos = {place: await info_of(place) for place in (original, copy) if await place.find()}
-        return cls(original, copy, infos, {place: await _state_of(place, info) for place, info in infos.items()})
+        if copy not in infos:
+            raise ConflictError(_CHANGED)
+        states = {place: await _state_of(place, info) for place, info in infos.items()}
+        return cls(original, copy.pinned(infos[copy].entry.mark), infos, states)
 
     @property
     def versions(self) -> str:
@@ -56,13 +59,13 @@ async def compare(visit: Visit) -> web.Response:
 @pages("POST", "conflict")
 async def settle(visit: Visit) -> web.Response:
     original, copy, *_ = rivals = await _rivals(visit)
-    if visit["keep"] == "both":
-        await copy.rename(second := copy.parent / visit.new_name(), replace=False)
-        return visit.go("", f"Both are kept, as “{original.name}” and “{second.name}”.")
-    if visit["keep"] not in ("first", "second"):
+    if visit["keep"] not in ("first", "second", "both"):
         raise BadInputError("choose one of the versions, or both")
     if visit["seen"] != rivals.versions:
         raise ConflictError(_CHANGED)
+    if visit["keep"] == "both":
+        await copy.rename(second := copy.parent / visit.new_name(), replace=False)
+        return visit.go("", f"Both are kept, as “{original.name}” and “{second.name}”.")
     if not visit["sure"]:
         return visit.page("settle", rivals=rivals)
     try:
@@ -73,21 +76,27 @@ async def settle(visit: Visit) -> web.Response:
 
 
 async def keep_only(winner: GridPath, rivals: Rivals) -> None:
-    """Nothing that the member has not seen loses its name, even if it is saved while this runs."""
+    """Nothing that the member has not seen loses its name or wins, even if it comes while this runs."""
 
     async def has_changed(entry: Entry) -> bool:
-        return await _state_of(losing, await losing.info(entry)) != states[losing]
+        sides = {losing: entry, winner: await winner.find()}
+        return states != {place: one and await _state_of(place, await place.info(one)) for place, one in sides.items()}
 
     original, copy, infos, states = rivals
     loser = infos.get(losing := copy if winner == original else original)
     if loser and winner == copy and Kind.DIRECTORY not in (info.entry.kind for info in infos.values()):
         await force(copy, original, nullcontext(), loser)
         return
+    holder, now_us = await copy.holder(), copy.grid.peers.host.wall_us()
     if loser:
-        holder, now_us = await copy.holder(), copy.grid.peers.host.wall_us()
         await remove_unless_changed(holder, loser.entry, partial(has_changed, loser.entry), began_us=now_us)
     if winner == copy:
-        await copy.rename(original, replace=False)
+        try:
+            await copy.rename(original, replace=False)
+        except (ReplacedError, NoSuchEntryError):
+            if loser:
+                await put_back(holder, loser.entry)
+            raise
 
 
 async def _state_of(place: GridPath, info: Info) -> str:

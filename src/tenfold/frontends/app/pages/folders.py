@@ -6,7 +6,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import fold, split_path
 from tenfold.errors import BadInputError
@@ -15,9 +15,10 @@ from tenfold.frontends.app.rendering import link, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.choices import changing_choices, directory_in, read_choices
 from tenfold.frontends.sync.copies import check_not_bare
+from tenfold.frontends.sync.grid_tree import node_of
 from tenfold.frontends.sync.health import printable
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
-from tenfold.frontends.sync.releasing import release
+from tenfold.frontends.sync.releasing import mark_at, release
 from tenfold.frontends.sync.running import check_top
 from tenfold.frontends.sync.trees import is_within
 
@@ -100,9 +101,9 @@ async def show_kept(visit: Visit) -> web.Response:
     folder, names = visit.folder, split_path(visit["in"])
     place, skipped = visit.grid.path(folder.place) / visit["in"], read_choices(folder.top).skipped
     entries = await visit.device.listings.of(visit.grid, await place.entry())
-    part = visit.part([entry.name for entry in entries if entry.kind is Kind.DIRECTORY], str)
-    paths = {name: fold("/".join([*names, name])) for name in part.rows}
-    rows = [(name, path, not is_within(path, skipped)) for name, path in paths.items()]
+    part = visit.part([entry for entry in entries if entry.kind is Kind.DIRECTORY], lambda entry: entry.name)
+    shown = {fold("/".join([*names, entry.name])): entry for entry in part.rows}
+    rows = [(entry.name, path, entry.mark, not is_within(path, skipped)) for path, entry in shown.items()]
     return visit.page("keep", folder=folder, names=names, part=part, rows=rows)
 
 
@@ -120,16 +121,23 @@ async def ask_to_skip(visit: Visit) -> web.Response:
 
 @pages("POST", "skip")
 async def skip(visit: Visit) -> web.Response:
+    identity = node_of(await _listed(visit)).identity
     with changing_choices(top := visit.folder.top) as choices:
-        choices.skip([directory_in(top, visit["path"])])
+        choices.skipped.setdefault(directory_in(top, visit["path"]), identity)
     return visit.go("keep", f"“{visit['path']}” is no longer kept on this computer.", **_listed_in(visit))
 
 
 @pages("POST", "unskip")
 async def unskip(visit: Visit) -> web.Response:
+    await _listed(visit)
     with changing_choices(top := visit.folder.top) as choices:
         choices.unskip([directory_in(top, visit["path"])])
     return visit.go("keep", f"“{visit['path']}” is now kept on this computer.", **_listed_in(visit))
+
+
+async def _listed(visit: Visit) -> Entry:
+    """Raises unless the directory that the page showed still has its path."""
+    return await (visit.grid.path(visit.folder.place) / visit["path"]).pinned(visit["meant"]).entry()
 
 
 def _listed_in(visit: Visit) -> dict[str, object]:
@@ -139,13 +147,24 @@ def _listed_in(visit: Visit) -> dict[str, object]:
 @pages("GET", "release")
 async def ask_to_let_in(visit: Visit) -> web.Response:
     effect = "Anyone who shares it, or a folder that it is in, can then see all of it."
-    return visit.page("ask", question=f"Sync “{visit['path']}”?", effect=effect, answer="Sync it", back="./")
+    path, mark = visit["path"], mark_at(_to_let_in(visit))
+    action = link("release", folder=visit.folder.top, path=path, meant=mark)
+    return visit.page("ask", question=f"Sync “{path}”?", effect=effect, answer="Sync it", action=action, back="./")
 
 
 @pages("POST", "release")
 async def let_in(visit: Visit) -> web.Response:
-    await asyncio.to_thread(release, [visit.folder.top.joinpath(*split_path(visit["path"]))])
+    await asyncio.to_thread(release, [_to_let_in(visit)], visit["meant"])
     return visit.go("")
+
+
+def _to_let_in(visit: Visit) -> Path:
+    """As the disk spells it."""
+    place = visit.folder.top
+    for name in split_path(visit["path"]):
+        others = os.listdir(place) if place.is_dir() and not os.path.lexists(place / name) else []
+        place /= next((one for one in others if fold(one) == name), name)
+    return place
 
 
 @pages("GET", "refill")

@@ -4,8 +4,9 @@ from datetime import datetime
 
 from aiohttp import web
 
+from tenfold.client.history import rewinding
 from tenfold.client.history.revision import microseconds
-from tenfold.client.history.rewinding import Action
+from tenfold.client.history.rewinding import Action, OutdatedPreviewError
 from tenfold.format.caps import WriteCap
 from tenfold.frontends.app.rendering import name_of
 from tenfold.frontends.app.visit import Pages, Visit
@@ -49,9 +50,9 @@ async def restore(visit: Visit) -> web.Response:
 
 @pages("GET", "rewind")
 async def preview(visit: Visit) -> web.Response:
-    place, when, part, is_partial = visit.place, visit["when"], None, False
+    place, when, part, is_partial, mark = visit.place, visit["when"], None, False, ""
     if when:
-        changes = await place.restore_to(when, dry_run=True, partial=True)
+        changes, mark = await rewinding.preview(place, microseconds(when), partial=True)
         rows = [(words, one) for action, words in _WORDS.items() for one in changes if one.action is action]
         part, is_partial = visit.part(rows, lambda row: row[1].path), any(one.action is Action.SKIP for one in changes)
     return visit.page(
@@ -61,12 +62,18 @@ async def preview(visit: Visit) -> web.Response:
         when_us=when and microseconds(when),
         part=part,
         is_partial=is_partial,
+        mark=mark,
     )
 
 
 @pages("POST", "rewind")
 async def rewind(visit: Visit) -> web.Response:
-    changes = await visit.place.restore_to(visit["when"], partial=bool(visit["partial"]))
+    place, when = visit.place, visit["when"]
+    try:
+        changes = await rewinding.rewind(place, microseconds(when), partial=bool(visit["partial"]), seen=visit["seen"])
+    except OutdatedPreviewError:
+        notice = f"“{name_of(place)}” has changed since you looked, so nothing was done. Going back undoes that too."
+        return visit.go("rewind", notice, at=place, when=when, changing=True)
     skipped = sum(change.action is Action.SKIP for change in changes)
     but = f", but for {skipped:,} that could not be" * bool(skipped)
-    return visit.go("files", f"The files in “{name_of(visit.place)}” have been put back{but}.", at=visit.place)
+    return visit.go("files", f"The files in “{name_of(place)}” have been put back{but}.", at=place)
