@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from contextlib import suppress
 
 import pytest
 
@@ -210,6 +211,24 @@ async def test_a_burst_of_rewrites_is_refused_before_yesterdays_versions_give_wa
     await files[4].replace(world.random.randbytes(100_000))
     await later(world, 1)
     await files[6].replace(world.random.randbytes(100_000))
+
+
+@on_device()
+async def test_a_burst_of_rewrites_leaves_a_day_old_version_of_a_file_that_was_saved_almost_a_day_before(world, grid):
+    await publish(world, grid, quotas={grid.peers.key: 1_000_000})
+    file = await grid.create(first := world.random.randbytes(100_000))
+    others = [await grid.create(world.random.randbytes(100_000)) for _ in range(7)]
+    await later(world, 2, reviewed=False)
+    await file.replace(second := world.random.randbytes(100_000))
+    await later(world, 23 / 24, reviewed=False)
+    await file.replace(world.random.randbytes(100_000))
+    for _ in range(2):
+        for other in others:
+            with suppress(RefusedError):
+                await other.replace(world.random.randbytes(100_000))
+        await settled()
+        assert (await contents(file))[0] in (first, second)
+        await later(world, 2 / 24)
 
 
 @on_device()

@@ -7,6 +7,7 @@ import random
 import pytest
 from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt
 
+from model.guarding import exhaust_guarding
 from model.keeping import RULES, exhaust_keeping
 from tenfold.format import checksums, chunks
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES
@@ -37,6 +38,19 @@ def test_the_model_fails_without_any_one_rule(rule):
     assert exhaust_keeping(losses=3, without=rule).failure
 
 
+def test_whatever_gives_way_a_version_from_before_each_save_stays_for_a_day():
+    result = exhaust_guarding()
+    assert not result.failure and result.saves > 1000
+
+
+def test_the_model_fails_if_only_the_very_version_of_a_day_ago_is_guarded():
+    def guarded(versions, _, now_s):
+        spans = enumerate((one.time_us // 10**6, one.ended_s) for one in versions)
+        return next((at for at, (began_s, ended_s) in spans if began_s <= now_s - DAY_S < ended_s), None)
+
+    assert exhaust_guarding(guarded).failure == "exposed"
+
+
 def test_three_false_ages_make_no_version_older_than_an_honest_holder_has_it():
     for count, lies in itertools.product(range(8), itertools.product((0, 99), repeat=3)):
         age_s = keeping.vouched_age_s([*[5] * count, *lies])
@@ -60,7 +74,7 @@ def test_holders_that_thin_by_different_steps_keep_the_same_versions(seed):
     times_us = list(itertools.accumulate(int(2 ** rng.uniform(15, 36)) for _ in range(61)))
     ended_s = [now_s - (times_us[-1] - time_us) // 10**6 for time_us in times_us[1:]]
     versions = [Kept(at, b"", 1, 30, times_us[at], ended_s[at]) for at in range(60)]
-    spared, outcomes = versions[keeping.guarded(versions, now_s)], set()
+    spared, outcomes = versions[keeping.guarded(versions, times_us[-1], now_s)], set()
     for step in 1, 5, 45:
         left = versions
         while len(left) > 15:

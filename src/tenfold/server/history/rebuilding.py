@@ -196,7 +196,8 @@ class Rebuilder:
         size = sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1]
         added = size + sum(one.size for one in present) - (kept.card.kept_bytes if kept.card else 0)
         fits = self._space.has_room(header, added, keeping.rank(version, next_us))
-        return [_Adoptee(source, version, size)] if fits or keeping.guarded(versions, now_s) == at else []
+        is_guarded = keeping.guarded(versions, kept.stored.current_us, now_s) == at
+        return [_Adoptee(source, version, size)] if fits or is_guarded else []
 
     async def _adopt(self, kept: KeptList, adoptees: list[_Adoptee], current: Copy, shortfall: Shortfall) -> int:
         """Returns how many could not be had."""
