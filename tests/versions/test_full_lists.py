@@ -7,11 +7,12 @@ import pytest
 
 from model.thinning import RULES, exhaust_thinning
 from tenfold.client.api.health import repair
+from tenfold.errors import UnavailableError
 from tenfold.protocol.file import keeping
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.server.history.lists import KeptList
-from tests.versions.helpers import contents, on_device, settled, shelved
+from tests.versions.helpers import contents, later, moment, on_device, settled, shelved
 from tests.versions.test_keeping import publish
 from tests.versions.test_mending import empty_and_wait, spoil, until_up
 
@@ -121,6 +122,66 @@ async def test_after_random_damage_all_holders_have_one_whole_list_of_saved_vers
     assert len(await shelves(world, file)) == 1
     assert [await shelved(server, file) for server in world.servers] == [MOST] * 10
     assert len(found := await contents(file)) == MOST + 1 and found == [text for text in texts if text in found]
+
+
+async def give_way(servers, file, revision):
+    async def drop(shares):
+        async with KeptList.changing(shares, file.cap.index) as kept:
+            await kept.drop(revision.header.id)
+
+    for server in servers:
+        await server.run(drop(server.server.shares))
+
+
+async def heard_in_order(world, call):
+    """A reader does not wait for the last three lists if the first seven agree."""
+    asyncio.get_running_loop().call_later(0.1, world.hold(GetKept, targets=world.servers[3:]).release)
+    return await call
+
+
+@pytest.mark.parametrize("left", [0, 2, 3])
+@on_device()
+async def test_a_version_that_only_two_holders_had_room_for_is_as_if_none_had(world, grid, left):
+    file = await grid.create(b"0")
+    text = await save(world, file, 1)
+    then = await moment(grid)
+    await file.replace(b"2")
+    await settled()
+    await give_way(world.servers[left:], file, (await file.history())[1])
+    kept = [b"0", text][: 1 + (left == 3)]
+    assert await heard_in_order(world, contents(file)) == [*kept, b"2"]
+    revision = await heard_in_order(world, file.revision(at=then))
+    assert (await revision.read(), "not kept" in revision.doubt) == (kept[-1], left < 3)
+
+
+@on_device()
+async def test_an_oldest_version_that_two_holders_have_is_not_listed_and_is_unavailable(world, grid):
+    file = await grid.create(b"0")
+    then = await moment(grid)
+    await file.replace(b"1")
+    await settled()
+    await give_way(world.servers[2:], file, oldest := (await file.history())[-1])
+    assert await heard_in_order(world, contents(file)) == [b"1"]
+    for which in {"at": then}, {"version": oldest.version}:
+        with pytest.raises(UnavailableError, match="fewer than three of its shares"):
+            await (await heard_in_order(world, file.revision(**which))).read()
+
+
+@on_device(seeds=range(3))
+async def test_every_listed_version_can_be_read_although_holders_cut_an_allowance_differently(world, grid):
+    await publish(world, grid, quotas={grid.peers.key: 1_000_000})
+    rng, file = random.Random(world.random.random()), await grid.create(b"0")
+    await later(world, 2, reviewed=False)
+    for _ in range(3):
+        for _ in range(12):
+            missed = world.hold(Write, targets=rng.sample(world.servers, 2))
+            await file.replace(rng.randbytes(rng.choice([9, 5000, 40_000, 200_000])))
+            missed.lift()
+            await asyncio.sleep(rng.choice([0, 0, 0.3, 2, 20]))
+        await settled()
+        await empty_and_wait(grid, rng.sample(world.servers, 2))
+        await settled()
+        assert (await contents(file))[0] == b"0"
 
 
 def test_in_the_model_all_holders_end_with_the_list_of_one_who_missed_nothing():
