@@ -60,6 +60,18 @@ FIELD_GROUPS = {
         "insertions": f"insertions notebook csv {EASY}",
         "scattered": "ledger scattered --easy --households 2 --devices 2 --seconds 12 --uplink 1000",
     },
+    "full": {
+        "overload": "overload --servers 10 --shares 0 --size 65536 --files 1500",
+        "restart": "restart --servers 10",
+        "start": "start --servers 10",
+        "compaction": "scattered --servers 10",
+    },
+    "awkward": {
+        "reach": "reach --servers 15 --seconds 30",
+        "lines": f"lines {EASY}",
+        "many-files": f"many-files cp {EASY}",
+        "insertions": f"insertions scattered large {EASY}",
+    },
 }
 _DETAILS = {
     "start_lag",
