@@ -55,6 +55,7 @@ that a write can bring its base's header too.
 Someone with both the old seed and a file's write cap can still sign as any member whom that seed invited. A reader has no list of own keys, and cannot date a version. It can tell which keys are exposed, though:
 all but those that have the present keeper's badge and no device key. Showing those authors as unknown would take every name from every history on the day of a succession, so they are shown as "Ana (unverified)", and left out of `authors`.
 The cost is that their honest versions are marked too, and so are those of a newer member who has been rekeyed. Signing with own keys would end that, but changes the header.
+The first cure missed combined appends: an honest combiner vouched for an offer under an exposed key, and history showed the bare name. Combiner and reader now share the rule (`credits.py`).
 
 Guests and strangers share one allowance of sessions, and the successor calls as one of them. Whoever filled it kept the successor out, so the oldest now makes way.
 

@@ -6,7 +6,7 @@ import msgspec
 
 from tenfold.config.keys import KEYS_FILE, read_keys
 from tenfold.config.records import write_record
-from tenfold.format.authors import author_of, credited, make_badge, make_credit
+from tenfold.format.authors import credit_in, credited, make_badge, make_credit
 from tenfold.format.deed import Role
 from tenfold.format.sections import MAX_BYTES, Tag
 from tenfold.format.statements import Header
@@ -15,6 +15,11 @@ from tests.simulation.by_hand import Hand
 from tests.simulation.world import COOPERATIVE, identity, simulated
 
 KEY = DIGEST = bytes(32)
+
+
+def author_of(header, read_key, keeper):
+    credit, digest = credit_in(header)
+    return credited(credit, read_key, digest, keeper)
 
 
 def author(header, file):

@@ -62,18 +62,14 @@ def version_digest(
     return tagged_hash("authored", b"".join(fixed) + pack(sections))
 
 
-def author_of(header: Header, read_key: bytes, *keepers: bytes) -> Member | None:
-    credit, digest = _credit_in(header)
-    return credited(credit, read_key, digest, *keepers)
-
-
 def claimed_author(header: Header, read_key: bytes) -> bytes:
     """The key that its credit names, unchecked."""
-    credit, digest = _credit_in(header)
+    credit, digest = credit_in(header)
     return _veil(credit[:KEY_BYTES], read_key, digest)
 
 
-def _credit_in(header: Header) -> tuple[bytes, bytes]:
+def credit_in(header: Header) -> tuple[bytes, bytes]:
+    """With the digest that it should sign."""
     sections = header.sections()
     credit = sections.pop(Tag.AUTHOR, b"")
     fields = header.index, header.sequence, header.session, header.parent, header.size, header.root
@@ -85,9 +81,9 @@ def _veil(data: bytes, read_key: bytes, digest: bytes) -> bytes:
     return xor(data, hashlib.shake_256(b"tenfold/1/credit\0" + read_key + digest).digest(len(data)))
 
 
-def appenders_section(members: Iterable[Member], read_key: bytes, nonce: bytes) -> bytes:
+def appenders_section(members: Iterable[str], read_key: bytes, nonce: bytes) -> bytes:
     """Those whose appends an author has combined. Their credits would not fit, so the author vouches for the names."""
-    names = "\0".join(map(str, members)).encode()
+    names = "\0".join(members).encode()
     return nonce + _veil(names + bytes(-len(names) % _NAME_STEP_BYTES), read_key, nonce)
 
 

@@ -11,13 +11,14 @@ from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit, Results, apply_all
 from tenfold.client.write.once import AlreadyApplied, Landed, only_once
 from tenfold.errors import BadInputError, ConflictError, RefusedError
-from tenfold.format.authors import MAX_NAME_BYTES, NONCE_BYTES, Member, appenders_section, credited
+from tenfold.format.authors import MAX_NAME_BYTES, NONCE_BYTES, appenders_section
 from tenfold.format.sections import Tag, has_room
 from tenfold.format.statements import Header
 from tenfold.net.link import Link
 from tenfold.peers import timing
 from tenfold.protocol.file import offers
 from tenfold.protocol.file.offers import Offer
+from tenfold.protocol.membership.credits import Credited, check_credit
 from tenfold.protocol.wire.mailbox_messages import MAX_COLLECTED, Collect, Collected, Confirm
 
 COLLECTING_S = 0.4
@@ -80,7 +81,7 @@ class Combiner:
         return reply.offers if isinstance(reply, Collected) else []
 
     async def _add_offers(self, draft: Draft, base: Header) -> Combined:
-        combined, members, host = Combined(), dict[Member, None](), self._peers.host
+        combined, members, host = Combined(), dict[Credited, None](), self._peers.host
         since = offers.least_mark(base, host.wall_us()) - _YOUNG_US
         collected = list(offers.usable(await self._collect(base), self._crowd.signer.seed, base, self._own))
         combined.replaced = {tag for offer in collected for tag in offer.replaced}
@@ -91,13 +92,13 @@ class Combiner:
             is_full = len(combined.marks) >= most or place >= offers.PLACES
             if is_full or not has_room(draft.sections, _RESERVED + bytes(names_bytes + 2 * MAX_NAME_BYTES)):
                 break
-            member = credited(offer.credit, draft.spool.key, offer.digest(base), *roster.keepers)
-            if member and member.key not in roster.revoked and await _apply(offer, draft):
+            signer = check_credit(offer.credit, offer.digest(base), draft.spool.key, roster)
+            if signer and signer.member.key not in roster.revoked and await _apply(offer, draft):
                 combined.marks[offer.tag_at(place)] = offer.mark
-                names_bytes += 0 if member in members else len(str(member).encode()) + 1
-                members[member] = None
+                names_bytes += 0 if signer in members else len(str(signer).encode()) + 1
+                members[signer] = None
         if members:
             draft.sections[Tag.APPENDERS] = appenders_section(
-                members, draft.spool.key, host.random.randbytes(NONCE_BYTES)
+                map(str, members), draft.spool.key, host.random.randbytes(NONCE_BYTES)
             )
         return combined
