@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from tenfold.store import slips
 from tenfold.store.numbering import gap_after
-from tenfold.store.volume import JOB_BYTES, Volume
+from tenfold.store.volume import JOB_BYTES, SMALL_STEP, STEPS_PER_TURN, Volume
 
 MIN_PACK_BYTES = 256 << 10
 MAX_PACK_BYTES = 64 << 20
@@ -93,7 +93,7 @@ class Shelf:
         if buffer and (at := place.offset - self.sizes[place.pack] + len(buffer)) >= 0:
             blob = bytes(buffer[at : at + place.size])
         else:
-            blob = await self._volume.read(_name(place.pack), place.offset, place.size)
+            blob = await self._stored(place)
         data = blob[_FRAME.size :]
         return data, blob.startswith(_frame(index, data))
 
@@ -110,12 +110,20 @@ class Shelf:
             while left and left[-1].pack == first.pack and left[-1].offset + left[-1].size <= end:
                 near.append(left.pop())
             size = near[-1].offset + near[-1].size - first.offset
-            data = await self._volume.read(_name(first.pack), first.offset, size)
+            data = await self._stored(first._replace(size=size))
             for place in near:
                 blob = data[place.offset - first.offset :][: place.size]
                 if not blob.startswith(_frame(index, blob[_FRAME.size :])):
                     return False
         return True
+
+    async def _stored(self, place: Place) -> bytes:
+        """A file's history takes many small reads in a row, each of which would rest after its turn at the disk."""
+        volume, where = self._volume, (_name(place.pack), place.offset, place.size)
+        if not (data := volume.disk.read_cached(*where)):
+            return await volume.read(*where)
+        await volume.breathe(SMALL_STEP + STEPS_PER_TURN * place.size / JOB_BYTES)
+        return data
 
     def _written_bytes(self, pack: int) -> int:
         return self.sizes.get(pack, 0) - len(self._buffers.get(pack, b""))
