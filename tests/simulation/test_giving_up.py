@@ -64,6 +64,21 @@ async def test_rivals_in_an_outage_do_not_keep_each_other_trying(world, devices)
     await asyncio.gather(*(gives_up_in_time(world, file.cap) for _ in range(devices)))
 
 
+@simulated(servers=14, group_bits=0, seeds=range(2))
+async def test_nor_do_those_who_reach_seven_holders_and_too_few_of_the_council(world):
+    file = await world.device().create(b"_")
+    holders = world.holders(file)
+    for server in world.servers:
+        server.latency_s = world.random.uniform(0.01, 0.2)
+        if server not in holders[:7]:
+            server.kill(power=True)
+    began_s = world.clock()
+    files = [await world.device(timeout_s=TIMEOUT_S).open(file.cap) for _ in range(8)]
+    errors = await asyncio.gather(*(one.append(b"A") for one in files), return_exceptions=True)
+    assert world.clock() - began_s < 10 * TIMEOUT_S  # Each learns of the outage only in its turn.
+    assert all("servers that look after it" in str(error) for error in errors)
+
+
 @simulated(seeds=range(2))
 async def test_a_holder_that_refuses_every_claim_does_not_make_an_outage_look_like_a_queue(world):
     file = await without_four(world)
