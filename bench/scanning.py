@@ -7,9 +7,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from tenfold.frontends.sync.planner import plan
-from tenfold.frontends.sync.record import Record
-from tenfold.frontends.sync.scanning import SETTLED_NS, LocalTree
+from tenfold.frontends.sync.disk.scanning import SETTLED_NS, LocalTree
+from tenfold.frontends.sync.memory.record import Record
+from tenfold.frontends.sync.planning.planner import plan
 from tenfold.frontends.sync.trees import TOP, Remote, Synced, Tree
 
 

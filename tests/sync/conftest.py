@@ -7,7 +7,9 @@ import subprocess
 import pytest
 
 import tenfold
-from tenfold.frontends.sync import bookmark, engine, remote
+from tenfold.frontends.sync import engine
+from tenfold.frontends.sync.grid import remote
+from tenfold.frontends.sync.memory import bookmark
 from tenfold.frontends.sync.running import sync_once
 from tests.live_grid import TENFOLD, wait_for
 from tests.live_grid import tenfold as run

@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from tenfold.client.directory.entry import Kind
-from tenfold.frontends.sync import planner
-from tenfold.frontends.sync.planner import has_changed
+from tenfold.frontends.sync.planning import planner
+from tenfold.frontends.sync.planning.planner import has_changed
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     TOP,

@@ -12,14 +12,15 @@ import tenfold
 from tenfold import Kind
 from tenfold.base import system
 from tenfold.client.directory.background.upkeep import Upkeep
-from tenfold.frontends.sync import folder, scanning, workers
-from tenfold.frontends.sync.health import Health, Pulse, State
-from tenfold.frontends.sync.ignoring import Rules
-from tenfold.frontends.sync.planner import Do, Step
-from tenfold.frontends.sync.remote import RemoteTree
-from tenfold.frontends.sync.status import describe
-from tenfold.frontends.sync.steps import Steps
-from tenfold.frontends.sync.sweep import Sweep
+from tenfold.frontends.sync.acting import workers
+from tenfold.frontends.sync.acting.steps import Steps
+from tenfold.frontends.sync.disk import folder, scanning
+from tenfold.frontends.sync.grid.remote import RemoteTree
+from tenfold.frontends.sync.grid.sweep import Sweep
+from tenfold.frontends.sync.leaving_out.ignoring import Rules
+from tenfold.frontends.sync.planning.planner import Do, Step
+from tenfold.frontends.sync.reporting.health import Health, Pulse, State
+from tenfold.frontends.sync.reporting.status import describe
 from tenfold.frontends.sync.trees import Local, Remote, Synced
 from tests.live_grid import wait_for
 from tests.sync.test_databases import make
@@ -104,7 +105,7 @@ async def test_a_name_that_is_added_while_its_directory_is_being_listed_is_found
     async def glance(sweep, cap):
         return [await sweep._remote.grid.file(cap).own_header()]
 
-    monkeypatch.setattr("tenfold.frontends.sync.sweep.READ_REQUESTS", 0)
+    monkeypatch.setattr("tenfold.frontends.sync.grid.sweep.READ_REQUESTS", 0)
     monkeypatch.setattr(Sweep, "_glance", glance)  # A single holder may lag.
     settled_each = Upkeep._settled_each
     async with tenfold.connect(a.home) as grid:

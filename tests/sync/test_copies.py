@@ -11,11 +11,11 @@ import pytest
 from tenfold import Kind
 from tenfold.client.directory.unshare import ancestry
 from tenfold.format.caps import WriteCap
-from tenfold.frontends.sync.copies import MissingError, RestoredError
-from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.planner import Do, is_revived
-from tenfold.frontends.sync.record import Record
-from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.disk.folder import Folder
+from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.memory.copies import MissingError, RestoredError
+from tenfold.frontends.sync.memory.record import Record
+from tenfold.frontends.sync.planning.planner import Do, is_revived
 from tenfold.frontends.sync.trees import Local, Remote, Synced
 from tests.live_grid import wait_for
 from tests.sync.test_races import Killed, planned
@@ -172,7 +172,7 @@ def die():
 @pytest.mark.parametrize("mount", ["the same", "another", "another, since an upgrade"])
 async def test_on_fat_only_a_file_with_a_new_time_is_taken_for_an_edit(a, on_grid, monkeypatch, mount):
     """A copy there has the same stamps as the original, but for inode numbers, which a mount changes too."""
-    monkeypatch.setattr("tenfold.frontends.sync.folder._keeps_ctime", lambda probe: False)
+    monkeypatch.setattr("tenfold.frontends.sync.disk.folder._keeps_ctime", lambda probe: False)
     a.write(NEW)
     await a.once_in_process()
     if mount != "the same":

@@ -18,8 +18,8 @@ from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.frontends.masked_caps import lease_section
 from tenfold.frontends.sides import Side, claim, side_of
-from tenfold.frontends.sync import steps
-from tenfold.frontends.sync.planner import Do
+from tenfold.frontends.sync.acting import steps
+from tenfold.frontends.sync.planning.planner import Do
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.mount.conftest import start_mount  # noqa: F401

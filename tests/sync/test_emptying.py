@@ -10,12 +10,12 @@ import pytest
 
 import tenfold
 from tenfold import Kind
-from tenfold.frontends.sync import displaced
+from tenfold.frontends.sync.acting.steps import Steps
+from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.engine import Engine
-from tenfold.frontends.sync.patience import BUSY_S, DELETION_S, DWINDLING_S, MUCH_S, QUIET_S, Patience
-from tenfold.frontends.sync.planner import Do, Step, plan
-from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.steps import Steps
+from tenfold.frontends.sync.leaving_out import displaced
+from tenfold.frontends.sync.planning.patience import BUSY_S, DELETION_S, DWINDLING_S, MUCH_S, QUIET_S, Patience
+from tenfold.frontends.sync.planning.planner import Do, Step, plan
 from tenfold.frontends.sync.trees import LEFT_OUT, Attempt, Local, Remote, Synced
 from tests.sync.test_left_out import LIST, save
 

@@ -15,8 +15,8 @@ import pytest
 
 from tenfold import Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.frontends.sync import folder, replaced, system
-from tenfold.frontends.sync.content import ChangedError, digest_of, stamp_of
+from tenfold.frontends.sync.disk import folder, replaced, system
+from tenfold.frontends.sync.disk.content import ChangedError, digest_of, stamp_of
 from tenfold.frontends.sync.trees import Local
 from tests.live_grid import wait_for
 from tests.sync.test_databases import make, rows

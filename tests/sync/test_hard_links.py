@@ -2,8 +2,8 @@
 
 import pytest
 
-from tenfold.frontends.sync.planner import Do
-from tenfold.frontends.sync.steps import Steps
+from tenfold.frontends.sync.acting.steps import Steps
+from tenfold.frontends.sync.planning.planner import Do
 from tests.sync.test_left_out import sync
 
 

@@ -4,7 +4,7 @@ import os
 import pytest
 
 import tenfold
-from tenfold.frontends.sync.steps import Steps
+from tenfold.frontends.sync.acting.steps import Steps
 from tests.sync.histories import History
 
 SEEDS = range(*map(int, os.environ.get("HISTORY_SEEDS", "0:4").split(":")))

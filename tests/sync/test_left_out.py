@@ -10,8 +10,8 @@ import time
 import pytest
 
 from tenfold.client.directory.entry import Kind
-from tenfold.frontends.sync.exclusions import ask_to_release
-from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.leaving_out.exclusions import ask_to_release
 from tenfold.frontends.sync.trees import Local, Remote, Synced, above, name_of
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for

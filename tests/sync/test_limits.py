@@ -1,7 +1,7 @@
 """The limits that the manual of the synced folder lists."""
 
 from tenfold.client.api.file import File
-from tenfold.frontends.sync.planner import Do
+from tenfold.frontends.sync.planning.planner import Do
 from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
 

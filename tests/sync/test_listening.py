@@ -11,11 +11,11 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.hints import change_log
 from tenfold.client.directory.hints.change_log import KEPT_RECORDS, change_log_cap
 from tenfold.errors import DeletedError
-from tenfold.frontends.sync.changes import MOST_WATCHED, POLL_S, ChangeLogs
-from tenfold.frontends.sync.health import Pulse
-from tenfold.frontends.sync.ignoring import Rules
-from tenfold.frontends.sync.remote import RemoteTree
-from tenfold.frontends.sync.sweep import GAP_S, LEAST_LAP_S, Sweep
+from tenfold.frontends.sync.grid.changes import MOST_WATCHED, POLL_S, ChangeLogs
+from tenfold.frontends.sync.grid.remote import RemoteTree
+from tenfold.frontends.sync.grid.sweep import GAP_S, LEAST_LAP_S, Sweep
+from tenfold.frontends.sync.leaving_out.ignoring import Rules
+from tenfold.frontends.sync.reporting.health import Pulse
 from tests.simulation.world import simulated
 
 

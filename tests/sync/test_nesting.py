@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tenfold.frontends.sync.planner import Do
+from tenfold.frontends.sync.planning.planner import Do
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.sync.test_left_out import LIST, SECRET

@@ -10,9 +10,9 @@ from tenfold import Kind
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.config.device import load_device
 from tenfold.errors import RefusedError
-from tenfold.frontends.sync import room
-from tenfold.frontends.sync.planner import Do, Step
-from tenfold.frontends.sync.progress import Meter
+from tenfold.frontends.sync.acting import room
+from tenfold.frontends.sync.planning.planner import Do, Step
+from tenfold.frontends.sync.reporting.progress import Meter
 from tenfold.frontends.sync.trees import Local
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules
+from tenfold.frontends.sync.leaving_out.ignoring import IGNORE_FILE, Rules
 from tenfold.frontends.sync.trees import above
 
 NAMES = ["a", "b", "ab", "a.c", "B", "a b", "a ", " a", "é", "[a]", "!a", "#a", "-", "]", "*", "a\\", "1"]

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from tenfold import Kind
-from tenfold.frontends.sync.planner import Do
+from tenfold.frontends.sync.planning.planner import Do
 from tests.sync.test_planner import Pair
 
 

@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from tenfold.client.directory.entry import Kind
-from tenfold.frontends.sync.planner import Do, has_changed, plan
+from tenfold.frontends.sync.planning.planner import Do, has_changed, plan
 from tenfold.frontends.sync.trees import is_within, parent_of
 from tests.sync import model
 

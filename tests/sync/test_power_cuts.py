@@ -6,10 +6,10 @@ from contextlib import closing
 
 import pytest
 
-from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.planner import Do
-from tenfold.frontends.sync.record import Record
-from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.disk.folder import Folder
+from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.memory.record import Record
+from tenfold.frontends.sync.planning.planner import Do
 from tests.sync.test_races import Killed, planned
 
 FILES = {"d/f": b"old", "e/g": b"g", "other": b"other"}

@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 import tenfold
 from tenfold.client.api.file import File
-from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, Checked, digest_of
-from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.planner import Do, plan
-from tenfold.frontends.sync.remote import RemoteTree
-from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.steps import Steps
+from tenfold.frontends.sync.acting.steps import Steps
+from tenfold.frontends.sync.disk.content import BLOCK_BYTES, ChangedError, Checked, digest_of
+from tenfold.frontends.sync.disk.folder import Folder
+from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.grid.remote import RemoteTree
+from tenfold.frontends.sync.planning.planner import Do, plan
 from tenfold.frontends.sync.trees import TOP, Attempt, Synced
 from tests.live_grid import tenfold as run
 from tests.members.old_moves import add_second_name

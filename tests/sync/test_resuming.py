@@ -7,10 +7,11 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.hints.change_log import KEPT_RECORDS, change_log_cap
-from tenfold.frontends.sync import engine, sweep
-from tenfold.frontends.sync.remote import RemoteTree
+from tenfold.frontends.sync import engine
+from tenfold.frontends.sync.acting.steps import Steps
+from tenfold.frontends.sync.grid import sweep
+from tenfold.frontends.sync.grid.remote import RemoteTree
 from tenfold.frontends.sync.running import sync
-from tenfold.frontends.sync.steps import Steps
 from tests.sync.test_watching import until
 
 pytestmark = pytest.mark.usefixtures("as_if_large")

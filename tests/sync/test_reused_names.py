@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from tenfold import Kind
 from tenfold.cli.main import main
-from tenfold.frontends.sync import identities, system
-from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.disk import identities, system
+from tenfold.frontends.sync.disk.folder import Folder
+from tenfold.frontends.sync.disk.scanning import LocalTree
 from tests.sync import model
 from tests.sync.test_planner import Pair
 

@@ -9,10 +9,10 @@ import pytest
 
 import tenfold
 from tenfold.client.write.multipart import MultipartUpload
-from tenfold.frontends.sync.ignoring import Rules
-from tenfold.frontends.sync.planner import Do
-from tenfold.frontends.sync.remote import RemoteTree
-from tenfold.frontends.sync.scanning import SETTLED_NS
+from tenfold.frontends.sync.disk.scanning import SETTLED_NS
+from tenfold.frontends.sync.grid.remote import RemoteTree
+from tenfold.frontends.sync.leaving_out.ignoring import Rules
+from tenfold.frontends.sync.planning.planner import Do
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.sync.test_races import change, die_after, planned

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from tenfold.frontends.sync.health import LOST_S, SILENT_S
+from tenfold.frontends.sync.reporting.health import LOST_S, SILENT_S
 from tests.live_grid import TENFOLD, wait_for
 from tests.live_grid import tenfold as run
 

@@ -7,10 +7,11 @@ from contextlib import closing
 
 import pytest
 
-from tenfold.frontends.sync import exclusions, system
-from tenfold.frontends.sync.content import Checked
-from tenfold.frontends.sync.notifiers import Inotify, WholeTree
-from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.disk import system
+from tenfold.frontends.sync.disk.content import Checked
+from tenfold.frontends.sync.disk.notifiers import Inotify, WholeTree
+from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.leaving_out import exclusions
 from tests.live_grid import wait_for
 from tests.sync.test_copies import restore
 from tests.sync.test_left_out import LIST, SECRET, Scanned, save

@@ -6,9 +6,9 @@ import time
 import pytest
 
 from tenfold.client.directory.trash import restoring
-from tenfold.frontends.sync.planner import Do
-from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.trashing import Trashing
+from tenfold.frontends.sync.acting.trashing import Trashing
+from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.planning.planner import Do
 from tests.sync.test_planner import Pair
 from tests.sync.test_races import Killed, planned
 

@@ -12,10 +12,11 @@ import pytest
 
 import tenfold
 from tenfold.client.api.file import File
-from tenfold.frontends.sync import copies, recent, steps, undoing
-from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.planner import Do
-from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.acting import steps, undoing
+from tenfold.frontends.sync.disk.folder import Folder
+from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.memory import copies, recent
+from tenfold.frontends.sync.planning.planner import Do
 from tenfold.frontends.sync.trees import Remote, Synced
 from tests.cluster.test_resuming import Uploader
 from tests.live_grid import wait_for

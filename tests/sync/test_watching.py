@@ -7,10 +7,10 @@ from pathlib import Path
 
 import pytest
 
-from tenfold.frontends.sync import watching
-from tenfold.frontends.sync.notifiers import Inotify, WholeTree
-from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.watching import Watcher
+from tenfold.frontends.sync.disk import watching
+from tenfold.frontends.sync.disk.notifiers import Inotify, WholeTree
+from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.disk.watching import Watcher
 
 
 @contextlib.asynccontextmanager
@@ -126,7 +126,7 @@ async def test_a_notifier_that_cannot_be_trusted_is_backed_by_scans(tmp_path, mo
 
 
 async def test_a_write_through_a_name_outside_the_folder_is_found_without_a_full_scan(tmp_path, monkeypatch):
-    monkeypatch.setattr("tenfold.frontends.sync.watching.DOUBTED_S", 0.1)
+    monkeypatch.setattr("tenfold.frontends.sync.disk.watching.DOUBTED_S", 0.1)
     (top := tmp_path / "folder").mkdir()
     (tmp_path / "outside").write_bytes(b"")
     (top / "f").hardlink_to(tmp_path / "outside")

@@ -6,8 +6,8 @@ import shutil
 
 import pytest
 
-from tenfold.frontends.sync.planner import Do
-from tenfold.frontends.sync.status import PUT_OFF
+from tenfold.frontends.sync.planning.planner import Do
+from tenfold.frontends.sync.reporting.status import PUT_OFF
 from tests.live_grid import tenfold as run
 from tests.sync.test_copies import die, restore
 from tests.sync.test_left_out import LIST, SECRET, ask_as_release_040_does

@@ -18,12 +18,12 @@ from tenfold.client.api.grid import Grid
 from tenfold.config.units import parse_rate, show_size
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync.choices import Choices, changing_choices, directory_in
-from tenfold.frontends.sync.health import LOST_S, State
-from tenfold.frontends.sync.ignoring import OWN_FOLDER
-from tenfold.frontends.sync.progress import Progress
+from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.releasing import release
+from tenfold.frontends.sync.reporting.health import LOST_S, State
+from tenfold.frontends.sync.reporting.progress import Progress
+from tenfold.frontends.sync.reporting.status import Status, is_running, read_status
 from tenfold.frontends.sync.running import check_top, sync, sync_once
-from tenfold.frontends.sync.status import Status, is_running, read_status
 from tenfold.frontends.sync.trees import TOP
 from tenfold.net.cap import LEAST_BYTES_S
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from tenfold.cli.ends import End, GridEnd
 from tenfold.client.local.tickets import ticket_name
 from tenfold.errors import BadInputError, RefusedError, UnavailableError
-from tenfold.frontends.sync.system import identity_at
+from tenfold.frontends.sync.disk.system import identity_at
 
 
 class UnfinishedCopy:

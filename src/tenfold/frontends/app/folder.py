@@ -13,10 +13,10 @@ from tenfold.client.api.loop_thread import LoopThread
 from tenfold.errors import TenfoldError
 from tenfold.frontends.app.rendering import explained
 from tenfold.frontends.sync.choices import read_choices
-from tenfold.frontends.sync.copies import check_not_bare
-from tenfold.frontends.sync.health import LOOKING, Health, State, state_of
+from tenfold.frontends.sync.memory.copies import check_not_bare
+from tenfold.frontends.sync.reporting.health import LOOKING, Health, State, state_of
+from tenfold.frontends.sync.reporting.status import Status, is_running, read_running_status, with_health
 from tenfold.frontends.sync.running import LOOK_S, sync
-from tenfold.frontends.sync.status import Status, is_running, read_running_status, with_health
 
 log = logging.getLogger(__name__)
 

@@ -8,10 +8,10 @@ from typing import NamedTuple
 from tenfold.base import system
 from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, sentence
-from tenfold.frontends.sync.copies import MissingError
-from tenfold.frontends.sync.health import State
-from tenfold.frontends.sync.ignoring import CONFLICT
-from tenfold.frontends.sync.status import IN_DOUBT, Status
+from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT
+from tenfold.frontends.sync.memory.copies import MissingError
+from tenfold.frontends.sync.reporting.health import State
+from tenfold.frontends.sync.reporting.status import IN_DOUBT, Status
 from tenfold.frontends.sync.trees import TOP
 
 _MOST = 20

@@ -11,7 +11,7 @@ from tenfold.client.history.revision import show_time
 from tenfold.config.units import show_size
 from tenfold.errors import TenfoldError
 from tenfold.frontends.app.wording import for_the_app
-from tenfold.frontends.sync.health import printable
+from tenfold.frontends.sync.reporting.health import printable
 
 
 def render(template: str, /, **values: object) -> str:

@@ -1,1 +1,1 @@
-"""A local folder and a directory of the grid, kept the same. `planner.py` has the rules, and `engine.py` the loop."""
+"""A local folder and a directory of the grid, kept the same. `planning/` has the rules, and `engine.py` the loop."""

@@ -12,9 +12,9 @@ import msgspec
 from tenfold.base import system
 from tenfold.client.directory.names import fold
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.frontends.sync.ignoring import OWN_FOLDER
-from tenfold.frontends.sync.record import DamagedError
-from tenfold.frontends.sync.system import write_durably
+from tenfold.frontends.sync.disk.system import write_durably
+from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.memory.record import DamagedError
 from tenfold.frontends.sync.trees import above, is_within
 
 _FILE = "choices.json"

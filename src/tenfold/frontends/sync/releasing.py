@@ -9,11 +9,11 @@ from tenfold.client.directory.errors import ReplacedError
 from tenfold.client.directory.names import fold
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync.choices import changing_choices
-from tenfold.frontends.sync.content import stamp_of
-from tenfold.frontends.sync.exclusions import ask_to_release
-from tenfold.frontends.sync.ignoring import OWN_FOLDER, Rules, read_lists
-from tenfold.frontends.sync.status import IN_DOUBT, read_status
-from tenfold.frontends.sync.system import identity_at
+from tenfold.frontends.sync.disk.content import stamp_of
+from tenfold.frontends.sync.disk.system import identity_at
+from tenfold.frontends.sync.leaving_out.exclusions import ask_to_release
+from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER, Rules, read_lists
+from tenfold.frontends.sync.reporting.status import IN_DOUBT, read_status
 from tenfold.frontends.sync.trees import above
 
 RELEASE_S = 10.0

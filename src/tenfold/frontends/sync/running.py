@@ -15,16 +15,16 @@ from tenfold.errors import BadInputError, DeletedError, NotFoundError, TenfoldEr
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
 from tenfold.frontends.sync.choices import Choices, PausedError, changing_choices, read_choices
-from tenfold.frontends.sync.copies import MissingError, RestoredError, mark_of
+from tenfold.frontends.sync.disk.folder import Folder
+from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.engine import RETRY_S, Engine
-from tenfold.frontends.sync.folder import Folder
-from tenfold.frontends.sync.health import LOOKING, Pulse
-from tenfold.frontends.sync.ignoring import OWN_FOLDER
-from tenfold.frontends.sync.progress import Progress
-from tenfold.frontends.sync.record import DamagedError, UnwritableError
-from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.share import ElsewhereError
-from tenfold.frontends.sync.status import CHECKING, Status, describe, write_status
+from tenfold.frontends.sync.grid.share import ElsewhereError
+from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.memory.copies import MissingError, RestoredError, mark_of
+from tenfold.frontends.sync.memory.record import DamagedError, UnwritableError
+from tenfold.frontends.sync.reporting.health import LOOKING, Pulse
+from tenfold.frontends.sync.reporting.progress import Progress
+from tenfold.frontends.sync.reporting.status import CHECKING, Status, describe, write_status
 from tenfold.frontends.sync.trees import TOP
 
 log = logging.getLogger(__name__)

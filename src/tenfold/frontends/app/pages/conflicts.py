@@ -18,7 +18,7 @@ from tenfold.errors import BadInputError, ConflictError, RefusedError
 from tenfold.format.caps import WriteCap
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.replaced import info_of
-from tenfold.frontends.sync.ignoring import CONFLICT
+from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT
 
 pages = Pages()
 

@@ -14,11 +14,11 @@ from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.choices import changing_choices, directory_in, read_choices
-from tenfold.frontends.sync.copies import check_not_bare
-from tenfold.frontends.sync.grid_tree import node_of
-from tenfold.frontends.sync.health import printable
-from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.grid.grid_tree import node_of
+from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.memory.copies import check_not_bare
 from tenfold.frontends.sync.releasing import mark_at, release
+from tenfold.frontends.sync.reporting.health import printable
 from tenfold.frontends.sync.running import check_top
 from tenfold.frontends.sync.trees import is_within
 

@@ -5,7 +5,7 @@ from aiohttp import web
 from tenfold.frontends.app import login
 from tenfold.frontends.app.needs import needs_of
 from tenfold.frontends.app.visit import Pages, Visit
-from tenfold.frontends.sync.status import SKIPPED
+from tenfold.frontends.sync.reporting.status import SKIPPED
 
 pages = Pages()
 

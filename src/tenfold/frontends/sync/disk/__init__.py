@@ -1,0 +1,1 @@
+"""The folder's side: scanning, watching and changing local files."""

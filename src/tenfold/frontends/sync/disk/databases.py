@@ -1,0 +1,199 @@
+"""SQLite databases, which are whole only while no program is at work on them.
+
+SQLite says that by its locks, and after a crash by what its side files hold. Those belong to the programs of one
+device: beside another device's copy, they would be played into it. See https://sqlite.org/fileformat.html.
+
+On the grid a folder changes only the databases that belong to folders. See `frontends/sides.py`.
+"""
+
+import os
+from contextlib import suppress
+
+from tenfold.client.api.file import File
+from tenfold.client.api.grid import Grid
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.removal.removing import lease_cap
+from tenfold.errors import NotFoundError, vouched
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+from tenfold.frontends.masked_caps import LEASE, revealed
+from tenfold.frontends.sides import MAGIC, START_BYTES, is_wal_database
+from tenfold.frontends.sync.disk.content import open_file
+from tenfold.frontends.sync.disk.system import is_locked
+
+IN_USE = "it is an SQLite database in use, and waits until the program has finished with it"
+IN_USE_ELSEWHERE = f"{IN_USE}, on another device"
+IN_LOG = "it is an SQLite database in use, or left open: its last commits wait in its -wal until a program closes it"
+IN_LOG_ELSEWHERE = f"{IN_LOG} on a mount"
+STRAY_LOG = (
+    "its -wal on the grid has commits that a mount made to another SQLite database. To keep them, close that program"
+    " and 'tenfold get' it to beside a copy of that database. Then remove it with 'tenfold rm'"
+)
+ABANDONED_S = 60
+"""A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
+
+_LOGS = {"-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"), "-journal": (bytes.fromhex("d9d505f920a163d7"),)}
+"""How each starts while the database needs it. SQLite empties or zeroes a finished one."""
+_SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
+_SMALLEST_PAGE_BYTES = 512
+_LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
+_SHM_LOCK_BYTES = range(120, 129)
+
+
+def database_of(name: str) -> str:
+    """The database for which SQLite would give a side file this name or path, if there could be one."""
+    database = name.rpartition("-")[0] if name.endswith(tuple(_SIDE_FILES)) else ""
+    return database if os.path.basename(database) else ""
+
+
+def side_files_of(name: str) -> list[str]:
+    return [name + ending for ending in _SIDE_FILES]
+
+
+def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -> bool:
+    """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
+    if database_start == MAGIC or (start or b"").startswith(_SIDE_FILES[name[name.rindex("-") :]]):
+        return True
+    if name.endswith("-journal") and start == bytes(len(MAGIC)):
+        return True  # In the mode PERSIST, SQLite zeroes the header, and leaves the pages.
+    return _is_blank(database_start) and _is_blank(start)
+
+
+def may_be_database(start: bytes | None) -> bool:
+    return start == MAGIC or _is_blank(start)
+
+
+def has_whole_pages(size: int) -> bool:
+    return size > 0 and size % _SMALLEST_PAGE_BYTES == 0
+
+
+def _is_blank(start: bytes | None) -> bool:
+    """As both files are during a database's first transaction."""
+    return start is not None and not any(start[:8])
+
+
+# ---- In the folder ----
+
+
+def start_of(place: str) -> bytes | None:
+    if os.path.isfile(place):
+        with suppress(OSError), open_file(place) as file:
+            return file.read(len(MAGIC))
+    return None
+
+
+def is_database(place: str) -> bool:
+    return start_of(place) == MAGIC
+
+
+def is_in_wal_mode(place: str) -> bool:
+    """In other modes SQLite itself refuses to write to a database that has lost its name."""
+    with suppress(OSError):
+        if is_database(place):
+            with open_file(place) as file:
+                return is_wal_database(file.read(START_BYTES))
+    return False
+
+
+def is_companion(place: str) -> bool:
+    return bool(database := database_of(place)) and is_side_file(place, start_of(place), start_of(database))
+
+
+def is_unfinished(place: str) -> bool:
+    """Whether this is a database that lacks a commit, or holds what is not committed."""
+    return is_locked(place, _LOCK_BYTES, by_readers=False) or any(map(is_live_log, side_files_of(place)))
+
+
+def is_live_log(place: str) -> bool:
+    """Whether this side file holds something that SQLite would play into its database."""
+    return (start_of(place) or b"").startswith(_LOGS.get(place[place.rindex("-") :], ()))
+
+
+def check_no_stray_log(place: str) -> None:
+    """Before a file gets this name. A database that is gone may have left its log, or still be open."""
+    for side in side_files_of(place):
+        if is_live_log(side) or (side.endswith("-shm") and is_locked(side, _SHM_LOCK_BYTES, by_readers=True)):
+            raise PathError(
+                f"{os.path.basename(side)!r} is left from another SQLite database, and would damage this one;"
+                " close its program, and move or delete it"
+            )
+
+
+def is_in_use(place: str) -> bool:
+    """A reader would go on with the old file, and in WAL mode would share its side files with the new one."""
+    return is_locked(place, _LOCK_BYTES, by_readers=True) or is_unfinished(place)
+
+
+def is_any_locked(directory: str) -> bool:
+    """SQLite finds its side files by their paths, so it cannot go on if a directory above them is renamed."""
+    places = (os.path.join(at, name) for at, _, names in os.walk(directory) for name in names)
+    return any(os.path.isfile(place) and is_locked(place, _LOCK_BYTES, by_readers=True) for place in places)
+
+
+# ---- On the grid, where a program may be using it through a mount ----
+
+
+async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
+    if entry and entry.cap and entry.kind is Kind.FILE:
+        with suppress(NotFoundError), vouched():
+            return await grid.file(entry.cap).read(0, len(MAGIC))
+    return None
+
+
+async def is_writable_database(grid: Grid, entry: Entry, size: int) -> bool:
+    """The `size` that was synced spares most files a read."""
+    if not (has_whole_pages(size) and isinstance(entry.cap, WriteCap)):
+        return False
+    return await start_on_grid(grid, entry) == MAGIC
+
+
+async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry) -> bool:
+    return await _is_leased(grid, entry) or bool(await live_log_on_grid(grid, holder, entry.name))
+
+
+async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
+    """The name of one that SQLite would play into a database of this name, if there is any."""
+    for (ending, starts), log in zip(_LOGS.items(), await holder.get_each([name + end for end in _LOGS]), strict=True):
+        if (await start_on_grid(grid, log) or b"").startswith(starts):
+            return name + ending
+    return ""
+
+
+async def is_any_leased(grid: Grid, top: Entry) -> bool:
+    """As `is_any_locked`. Each directory is read afresh, and only a database with a side file is asked about."""
+
+    async def entries(directory: Cap) -> list[Entry]:
+        with suppress(NotFoundError):
+            return await grid.directory(directory).entries()
+        return []
+
+    level, entered = {top.cap} if top.cap else set(), set[Cap]()
+    while level:
+        listings, entered = await each(level, entries), entered | level
+        for listing in listings:
+            names = {database_of(entry.name) for entry in listing}
+            if any([await _is_leased(grid, entry) for entry in listing if entry.name in names]):
+                return True
+        below = (entry for listing in listings for entry in listing if entry.kind is Kind.DIRECTORY and entry.counted)
+        level = {entry.cap for entry in below if entry.cap} - entered
+    return False
+
+
+async def _is_leased(grid: Grid, entry: Entry) -> bool:
+    with suppress(NotFoundError):
+        if entry.cap and (cap := await _lease_of(grid.file(entry.cap))):
+            lease = await grid.file(cap).stat()
+            return bool(lease.size) and grid.peers.host.wall_us() / 1e6 - lease.modified_ns / 1e9 < ABANDONED_S
+    return False
+
+
+async def _lease_of(file: File) -> Cap | None:
+    """A link may lead through a pointer, and the lease belongs to the file that has the content."""
+    stat = file.last_seen or await file.stat()
+    if isinstance(cap := file.content_cap, WriteCap):
+        return lease_cap(cap)
+    return revealed(LEASE, Header.parse(stat.header).section(Tag.LEASE), cap)

@@ -1,0 +1,1 @@
+"""The grid's side: reading its tree, and hearing of changes to it."""

@@ -1,0 +1,1 @@
+"""What is not synced, and how it stays so when lists and names change."""

@@ -1,0 +1,1 @@
+"""What a folder remembers between runs, and whether that can be believed."""

@@ -1,0 +1,1 @@
+"""What to do next, and which steps wait. `planner.py` has the rules."""
