@@ -21,10 +21,30 @@ The saved version beneath was not refilled either, so it lost a share with each 
 | **Fetch every recoverable older version first, if there is a higher claim and fewer than four knew the newer one in time** | Chosen. The read returns after 39 s, in which three slots move and the fence goes up. No message or format changes |
 
 At first every repair that anyone waited for skipped the older versions, and that included `tenfold repair`. With one disk swapped and repaired at a time,
-the saved version fell from ten shares to one, and could not be read after the eighth, while `repair` reported ten. Now only a waiting write skips them.
+the saved version fell from ten shares to one, and could not be read after the eighth, while `repair` reported ten. After that, only a waiting write skipped them.
+
+## Saves that fail on a new disk
+
+That exception was listed as a risk, and a script later showed it. It swaps ten holders' disks one at a time, and a device that then dies gets one write to each new disk before repair does.
+
+| The failing write | Shares of the saved version after each swap | Outcome |
+|---|---|---|
+| An append, which waits for its base | 9, 8, … 0. The passed-over version kept ten | Unavailable from the eighth. The next save mended it, since it builds on the passed-over one |
+| A replacement, which needs no base | 9, 8, … 2. Spare copies of the passed-over one gathered on the last two old disks | Unavailable from the eighth, also to writers |
+| The same, with no passed-over version at all | Only the old disks could keep spare copies | **Lost** with the tenth |
+
+The first guess was that only repair's exception mattered. But any version that a server takes bars all older ones there, and a replacement never asks repair.
+
+| Option | Result |
+|---|---|
+| A waiting write skips nothing | Not built. It goes by three answers, so on a contested file nearly every base seems to lack four in time, and the write would wait for the slowest holder and for every older version |
+| **It skips all but the saved version and those found to stay, once a holder has found the newer one passed over** | Chosen for appends. Findings come 10 s after a file's last change, so a busy file pays nothing. All ten shares remain |
+| **A write with no base first starts an empty copy of the saved version** | Chosen for replacements. A change to a missing base always did. It waits for nothing, repair fills the copy, and a notice frees it. All ten shares remain |
 
 ## Left
 
-A repair that a save is waiting for skips the older versions, and so does one that cannot get them in three tries. If that save then fails too, the same dead end is possible. The file's next save ends it.
+An unsaved version cannot have an empty copy, so failing replacements still wear away one that readers show. That has an `xfail`.
+A new disk that gets a failing replacement before it has even heard of the file has no header to start a copy from, and its share is kept as a spare on another server.
+A repair that cannot get the older versions in three tries goes on without them.
 
 **Test:** `tests/simulation/test_undecided.py`.

@@ -11,6 +11,7 @@ from tenfold.protocol.wire.messages import Fetch, GetHashes, Look, Pin, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
+from tests.simulation.test_fences import empty
 from tests.simulation.world import simulated
 
 
@@ -159,27 +160,34 @@ async def test_a_twin_that_seven_only_doubt_is_not_judged_lost_and_can_still_be_
     assert await read_afresh(world, file.cap) == contents[higher] + b"!"
 
 
-@pytest.mark.parametrize("is_asked", [False, True])
-@pytest.mark.parametrize("reached", [0, 4])
-@simulated()
-async def test_repair_keeps_up_the_version_that_readers_show_beneath_one_that_they_pass_over(world, reached, is_asked):
-    file = await world.device().create(b"saved")
+async def passed_over_one(world, reached, repeats=1):
+    """Readers show the saved version, or an unfinished one that has `reached` some holders in time."""
+    file = await world.device().create(b"saved" * repeats)
     await asyncio.sleep(5)
     hand, unrepaired = Hand(world, file), world.hold(Look, sources=world.servers)
     shown = (await hand.look(hand.holders[0])).head
     if reached:
-        unfinished = hand.sign(shown, b"unfinished", saved=shown.version)
+        unfinished = hand.sign(shown, b"unfinished" * repeats, saved=shown.version)
         for server in hand.holders[:reached]:
             await hand.send(unfinished, server)
         shown = unfinished.header
-    passed_over = hand.sign(shown, b"passed over")
+    passed_over = hand.sign(shown, b"passed over" * repeats)
     for server in hand.holders[:3]:
         await hand.send(passed_over, server)
     for server in hand.holders:
         assert await hand.claim(server, shown.sequence + 100, bytes(len(hand.session)))
     unrepaired.release()
     await asyncio.sleep(40)
-    assert await read_afresh(world, file.cap) == (content := b"unfinished" if reached else b"saved")
+    content = (b"unfinished" if reached else b"saved") * repeats
+    assert await read_afresh(world, file.cap) == content
+    return file, hand, shown, content
+
+
+@pytest.mark.parametrize("is_asked", [False, True])
+@pytest.mark.parametrize("reached", [0, 4])
+@simulated()
+async def test_repair_keeps_up_the_version_that_readers_show_beneath_one_that_they_pass_over(world, reached, is_asked):
+    file, hand, shown, content = await passed_over_one(world, reached)
     for server in (emptied := hand.holders[2:4]):
         server.wipe()
         server.start()
@@ -188,3 +196,43 @@ async def test_repair_keeps_up_the_version_that_readers_show_beneath_one_that_th
         await asyncio.sleep(40)
     assert await read_afresh(world, file.cap) == content
     assert all([shown in (copy.header for copy in (await hand.look(server)).copies) for server in emptied])
+
+
+async def swap_disk_under_failing_save(world, hand, server, edit):
+    """The save reaches only the new disk, and does so before repair."""
+    dying = world.device(timeout_s=3)
+    writes = world.hold(Write, sources=[dying])
+    await outcome(getattr(await dying.open(hand.cap), edit)(b"!"))
+    dying.kill()
+    writes.lift()
+    unrepaired = world.hold(Look, sources=[server])
+    await empty(world, server)
+    asyncio.get_running_loop().call_later(0.5, unrepaired.release)
+    await hand.ask(server, [write for _, target, write in writes.caught if target is server][-1])
+    await asyncio.sleep(40)
+
+
+BARRED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unsaved version cannot have an empty copy")
+
+
+@pytest.mark.parametrize(
+    ("reached", "edit"), [(0, "append"), (4, "append"), (0, "replace"), pytest.param(4, "replace", marks=BARRED)]
+)
+@simulated(converges=False)
+async def test_so_it_does_although_a_failing_save_gets_to_each_new_disk_first(world, reached, edit):
+    file, hand, shown, content = await passed_over_one(world, reached, repeats=2000)
+    for server in hand.holders[:8]:
+        await swap_disk_under_failing_save(world, hand, server, edit)
+    assert await read_afresh(world, file.cap) == content
+    for state in (await world.states(file.cap.index)).values():
+        assert any(copy.header == shown and not copy.missing for copy in state.copies)
+
+
+@simulated()
+async def test_a_save_outlasts_ten_new_disks_that_each_got_a_failing_replacement_first(world):
+    file = await world.device().create(content := b"saved" * 2000)
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    for server in hand.holders:
+        await swap_disk_under_failing_save(world, hand, server, "replace")
+    assert await read_afresh(world, file.cap) == content

@@ -72,6 +72,17 @@ def fallbacks(answers: Sequence[Answer], header: Header) -> list[Header]:
     return [older for older in reversed(candidates(answers)) if older.version < header.version]
 
 
+def shown_instead(answers: Sequence[Answer], header: Header) -> list[Header]:
+    """Once a holder has found that readers pass a version over, its fallbacks that are saved or found to stay.
+
+    A liar's word only makes repair fetch more.
+    """
+    if not any(header.id in answer.unsaved for answer in answers):
+        return []
+    shown = {floor_of(answers).id}.union(*(answer.staying for answer in answers))
+    return [older for older in fallbacks(answers, header) if older.id in shown]
+
+
 def can_keep(answer: Answer | None, header: Header) -> bool:
     """A server that has a newer version must refuse this one, unless that is a twin which has lost."""
     return answer is not None and all(

@@ -3,10 +3,14 @@
 A saved base needs no more than its header: the server starts an empty copy of it, and the write goes ahead. But for a
 moment that server then cannot serve the rest of the file. On a busy file, where writes from different devices overtake
 each other, that could be most servers at once. So there it waits, as it does for an unsaved base, which repair fetches.
+
+A write that needs no base also leaves an empty copy of the saved version. Should that write fail, repair can fill the
+copy, but could no longer start one beneath it.
 """
 
 from collections import OrderedDict
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from tenfold.format import tree
@@ -28,6 +32,11 @@ CATCH_UP_S = 5.0
 MAX_CATCHING_UP = 2048
 _IN_FLIGHT_S = 2.0
 """For this long after a write, the base of the next may still be on its way from another device."""
+
+
+def _empty(header: Header, share: int) -> Delta:
+    root: dict[Node, bytes] = {(tree.height(header.chunks), 0): header.root} if header.chunks else {}
+    return Delta(header.id, share, header.chunks, None, kept=root)
 
 
 class Bases:
@@ -66,6 +75,12 @@ class Bases:
             finally:
                 self._waiting -= 1
 
+    async def keep_saved(self, header: Header, share: int) -> FileState:
+        """Before a version that has no base is taken."""
+        with suppress(Refusal):
+            await self._shares.learn(header.index, partial(self._with_empty_saved, header, share))
+        return await self._shares.store.load(header.index)
+
     def _with_empty_base(self, request: Write | Commit, header: Header, state: FileState) -> Step:
         known = state.headers()
         if request.base_header:
@@ -84,5 +99,12 @@ class Bases:
             except Refusal:
                 return state  # An owner could call any version saved. Repair asks the other holders.
         self._shares.needs.put_nowait(Need(header.index, awaited=True))
-        root: dict[Node, bytes] = {(tree.height(base.chunks), 0): base.root} if base.chunks else {}
-        return begun, Delta(base.id, request.share, base.chunks, None, kept=root)
+        return begun, _empty(base, request.share)
+
+    def _with_empty_saved(self, header: Header, share: int, state: FileState) -> Step:
+        noticed = accept.with_notice(state, header)
+        saved = next((doubt for doubt in noticed.doubts if doubt.version == noticed.floor() < header.version), None)
+        if not (saved and saved.chunks) or (begun := accept.with_empty_copy(noticed, saved, share)) is noticed:
+            return state
+        self._shares.check_header(state, saved)
+        return begun, _empty(saved, share)
