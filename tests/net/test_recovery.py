@@ -68,7 +68,7 @@ async def test_a_device_whose_streams_are_refused_recovers_with_its_datagrams(wi
     assert [await answers() for _ in range(20)] == [10] * 20
 
 
-@pytest.mark.parametrize(("trip_s", "grown_s"), [(0.005, 0.04), (0.02, 0.04), (0.02, 0.015)])
+@pytest.mark.parametrize(("trip_s", "grown_s"), [(0.005, 0.04), (0.005, 0.023), (0.02, 0.04), (0.02, 0.015)])
 @wired(servers=10)
 async def test_an_upload_fills_the_line_if_its_route_has_grown_during_a_rest(wire, trip_s, grown_s):
     links = wire.device()
@@ -79,6 +79,16 @@ async def test_an_upload_fills_the_line_if_its_route_has_grown_during_a_rest(wir
         server.trip_s += grown_s
     await asyncio.sleep(5)
     assert await save(wire, links, 1_000_000) < 1.3 * 10 * 1_000_000 / wire.bytes_s
+
+
+@pytest.mark.parametrize(("late", "used"), [(1, 1), (3, 3), (9, 10)])
+@wired(servers=10, trips_s=(0.02, 0.06), seeds=range(2))
+async def test_an_upload_fills_the_line_if_only_some_routes_grow(wire, late, used):
+    await save(wire, links := wire.device(), 100_000)
+    for server in wire.servers[:late]:
+        server.trip_s += 0.05
+    waits_s = await asyncio.gather(*(ask(wire, links[number % used], 1_000_000) for number in range(10)))
+    assert max(waits_s) < 1.3 * 10 * 1_000_000 / wire.bytes_s
 
 
 @wired(servers=10, mbit_s=0.128, trips_s=(0.1, 0.1))

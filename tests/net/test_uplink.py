@@ -132,3 +132,12 @@ def test_one_very_late_echo_does_not_stop_the_line():
     pace.echoed(Flight(30, 1000, total, held_back=False), 30.03, 0.03, "prompt")
     pace.echoed(Flight(0, 1000, 1000, held_back=False), 31, 0.03, "clogged")
     assert pace.free_at(total) <= 31
+
+
+def test_two_peers_that_stay_late_do_not_keep_the_rate_at_its_least():
+    pace, peers, total = Pace(), (object(), object()), 0
+    for trip in range(20):
+        for peer in peers:
+            total += (length := int(pace.bytes_s * 0.02))
+            pace.echoed(Flight(trip / 4, length, total, held_back=True), (trip + 1) / 4, 0.03, peer)
+    assert pace.bytes_s > 1e6 and not pace.slack_s(5)

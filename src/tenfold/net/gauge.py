@@ -19,8 +19,8 @@ from tenfold.net.pieces import SLIGHT_BYTES
 PEERS = 5
 _LEAST_PEERS = 4
 """More than can lie about one file."""
-LEAST_GROWTH_S = 0.025
-"""Less may be a small save of another device on the line, and starves no upload."""
+_LEAST_GROWTH_S = 0.025
+"""Less may be a small save of another device on the line."""
 _STAMPS = 3
 _SPAN_BYTES = 14 << 10
 """TCP lets this much out at once."""
@@ -101,7 +101,7 @@ class Gauge:
         """Whether this makes four that have returned the first stamp late, which waited behind none of the burst."""
         if peer in self._late or number != next(iter(self._sent), None):
             return False
-        self._late[peer] = now - self.began_at > peer.least_s + LEAST_GROWTH_S
+        self._late[peer] = now - self.began_at > peer.least_s + _LEAST_GROWTH_S
         return self._late[peer] and sum(self._late.values()) == _LEAST_PEERS
 
     def _bytes_s(self) -> float:
