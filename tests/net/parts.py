@@ -75,7 +75,7 @@ class Pipe:
             self._take(segment)
 
     def get_extra_info(self, name):
-        return self._peer_address
+        return None if name == "socket" else self._peer_address
 
     def get_write_buffer_size(self):
         return 0

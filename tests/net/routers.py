@@ -205,7 +205,7 @@ class _Pipe(Pipe):
         return self._local.is_up and self._remote.is_up
 
     def get_extra_info(self, name):
-        return ((self._remote if name == "peername" else self._local).ip, PORT)
+        return {"peername": (self._remote.ip, PORT), "sockname": (self._local.ip, PORT)}.get(name)
 
 
 class _Served:

@@ -2,16 +2,18 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import resource
 import subprocess
 import sys
+import time
 
 import pytest
 import uvloop
 
 from tenfold.grid import ports
-from tenfold.net import udp
+from tenfold.net import tcp, udp
 from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.protocol.membership.roster import Identity, ServerEntry
@@ -81,3 +83,29 @@ def test_a_device_with_few_descriptors_saves_to_many_servers(make_grid):
         resource.setrlimit(resource.RLIMIT_NOFILE, (78, 78))
 
     subprocess.run([sys.executable, "-c", SAVING, make_grid(60).home], preexec_fn=limit, check=True)
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
+def test_a_request_on_a_stream_has_waited_for_as_long_as_it_lay_unread(run, port, monkeypatch):
+    channels, flush = [], tcp.Stream._flush
+
+    def accept(channel, *rest):
+        channels.append(channel)
+        return Echo(channel, *rest)
+
+    def flush_and_fall_behind(stream):
+        flush(stream)
+        time.sleep(0.1)
+
+    async def main():
+        with (
+            contextlib.closing(await Host().listen(entry(port).address, Identity(SERVER, None), accept)),
+            contextlib.closing(Link(Host(), MEMBER, entry(port))) as link,
+        ):
+            large = messages.encode(messages.Hashes(bytes(100_000)))
+            assert await link.ask(large, 60)
+            link.known.shun_datagrams(math.inf)
+            monkeypatch.setattr(tcp.Stream, "_flush", flush_and_fall_behind)
+            assert await link.ask(REQUEST, 60) and channels[-1].waited_s > 0.05
+
+    run(main())

@@ -24,9 +24,9 @@ def slow_down(world, servers, write_s):
         handlers |= {kind: charged(server, handlers[kind], cost * write_s) for kind, cost in COSTS.items()}
 
 
-def capacity(write_s):
-    """Saves a second, each a write and a notice."""
-    return 1 / (write_s * (2 * RECEIVING + COSTS[Write] + COSTS[Announce]))
+def capacity(write_s, *more):
+    """Saves a second, each a write, a notice and these other requests."""
+    return 1 / (write_s * sum(RECEIVING + COSTS[kind] for kind in (Write, Announce, *more)))
 
 
 async def offer(world, files, rate, length_s, prompt_s=3):

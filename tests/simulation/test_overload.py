@@ -5,11 +5,13 @@ import random
 from collections import Counter
 from types import SimpleNamespace
 
+import pytest
+
 from tenfold.errors import OverloadedError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.wire.compare_messages import GetDigests
-from tenfold.protocol.wire.messages import Look, Refused, Write
+from tenfold.protocol.wire.messages import Look, Propose, Refused, Write
 from tenfold.server.limits.overload import CROWD, Overload
 from tests.simulation.machines import outcome
 from tests.simulation.slow_processors import capacity as processors_capacity
@@ -273,6 +275,21 @@ async def test_at_five_times_the_capacity_queues_drain_soon_and_every_error_says
     assert {kind for kind, _ in outcomes} == {"Stat", "OverloadedError"} and world.clock() < began_s + 12 + 10
 
 
+@pytest.mark.parametrize("count", [1, 8, CROWD - 4])
+@simulated(servers=10, converges=False)
+async def test_so_they_do_when_a_few_devices_flood_the_files_that_they_share(world, count):
+    devices, write_s = [world.device() for _ in range(count)], 0.02
+    caps = [(await devices[0].create(b"first")).cap for _ in range(max(100, 600 // count))]
+    files = [await device.open(cap) for device in devices for cap in caps]
+    await asyncio.sleep(100)
+    slow_down(world, world.servers, write_s)
+    began_s, versions, capacity = world.clock(), len(world.headers), processors_capacity(write_s)
+    outcomes = await offer(world, files, 4 * capacity, 14)
+    took_s = world.clock() - began_s
+    assert {kind for kind, _ in outcomes} == {"Stat", "OverloadedError"} and took_s < 14 + 10
+    assert len(world.headers) - versions > 0.8 * took_s * processors_capacity(write_s, Propose)
+
+
 @simulated(servers=10)
 async def test_a_caller_that_slows_down_with_overloaded_servers_is_not_refused(world):
     async def edit(file):
@@ -283,6 +300,7 @@ async def test_a_caller_that_slows_down_with_overloaded_servers_is_not_refused(w
     files = await asyncio.gather(*(device.create(b"first") for _ in range(60)))
     for server in world.servers:
         server.server.connections.overload._overloaded_until, server.latency_s = float("inf"), 0.05
+    slow_down(world, world.servers, 0.04)
     await files[0].read()
     began_s = world.clock()
     await asyncio.gather(*map(edit, files))

@@ -6,6 +6,7 @@ import math
 import pytest
 
 from tenfold.net import budget
+from tenfold.peers.crowding import Crowding
 from tenfold.peers.window import LEAST, Window
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Fetch, Write
@@ -34,7 +35,7 @@ async def run(window, holders, index, length_s, started):
 
 
 async def size_after(world, holders):
-    window = Window(world.clock, lambda holders: False)
+    window = Window(world.clock, Crowding(world.clock))
     running = asyncio.gather(*(run(window, holders, b"", 2, []) for _ in range(8)))
     await asyncio.sleep(1.9)
     size = window.size
@@ -53,7 +54,7 @@ async def test_only_four_holders_that_answer_late_narrow_the_window(world):
 async def test_a_process_that_is_behind_does_not_blame_the_servers(world):
     behind_s = 0.0
     window, holders = (
-        Window(lambda: world.clock() + behind_s, lambda holders: False),
+        Window(lambda: world.clock() + behind_s, Crowding(world.clock)),
         [Holder(world.clock()) for _ in range(10)],
     )
     running = asyncio.gather(*(run(window, holders, b"", 0.15, []) for _ in range(8)))
@@ -66,7 +67,7 @@ async def test_a_process_that_is_behind_does_not_blame_the_servers(world):
 
 @simulated(servers=0, converges=False)
 async def test_files_take_turns_however_many_operations_one_of_them_has(world):
-    window, holders, started = Window(world.clock, lambda holders: False), [Holder(0) for _ in range(10)], []
+    window, holders, started = Window(world.clock, Crowding(world.clock)), [Holder(0) for _ in range(10)], []
     first = asyncio.gather(*(run(window, holders, b"first", 1, started) for _ in range(3)))
     await asyncio.sleep(0.5)
     await asyncio.gather(first, *(run(window, holders, index, 1, started) for index in [b"busy"] * 20 + [b"quiet"]))

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import math
 import socket
+import struct
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any, cast
@@ -23,6 +24,10 @@ MAX_PACKET_BYTES = 512 << 10
 _PREFIX_BYTES = 4
 _SHORT_SEGMENT_BYTES = 1200
 _SHORT_FOR_S = 600.0
+_LAST_DATA_MS = struct.Struct("52xI")
+"""Linux's `tcp_info`, as far as `tcpi_last_data_recv`."""
+_TICK_MS = 10
+"""The kernel's clock for that may be so coarse."""
 
 
 class _Segments:
@@ -71,6 +76,13 @@ class Stream(asyncio.Protocol):
         """A socket that dials its own address and port is connected to itself."""
         ask = self._transport and self._transport.get_extra_info
         return bool(ask and ask("peername") == ask("sockname"))
+
+    def unread_s(self) -> float:
+        """How long, at least, what has just been read lay in the kernel. Only for Linux."""
+        if not (made := self._transport and self._transport.get_extra_info("socket")):
+            return 0.0
+        [age_ms] = _LAST_DATA_MS.unpack(made.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_MS.size))
+        return max(0, int(age_ms) - _TICK_MS) / 1000
 
     def send(self, data: bytes) -> None:
         """All that is sent in one turn of the loop leaves in one write."""

@@ -5,37 +5,46 @@ file's holders are overloaded, a device first asks one of them whether it would 
 admit the same files at the same time, so an operation that is turned away costs one small request in place of ten.
 """
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 
 from tenfold.net.link import Link
 from tenfold.protocol.file.reading import LIARS
 
 REMEMBERED_S = 30.0
-"""Unless a later reply corrects it."""
 _AWAY_S = 6.0
 
 
 class Crowding:
     def __init__(self, now: Callable[[], float]) -> None:
         self._now = now
-        self._until: dict[bytes, float] = {}
+        self._said_at: dict[bytes, float] = {}
+        self._uncorrected: set[bytes] = set()
 
     def __bool__(self) -> bool:
-        return bool(self._until)
+        return bool(self._uncorrected)
 
     def note(self, key: bytes, *, overloaded: bool) -> None:
         if overloaded:
-            self._until[key] = max(self._until.get(key, 0.0), self._now() + REMEMBERED_S)
+            self._said_at[key] = self._now()
+            self._uncorrected.add(key)
         else:
-            self._until.pop(key, None)
+            self._uncorrected.discard(key)
 
     def among(self, keys: Sequence[bytes]) -> list[bytes]:
-        now = self._now()
-        self._until = {key: at for key, at in self._until.items() if at > now}
-        return [key for key in keys if key in self._until]
+        """Those whose last reply has said so."""
+        self._uncorrected = set(self._said_since(self._uncorrected, self._now()))
+        return [key for key in keys if key in self._uncorrected]
 
-    def covers(self, holders: Iterable[Link]) -> bool:
-        """Whether more of these have said so than could be lying, and have not gone away since."""
-        if not self._until:
+    def covers(self, holders: Iterable[Link], since: float | None = None) -> bool:
+        """Whether more of these say so than could be lying, and have not gone away.
+
+        Or have said so `since` about some time. Their queues may now be short only because devices hold back.
+        """
+        if not (self._uncorrected if since is None else self._said_at):
             return False
-        return len(self.among([one.server.key for one in holders if not one.down and one.silent_s() < _AWAY_S])) > LIARS
+        keys = [one.server.key for one in holders if not one.down and one.silent_s() < _AWAY_S]
+        return len(self.among(keys) if since is None else self._said_since(keys, since)) > LIARS
+
+    def _said_since(self, keys: Iterable[bytes], time_s: float) -> list[bytes]:
+        return [key for key in keys if self._said_at.get(key, -math.inf) + REMEMBERED_S > time_s]

@@ -31,7 +31,7 @@ class Peers:
         self.key = identity.key
         self.timeout_s = timeout_s
         self.crowding = Crowding(host.now)
-        self.window = Window(host.now, self.crowding.covers)
+        self.window = Window(host.now, self.crowding)
         self.delays = Delays(host.now)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
