@@ -1,4 +1,4 @@
-"""An audit of the promises from outside, written apart from tests/history. docs/promises.md describes it."""
+"""An audit of the promises from outside, written apart from tests/history. tests/README.md describes it."""
 
 import argparse
 import shutil

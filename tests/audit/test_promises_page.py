@@ -1,4 +1,4 @@
-"""docs/promises.md names only files, rules and scripts that exist."""
+"""tests/README.md names only files, rules and scripts that exist."""
 
 import re
 
@@ -8,7 +8,7 @@ from tests.audit.timed import SCRIPTS
 
 def test_the_table_points_at_real_things(pytestconfig):
     root = pytestconfig.rootpath
-    table = (root / "docs/promises.md").read_text().partition("\n## ")[0]
+    table = (root / "tests/README.md").read_text().partition("\n## ")[0]
     rows = [line.split("|")[2:5] for line in table.splitlines() if line.startswith("| ")][1:]
     assert rows
     for code, tests, audit in rows:

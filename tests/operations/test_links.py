@@ -27,7 +27,7 @@ def leads_somewhere(page, link):
 
 
 def test_relative_links_lead_somewhere():
-    pages = [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]
+    pages = [*ROOT.glob("*.md"), ROOT / "tests/README.md", *ROOT.glob("docs/**/*.md"), *ROOT.glob("journal/**/*.md")]
     found = [(page, link) for page in pages for link in links(page)]
     broken = [f"{page.relative_to(ROOT)}: {link}" for page, link in found if not leads_somewhere(page, link)]
     assert found and not broken, "\n".join(broken)
