@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 
+from tenfold.protocol.file.keeping import DAYS
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Look, Write
-from tenfold.server.history.keeper import REVIEW_S, UNDECIDED_S
-from tests.versions.helpers import contents, on_device, settled, shelved
+from tests.versions.helpers import contents, later, on_device, settled, shelved
+from tests.versions.test_full_lists import give_way
 from tests.versions.test_mending import empty_and_wait
 
 
@@ -81,7 +82,32 @@ async def test_a_copy_that_the_missed_saves_did_not_name_is_freed(world, grid):
     assert holds(holders, file) == [0] * 10
 
 
-@pytest.mark.parametrize("end", ["erased", "overdue"])
+@pytest.mark.parametrize("pressure", ["hours", "room"])
+@on_device()
+async def test_an_undecided_copy_outlasts_hours_without_lists_and_a_save_that_wants_room(world, grid, pressure):
+    async def want_room(store):
+        store.ask_for_room(store.free_bytes + 1, False)
+
+    file = await grid.create(b"0")
+    await asyncio.sleep(5)
+    holders, cut_off = world.holders(file), world.hold(Look, GetKept, sources=world.servers)
+    await save(world, file.write(0, b"1"), holders[7:])
+    await save(world, file.replace(b"2"), holders[4:7])
+    await file.replace(b"3")
+    await asyncio.sleep(1)
+    if pressure == "hours":
+        await later(world, 0.2)
+    else:
+        for server in holders:
+            await server.run(want_room(server.server.store))
+    await settled()
+    cut_off.release()
+    await empty_and_wait(grid, holders[:3])
+    await settled()
+    assert await contents(file) == [b"0", b"1", b"2", b"3"]
+
+
+@pytest.mark.parametrize("end", ["erased", "expired"])
 @on_device()
 async def test_an_undecided_copy_does_not_stay_for_ever(world, grid, end):
     world.hold(GetKept, sources=world.servers)
@@ -92,8 +118,20 @@ async def test_an_undecided_copy_does_not_stay_for_ever(world, grid, end):
         await file.delete()
         await asyncio.sleep(5)
     else:
-        for server in holders:
-            server.skew_s += UNDECIDED_S
-        await asyncio.sleep(REVIEW_S)
+        await later(world, DAYS)
         await settled()
+    assert holds(holders, file) == [0] * 10
+
+
+@on_device()
+async def test_nor_for_much_over_an_hour_if_the_version_that_would_tell_has_given_way(world, grid):
+    unlisted = world.hold(GetKept, sources=world.servers)
+    file, holders = await with_unnamed_edit(world, grid)
+    await settled()
+    await give_way(holders, file, (await file.history())[1])
+    unlisted.release()
+    await settled()
+    assert holds(holders[:3], file) == [1] * 3
+    await later(world, 1 / 24)
+    await settled()
     assert holds(holders, file) == [0] * 10

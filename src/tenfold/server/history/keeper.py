@@ -5,13 +5,13 @@ since replaying it replaces the same copies again. About a minute later the file
 not share with the current one is closed and copied to the shelf, and the current one becomes the anchor.
 
 A server that has missed some saves may not know whether they named the copy that it had. It holds such an *undecided*
-copy without listing it, until repair brings the fellow holders' lists and headers.
+copy without listing it, until repair brings the fellow holders' lists and headers, and the kept versions after it.
 """
 
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import reduce
 from itertools import islice, takewhile
@@ -25,7 +25,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.peers.kept import Lists
 from tenfold.protocol.file import keeping
-from tenfold.protocol.file.chunk_set import first_chunks
+from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet, first_chunks
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.placement import Group
 from tenfold.server.history.lists import KeptList, digest_of, source_of
@@ -45,7 +45,7 @@ MAX_WAITING_FILES = 8192
 HURRIED_HOLDS = 64
 """Of one file."""
 UNDECIDED_S = 3600.0
-"""The version that would tell may have given way, so an undecided copy stays only for about this long."""
+"""If all holders answer after this long and a copy is still undecided, the version that would tell has given way."""
 _BATCH_FILES = 256
 _BATCH_S = 10.0
 """Files that fall due within this time share their syncs."""
@@ -55,6 +55,10 @@ class Held(NamedTuple):
     copy: Copy
     ended_s: int | None
     """None for one that is held only as the anchor."""
+
+
+def _complete(copies: Iterable[Copy]) -> Iterator[Header]:
+    return (copy.header for copy in copies if not copy.missing)
 
 
 class Keeper:
@@ -88,7 +92,7 @@ class Keeper:
         for index, copies in self._store.superseded().items():
             if any(copy.header.history for copy in copies):
                 state = self._store.head(index)
-                self._hold(index, copies, state.headers(), state.floor().id)
+                self._hold(index, copies, state)
                 self._queue(index)
 
     def note(self, index: bytes, old: FileState, new: FileState) -> None:
@@ -104,7 +108,7 @@ class Keeper:
             return
         if not (before := leaving[0].header.history or leaving[-1].header.history):
             return
-        self._hold(index, leaving, new.headers(), new.floor().id, self._overtaken.pop(index, b"") or old.floor().id)
+        self._hold(index, leaving, new, self._overtaken.pop(index, b"") or old.floor().id)
         after = new.copies[0].header.history if new.copies else None
         if not after or after.since != before.since:
             if index in self._waiting or index in self._undecided or self._archive.card(index):
@@ -120,16 +124,15 @@ class Keeper:
                 raise Refusal(Reason.BUSY, "this server is behind with putting earlier versions away")
             self._space.admit_rewrite(head, keeping.displaced_chunks(head, header, added_chunks) * RECORD_BYTES)
 
-    def _hold(
-        self, index: bytes, leaving: Sequence[Copy], others: list[Header], floor_id: bytes, old_floor_id: bytes = b""
-    ) -> None:
+    def _hold(self, index: bytes, leaving: Sequence[Copy], state: FileState, old_floor_id: bytes = b"") -> None:
+        others, floor_id, copies = state.headers(), state.floor().id, (*leaving, *state.copies)
         known = [*(copy.header for copy in leaving), *others]
         kept, card = keeping.to_keep(known, floor_id), self._archive.card(index)
         for copy in leaving:
             is_replaced = copy.header.id == old_floor_id != floor_id
             if copy.header in kept or (is_replaced and any(keeping.is_surely_named(copy.header, h) for h in others)):
                 self._keep(copy.header, self._now_s())
-            elif keeping.may_be_named(copy.header, known, floor_id) and self._has_room_for_undecided(index):
+            elif self._is_undecided(copy.header, known, floor_id, copies) and self._has_room_for_undecided(index):
                 self._store.hold(index, copy.header.id, b"")
                 self._undecided.setdefault(index, {})[copy.header] = self._now_s()
                 self._queue(index)
@@ -173,14 +176,21 @@ class Keeper:
 
     # ---- Undecided copies ----
 
+    @staticmethod
+    def _is_undecided(header: Header, known: list[Header], floor_id: bytes, copies: Iterable[Copy]) -> bool:
+        return keeping.may_be_named(header, known, floor_id) or keeping.may_lend(header, known, _complete(copies))
+
     def _has_room_for_undecided(self, index: bytes) -> bool:
         others = self._undecided.get(index)
         return len(others) < HURRIED_HOLDS // 2 if others else len(self._undecided) < MAX_WAITING_FILES
 
-    async def decide(self, lists: Lists) -> None:
-        """Keeps or frees a file's undecided copies, as far as the other holders' lists and headers tell."""
+    async def decide(self, lists: Lists) -> list[Header]:
+        """Keeps a file's undecided copies, as far as the other holders' lists and headers tell.
+
+        Returns those to `free` once this server has every version that those lists vouch for.
+        """
         if not (asked := list(self._undecided.get(index := lists.index, ()))):
-            return
+            return []
         vouched = [offer.id for offer in lists.offers.values() if offer.is_vouched]
         lowest = min((header.sequence for header in asked if header.id not in vouched), default=math.inf)
         later = [one for one in lists.offers.values() if any(at.sequence > lowest for at in one.by_server.values())]
@@ -188,13 +198,22 @@ class Keeper:
         state, held = await self._store.load(index), self.held(index)
         known += [*state.headers(), *(one.copy.header for one in held)]
         saved = state.floor().id, *vouched, *(one.copy.header.id for one in held if one.ended_s is not None)
-        kept, undecided = keeping.to_keep(known, *saved), self._undecided.get(index, {})
+        kept, undecided, needless = keeping.to_keep(known, *saved), self._undecided.get(index, {}), []
+        coming = [*(one for one in known if one.id in vouched), *_complete(state.copies)]
         for header in filter(undecided.__contains__, asked):
             if header.id in vouched or header in kept:
                 self._keep(header, undecided[header])
-            elif keeping.may_be_named(header, known, *saved):
-                continue
-            self._end_doubt(header)
+                self._end_doubt(header)
+            elif (lists.has_all and self._now_s() >= undecided[header] + UNDECIDED_S) or not (
+                keeping.may_be_named(header, known, *saved) or keeping.may_lend(header, known, coming)
+            ):
+                needless.append(header)
+        return needless
+
+    def free(self, needless: list[Header]) -> None:
+        for header in needless:
+            if header in self._undecided.get(header.index, ()):
+                self._end_doubt(header)
 
     def _end_doubt(self, header: Header) -> None:
         """The next settling frees the copy, unless it has been kept."""
@@ -212,8 +231,10 @@ class Keeper:
 
     def ask_for_room(self, size: int, for_repair: bool) -> asyncio.Event | None:
         """Has history give way until the store has so much free. The event is set when it has done what it can."""
-        self._give_up_undecided(0)
-        if not ((is_enough := self._space.want(size, for_repair=for_repair)) or self._waiting):
+        is_enough = self._space.want(size, for_repair=for_repair)
+        if for_repair and not is_enough and size > self._store.free_bytes:  # They may be guarded, so they go last.
+            self._give_up_undecided(0)
+        if not (is_enough or self._waiting):
             return None
         self._hurried |= dict.fromkeys(islice(self._waiting, _BATCH_FILES))
         self._wake.set()
@@ -265,7 +286,9 @@ class Keeper:
             await asyncio.sleep(0)
         if self._host.now() >= self._reviewed_at + REVIEW_S:
             self._reviewed_at = self._host.now()
-            self._give_up_undecided(UNDECIDED_S)
+            self._give_up_undecided(keeping.DAYS * keeping.DAY_S)
+            for index in self._undecided:
+                self._on_gap(index)
             await self._review()
             owners |= dict.fromkeys(self._archive.accounts)
         await self.sync()
@@ -339,29 +362,33 @@ class Keeper:
         anchor = kept.check_anchor()
         if anchor and all(one.copy.header.id != anchor.header.id for one in held):
             held = sorted([Held(anchor, None), *held], key=lambda one: one.copy.header.version)
-        base = current
+        base, lacking = current, NO_CHUNKS
         for done, (copy, ended_s) in enumerate(reversed(held)):
             self.left_to_settle[kept.index] = len(held) - done
             ended_s = None if kept.find(copy.header.id) else ended_s
             try:
-                await self._undo(kept, copy, ended_s, base if base and base.header.chunks else None)
+                lost = await self._undo(kept, copy, ended_s, base if base and base.header.chunks else None, lacking)
             except NoRoomError:
                 log.warning("there is no room for earlier versions of file %s", kept.index.hex()[:16])
                 kept.lose(copy.header.id)
             else:
-                base = base if ended_s is None else copy
+                base, lacking = (base, lacking) if ended_s is None else (copy, lost)
         kept.stored.anchor = current.header.id if current else b""
 
-    async def _undo(self, kept: KeptList, copy: Copy, ended_s: int | None, base: Copy | None) -> None:
+    async def _undo(
+        self, kept: KeptList, copy: Copy, ended_s: int | None, base: Copy | None, lacking: ChunkSet
+    ) -> ChunkSet:
+        """Returns the chunks that the shelf lacks of this copy, given those of its base."""
         header, base_id, wanted = copy.header, base.header.id if base else b"", first_chunks(MAX_CHUNKS)
         if ended_s is None:
             if header.id == base_id or not (based := kept.based_on(header.id)):
-                return
+                return NO_CHUNKS
             with suppress(Refusal):
                 wanted -= reduce(and_, [(await kept.undo(entry)).covered() for entry in based])
         side = self._shares.side(base) if base else None
-        undo = await difference(source_of(self._shares, copy), side, wanted, self._space.keeping(kept))
+        undo = await difference(source_of(self._shares, copy), side, wanted, self._space.keeping(kept), lacking)
         if ended_s is None:
             await kept.rebase(header.id, undo, base_id)
         else:
             await kept.add(header, ended_s, base_id, undo)
+        return undo.lost()

@@ -11,19 +11,20 @@ batches, newest first, so an interruption costs only one batch.
 import asyncio
 import enum
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache
 from typing import NamedTuple
 
 from tenfold.base.waiting import together
-from tenfold.format import chunks, tree
+from tenfold.format import chunks
 from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node
 from tenfold.peers.diff import Side
 from tenfold.peers.fetch import MiscodedError, decoded
-from tenfold.peers.gathering import FetchError
+from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.peers.kept import KeptFetcher, Lists, Offer
 from tenfold.protocol.file import danger, keeping
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
@@ -31,7 +32,8 @@ from tenfold.protocol.file.keeping import Kept
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.state import Copy
 from tenfold.server.history.keeper import Keeper
-from tenfold.server.history.lists import Entry, KeptList
+from tenfold.server.history.lending import borrowed
+from tenfold.server.history.lists import Entry, KeptList, source_of
 from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.history.undo import Source, Tip, Undo, difference, stacked
 from tenfold.server.limits.budget import Chore
@@ -99,7 +101,7 @@ class Rebuilder:
         await lists.ask((*seat.holders, *self._membership.former(index), *more_sources))
         if not all(offer.is_vouched for offer in lists.offers.values()):
             await lists.ask(key for key in seat.stand_ins if key not in lists.replies)
-        await self._keeper.decide(lists)
+        needless = await self._keeper.decide(lists)
         result, tried = Result.DONE, set[bytes]()
         own = await KeptList.read(self._shares, index)
         if (anchor := own.anchor()) and anchor.missing:
@@ -109,6 +111,8 @@ class Rebuilder:
             tried.update(offer.id for offer in offers)
             headers = await self._staying(lists, await lists.headers(offers))
             result = await self._take_all(lists, headers, share, shortfall)
+        if result is Result.DONE:
+            self._keeper.free(needless)
         return result if lists.has_quorum else Result.UNHEARD
 
     async def _staying(self, lists: Lists, headers: list[Header]) -> list[Header]:
@@ -215,23 +219,24 @@ class Rebuilder:
                         base = (await kept.view(entry)).side
                     else:
                         base = coming[base_id].source.side if base_id in coming else self._shares.side(current)
-                    undo = await difference(one.source, base, first_chunks(MAX_CHUNKS), self._space.keeping(kept))
+                    undo = await self._fetch(kept, one.source, base, first_chunks(MAX_CHUNKS))
             except (FetchError, Refusal, MiscodedError, NoRoomError) as error:
                 return error
-            shortfall.versions -= 1
+            shortfall.versions -= not undo.lost()
             return base_id if base.header.chunks else b"", undo
 
         bases, failed = [base_of(one.kept) for one in adoptees], 0
         fetched = await together(map(fetch, adoptees, bases), VERSIONS_AT_ONCE)
         for one, planned, outcome in zip(adoptees, bases, fetched, strict=True):
             if (base_id := base_of(one.kept)) != planned:  # The version after it could not be had.
-                shortfall.versions += not isinstance(outcome, Exception)
+                shortfall.versions += not (isinstance(outcome, Exception) or outcome[1].lost())
                 outcome = await fetch(one, base_id)
             del coming[one.kept.id]
             if isinstance(outcome, Exception):
                 failed += isinstance(outcome, FetchError | Refusal)
             else:
                 await kept.add(one.source.side.header, one.kept.ended_s, *outcome)
+                failed += bool(outcome[1].lost())
         return failed
 
     async def _fill(self, kept: KeptList, entry: Entry, source: Source, shortfall: Shortfall) -> bool:
@@ -239,11 +244,15 @@ class Rebuilder:
         try:
             async with self._turns:
                 undo = await kept.undo(entry)
-                if lost := ChunkSet.of(tree.span_of(node) for node, tip in undo.tips.items() if tip.is_lost):
-                    filled = await difference(source, None, lost, self._space.keeping(kept))
+                if lost := undo.lost():
+                    filled = await self._fetch(kept, source, None, lost)
+                    if (left := filled.lost()) - lost:
+                        return False
                     # That leaves out the holes, and what lies beyond the end.
                     rest = Undo({node: Tip(EMPTY) if tip.is_lost else tip for node, tip in undo.tips.items()})
                     await kept.amend(entry, Undo(stacked([filled, rest]).tips, undo.windows | filled.windows))
+                    if left:
+                        return False
         except (FetchError, Refusal, MiscodedError, NoRoomError) as error:
             return not isinstance(error, FetchError | Refusal)
         shortfall.versions -= 1
@@ -278,3 +287,27 @@ class Rebuilder:
             return chunks.records(chunks.encode(decoded(shares, closed=True)), share)
 
         return Source(Side(header, hashes), records, _BLOBS_AT_ONCE)
+
+    async def _fetch(self, kept: KeptList, source: Source, base: Side | None, wanted: ChunkSet) -> Undo:
+        """If too few holders have some chunk, the undo has only what this server could add from its own disk."""
+        keep = self._space.keeping(kept)
+        try:
+            return await difference(source, base, wanted, keep)
+        except RottenError:
+            if lenders := await self._lenders(kept, source.side.header):
+                undo = await difference(borrowed(source.side, lenders), base, wanted, keep)
+                if undo.places():
+                    return undo
+            raise
+
+    async def _lenders(self, kept: KeptList, header: Header) -> list[Source]:
+        """What this server has of a version and of those before it. On the shelf, back to the first that is whole."""
+        held = (copy for copy, _ in reversed(self._keeper.held(kept.index)) if copy.share == kept.stored.share)
+        lenders = [source_of(self._shares, copy) for copy in held if copy.header.sequence <= header.sequence]
+        for entry in [entry for entry in reversed(kept.entries) if entry.kept.sequence <= header.sequence]:
+            with suppress(Refusal):
+                view = await kept.view(entry)
+                lenders.append(Source(view.side, view.bare_records))
+            if entry.is_whole:
+                break
+        return lenders

@@ -50,6 +50,9 @@ class Undo(msgspec.Struct, frozen=True, array_like=True):
     def covered(self) -> ChunkSet:
         return ChunkSet.of(map(span_of, self.tips))
 
+    def lost(self) -> ChunkSet:
+        return ChunkSet.of(span_of(node) for node, tip in self.tips.items() if tip.is_lost)
+
     def tip_over(self, node: Node) -> Node | None:
         """The one that counts."""
         above = ((level, node[1] >> level - node[0]) for level in range(node[0], tree.height(chunks.MAX_CHUNKS) + 1))
@@ -91,7 +94,7 @@ def _top(hashes: Iterable[bytes]) -> bytes:
     return tree.cover_hashes(0, b"".join(hashes)).popitem()[1]
 
 
-async def _opened(side: Side | None, hashes: dict[Node, bytes], level: int) -> dict[Node, bytes]:
+async def opened(side: Side | None, hashes: dict[Node, bytes], level: int) -> dict[Node, bytes]:
     """The hashes on a lower level, under those of these nodes for which they can be proved."""
     proved: dict[Node, bytes] = {}
     for node, hashed in hashes.items():
@@ -101,24 +104,39 @@ async def _opened(side: Side | None, hashes: dict[Node, bytes], level: int) -> d
     return proved
 
 
+async def _children(side: Side, node: Node, hashed: bytes) -> dict[Node, bytes]:
+    """On the next level at which trees are compared. An incomplete copy may know only the two just below."""
+    level = max(at for at in _LEVELS if at < node[0])
+    return await opened(side, {node: hashed}, level) or await opened(side, {node: hashed}, node[0] - 1)
+
+
 async def difference(
-    old: Source, base: Side | None, wanted: ChunkSet, keep: Callable[[bytes], Awaitable[Place]]
+    old: Source,
+    base: Side | None,
+    wanted: ChunkSet,
+    keep: Callable[[bytes], Awaitable[Place]],
+    lacking: ChunkSet = NO_CHUNKS,
 ) -> Undo:
-    """The undo that leads from a base to an older version, at least for the `wanted` chunks."""
+    """The undo that leads from a base to an older version, at least for the `wanted` chunks.
+
+    It also has the chunks that the base is `lacking`, even if they are the same.
+    """
     undo = Undo()
 
     async def compare(own: dict[Node, bytes], other: dict[Node, bytes]) -> dict[int, bytes]:
         """Returns the leaves that differ, of which the records have yet to be kept."""
         leaves: dict[int, bytes] = {}
         for node, hashed in own.items():
-            if hashed == other.get(node) or not wanted.touches(*span_of(node)):
+            is_in_base = hashed == other.get(node) and not (lacking and lacking.touches(*span_of(node)))
+            if is_in_base or not wanted.touches(*span_of(node)):
                 continue
             if hashed == EMPTY:
                 undo.tips[node] = Tip(EMPTY)
             elif not node[0]:
                 leaves[node[1]] = hashed
-            elif below := await _opened(old.side, {node: hashed}, level := max(at for at in _LEVELS if at < node[0])):
-                leaves |= await compare(below, await _opened(base, {node: other[node]} if node in other else {}, level))
+            elif below := await _children(old.side, node, hashed):
+                level = next(iter(below))[0]
+                leaves |= await compare(below, await opened(base, {node: other[node]} if node in other else {}, level))
             else:
                 undo.tips[node] = Tip(hashed)
             if node[0]:
@@ -193,7 +211,7 @@ class View:
                     raise
                 lacking += own
         if lacking:
-            raise _damaged(*tree.merge(lacking))
+            raise damaged(*tree.merge(lacking))
         records, around = (
             b"".join(map(parts.__getitem__, sorted(parts))),
             tree.around([(first, count)], self.header.chunks),
@@ -202,8 +220,11 @@ class View:
         try:
             validate.check_leaves(self.header, first, chunks.closed_leaves(records, self._share), proof)
         except Refusal:
-            raise _damaged((first, count)) from None
+            raise damaged((first, count)) from None
         return records, proof
+
+    async def bare_records(self, first: int, count: int) -> bytes:
+        return (await self.records(first, count))[0]
 
     async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
         """In the same order, and not validated."""
@@ -229,7 +250,7 @@ class View:
         if node and self._undo.tips[node].hash != EMPTY:
             stored, _, rotten = await self._blob(node)
             if lacking := ChunkSet.of((first + at, 1) for at in rotten) & ChunkSet.of(spans):
-                raise _damaged(*lacking)
+                raise damaged(*lacking)
         for start, length in spans:
             if node or not self._anchor or start >= self._anchor.side.header.chunks:
                 part = stored[(start - first) * RECORD_BYTES : (start - first + length) * RECORD_BYTES]
@@ -249,9 +270,9 @@ class View:
 
     async def _blob(self, node: Node) -> Blob:
         if not (blob := await self._read(self._undo.tips[node])):
-            raise _damaged(span_of(node))
+            raise damaged(span_of(node))
         return blob
 
 
-def _damaged(*spans: Span) -> Refusal:
+def damaged(*spans: Span) -> Refusal:
     return Refusal(Reason.DAMAGED, "this server's copy of that earlier version lacks some of those chunks", spans)
