@@ -22,7 +22,10 @@ Thin lines took three more changes. These are single runs of `python -m bench.fi
 - At 5 Mbit/s four reads in five still asked for a spare share, because the window looks clear just when a read gets its turn. That was 380 replies with data for 100 files, and is now 309.
 - A copy also asked each file's holders twice, at 8 kB a time. It now reads a small file at the version that it found first.
 
-**Left.** If a running device's round trips jump to 4 s during a save, that save ends as unknown, and the next works. It takes the silence for a stuck router, and changes its port.
-Keeping sessions for longer did not help. At 0.25 Mbit/s large files still come down about three times.
+**A jump during a save** still ended that save as unknown. We blamed the device's change of port, but that costs only half a second. The silence made it dial streams, the dials ran out after 3 s,
+and that ended the sessions just before their answers came. A dial had got the longest wait only after 10 s without any answer, and now gets it after 0.3 s.
+Of 30 simulated saves, with jumps to 3.4, 4 and 5 s at five moments, six failed before and none does now. The cost: a machine that hears no other server takes 6.5 s to give a dead one up.
+
+**Left.** At 0.25 Mbit/s large files still come down about three times.
 
 **Tests.** `tests/simulation/test_distant_lines.py`, `test_thin_downlinks.py`.

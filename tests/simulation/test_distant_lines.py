@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tenfold.errors import OutcomeUnknownError
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
@@ -42,7 +41,6 @@ async def test_a_running_device_follows_its_line_there_and_back(world):
     assert await file.read() == b"_AA"
 
 
-@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="it takes the first silence for an outage")
 @simulated(packets=True, converges=False)
 async def test_the_save_during_which_its_line_becomes_so_slow_is_confirmed(world):
     file = await world.device().create(b"_")

@@ -15,7 +15,8 @@ from tenfold.protocol.file.reading import LIARS
 
 SLOW_S = 1.5
 MOST_S = 6.5
-_UNKNOWN_S = 10.0
+_UNKNOWN_S = 0.3
+"""Less than unanswered datagrams wait before a stream is dialled, whose failure would end their session."""
 
 
 class Lag:
