@@ -1,7 +1,7 @@
 """The plaintext of one version."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Container, Sequence
+from collections.abc import AsyncGenerator, Collection, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -107,7 +107,7 @@ class Snapshot:
         self.header = fetcher.header
         self.size = self.header.size
         self.contents = contents
-        self.held_by: Container[bytes] = ()
+        self.held_by: Collection[bytes] = ()
         """The servers that are known to have this version."""
         self.fetched_chunks = 0
         self._key = contents.read_key

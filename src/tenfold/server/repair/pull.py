@@ -15,6 +15,7 @@ from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
+from tenfold.protocol.file.danger import WAITED_FOR
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
 from tenfold.server.limits.budget import Transfers
@@ -26,6 +27,8 @@ from tenfold.store.store import DamagedError, Run
 WINDOW_CHUNKS = 8192
 """How many chunks are fetched before they are put into the copy."""
 _PORTIONS_AT_ONCE = 6
+_PRESSING_PORTIONS_AT_ONCE = 48
+"""Scattered edits leave hundreds of short spans. Six at a time, a far holder gets fewer than a busy writer makes."""
 _PIN_AFTER_S = 1.0
 """A superseded version stays readable for a few seconds anyway."""
 _MAX_SOURCES = 16
@@ -65,6 +68,10 @@ def _aligned(spans: Sequence[Span], portion_chunks: Callable[[], int]) -> Iterat
             first += count
 
 
+class _Overtaken(Exception):
+    """A write has brought the version whose first copy was being fetched, or a newer one."""
+
+
 class Pull:
     """`patch` may still have what an earlier attempt fetched."""
 
@@ -80,11 +87,30 @@ class Pull:
         self._turn = turn
         self._started_at = shares.peers.host.now()
         self._fetched_chunks = 0
+        self._begun: Header | None = None
         self._unknown: set[tuple[object, ...]] = set()
         """Requests for hashes that no server could answer. The comparison with each older copy would repeat them."""
 
     async def begin(self, fetcher: Fetcher, saved: Fetcher | None, at_once: int) -> None:
-        """Keep a copy of a version. If it takes more chunks than `at_once`, it may lack what the `saved` one has."""
+        """Keep a copy of a version. If it takes more chunks than `at_once`, it may lack what the `saved` one has.
+
+        No write can get its base meanwhile, and at a low rank this takes minutes. So it ends once it is needless.
+        """
+        self._begun = fetcher.header
+        try:
+            await self._begin(fetcher, saved, at_once)
+        except _Overtaken:
+            self._shares.check_header(await self._store.load(self._index), fetcher.header)
+        self._patch.close()
+
+    def _rank(self) -> int:
+        """A fetch asks for it about once a second, also while it waits for its turn."""
+        header, state = self._begun, self._store.at_hand(self._index)
+        if header and state and (state.find(header.id, self._share) or accept.is_stale(state, header)):
+            raise _Overtaken
+        return self._turn.rank()
+
+    async def _begin(self, fetcher: Fetcher, saved: Fetcher | None, at_once: int) -> None:
         header = fetcher.header
         everything = first_chunks(header.chunks)
         if header.chunks <= at_once or await self._sources(header):
@@ -110,7 +136,6 @@ class Pull:
             return accept.with_copy(state, copy), fit.delta
 
         await self._shares.learn(self._index, keep)
-        self._patch.close()
 
     async def merge(self, fetcher: Fetcher) -> None:
         """Fill a copy from this server's other copies. Only hashes are fetched, to tell where they are the same."""
@@ -248,7 +273,7 @@ class Pull:
         if not wanted:
             return []
         self._turn.start(tree.total(wanted))
-        intake = Intake(fetcher, others, self._share, self._transfers, self._turn.rank)
+        intake = Intake(fetcher, others, self._share, self._transfers, self._rank)
         small = self._patch.is_empty and tree.total(wanted) <= MAX_SUPPLY_CHUNKS
         lost: list[Span] = []
 
@@ -265,8 +290,11 @@ class Pull:
             else:
                 lost.append(span)
 
+        at_once = _PORTIONS_AT_ONCE
+        if self._rank() == WAITED_FOR:  # The flow's window still bounds the bytes.
+            at_once = max(at_once, min(len(wanted), _PRESSING_PORTIONS_AT_ONCE))
         try:
-            await together(map(take, _aligned(wanted, intake.portion_chunks)), _PORTIONS_AT_ONCE)
+            await together(map(take, _aligned(wanted, intake.portion_chunks)), at_once)
         except BaseException:
             if small:  # Its parts are in memory, where those of many waiting jobs would add up.
                 self._patch.close()
