@@ -5,8 +5,6 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from unittest import mock
 
-import pytest
-
 from tenfold.errors import RefusedError
 from tenfold.store.errors import DiskFullError
 from tests.simulation.machines import outcome
@@ -51,7 +49,6 @@ async def are_told_of_full_disks(edits, within_s):
     return not waiting and all("disks are full" in str(edit.result()) for edit in done)
 
 
-@pytest.mark.xfail(strict=True, reason="a server with no room for the base says only that it lacks it")
 @simulated()
 async def test_rivals_are_told_of_full_disks_that_have_no_room_for_the_unsaved_base(world):
     file = await world.device().create(b"_")
@@ -63,7 +60,6 @@ async def test_rivals_are_told_of_full_disks_that_have_no_room_for_the_unsaved_b
     await file.append(b"room again")
 
 
-@pytest.mark.xfail(strict=True, reason="each batch finds out for itself, and takes two turns to")
 @simulated(converges=False)
 async def test_edits_that_queue_behind_a_refused_one_are_soon_told_of_full_disks(world):
     async def write_after(wait_s, rival):

@@ -169,9 +169,12 @@ async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world
     await device.run(path.remove(final=True))
 
 
-@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edit from any other")
+NO_ROOM = pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edits apart")
+
+
+@pytest.mark.parametrize("more_rounds", [0, pytest.param(3, marks=NO_ROOM)])
 @simulated(converges=False)
-async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_disks(world):
+async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_disks(world, more_rounds):
     device = world.device()
     path = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "note"
     await device.run(path.create(b"note"))
@@ -183,7 +186,8 @@ async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_di
     for file in 2 * files:
         if isinstance(await outcome(device.run(file.write(0, b"x"))), TenfoldError):
             break
-    await asyncio.gather(*(outcome(device.run(file.write(0, b"y"))) for file in files[-10:]))
+    for edited in [files[-10:], *[files] * more_rounds]:
+        await asyncio.gather(*(outcome(device.run(file.write(0, b"y"))) for file in edited))
     await device.run(path.remove(final=True))
 
 

@@ -266,8 +266,9 @@ class Jobs:
             del self.jobs[job.index, job.share]
             return
         rest_s = LATE_BASE_S * 2 ** min(job.failures + job.in_vain, 5)
-        job.express_at = self._now() + rest_s
-        if failure and not job.is_awaited(self._now()):
+        is_awaited = job.is_awaited(self._now())
+        job.express_at = self._now() + (0 if job.lacks_room and not is_awaited else rest_s)
+        if failure and not is_awaited:
             # Tries come thick while a member waits, so their number alone would overstate how long this has failed.
             lasted_s = self._now() - job.failing_since
             rest_s = min(RETRY_S[0] * 2 ** min(job.failures, 16), 2 * RETRY_S[0] + lasted_s / 4, RETRY_S[1])

@@ -14,7 +14,7 @@ from contextlib import suppress
 from functools import partial
 
 from tenfold.format import tree
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node
 from tenfold.protocol.file import accept
@@ -55,23 +55,29 @@ class Bases:
             busy_until.popitem(last=False)
 
     async def get(self, request: Write | Commit, header: Header) -> FileState:
-        """Wait until this server has a copy of the base or of the version itself, or the time is up."""
+        """Wait until this server has a copy of the base or of the version itself, or the time is up.
+
+        Raises a refusal if the base does not fit. Its writer would otherwise wait for this server to catch up.
+        """
         shares, index = self._shares, header.index
-        deadline = self._now() + CATCH_UP_S
+        deadline, has_room = self._now() + CATCH_UP_S, True
         while True:
             now = self._now()
             busy_until = self._busy_until.get(index, now)
-            if busy_until <= now:
+            if busy_until <= now or not has_room:
                 await shares.learn(index, partial(self._with_empty_base, request, header))
             state = await shares.store.load(index)
             if header.version <= state.high or state.find(request.base or b"", request.share) or now >= deadline:
                 return state
+            if not has_room:
+                raise Refusal(Reason.DISK_FULL, "this server has no room for the base")
             shares.needs.put_nowait(Need(index, awaited=True))
             if self._waiting >= MAX_CATCHING_UP:
                 return state
             self._waiting += 1
             try:
-                await shares.changed(index, (min(busy_until, deadline) if busy_until > now else deadline) - now + 0.01)
+                until = min(busy_until, deadline) if busy_until > now else deadline
+                has_room = await shares.changed(index, until - now + 0.01)
             finally:
                 self._waiting -= 1
 
