@@ -118,6 +118,9 @@ class Sharers:
             for mount in mounts:
                 mount.wait()
 
+    def _meanwhile(self, start):
+        """For rows that add faults."""
+
     def _run(self, jobs):
         def tell(process, what):
             pickle.dump(what, process.stdin)
@@ -134,6 +137,7 @@ class Sharers:
             server.send_signal(signal.SIGSTOP)
         for process in processes:
             tell(process, start)
+        self._meanwhile(start)
         writes = [write for process in processes for write in pickle.load(process.stdout)]
         for server in away:
             server.send_signal(signal.SIGCONT)
