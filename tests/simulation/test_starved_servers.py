@@ -1,9 +1,13 @@
 """Servers that wait for a processor must still catch up while members go on saving."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from tenfold.protocol.membership.certificates import ENDORSERS
+from tenfold.protocol.wire.group_messages import Endorse
+from tenfold.server.membership import joining
 from tests.simulation.world import simulated
 from tests.versions.helpers import settled
 
@@ -37,3 +41,32 @@ async def test_a_returning_holder_soon_has_its_earlier_versions(world, cached, l
     await world.until(lambda: away.server and away.server.membership.ready)
     await world.until(lambda: not away.server.repair.stats().lacks_history, limit_s)
     saving.cancel()
+
+
+async def lose_a_third(world):
+    """Four holders go, and the 13 councillors that are left give too few receipts. So each endorser must publish."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    gone = [*holders[:4], *[server for server in world.servers if server not in holders][:4]]
+    for server in gone:
+        server.kill(power=True)
+    return lambda: not {*gone} & {*world.holders(file)}
+
+
+@simulated(servers=21, group_bits=0, seeds=range(2))
+async def test_stand_ins_do_not_ask_a_whole_slow_council_to_endorse_them(world):
+    for server in world.servers:
+        server.latency_s = 0.3
+    is_replaced, asked = await lose_a_third(world), []
+    world.hold(Endorse, where=lambda request: asked.append(request.holding))
+    await world.until(is_replaced)
+    assert sum(asked) <= 4 * 1.5 * ENDORSERS
+
+
+@simulated(servers=21, group_bits=0, seeds=range(2))
+async def test_an_endorser_publishes_once_for_stand_ins_that_come_together(world):
+    is_replaced = await lose_a_third(world)
+    publish = world.patches.enter_context(mock.patch.object(joining, "publish", mock.Mock(wraps=joining.publish)))
+    await world.until(is_replaced)
+    assert publish.call_count <= 4 * 2 + 2 * ENDORSERS  # Each stand-in publishes its bid, and that it holds the slot.

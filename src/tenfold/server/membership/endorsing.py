@@ -91,10 +91,21 @@ async def _may_hold(seat: Seat, request: Endorse, tenure: Tenure) -> bool:
             signers.add(key)
             if quorum.is_widely_recorded(seat.view, signers):
                 return True
-    with suppress(Setback):
-        await joining.publish(seat, seat.view)
-        return certificates.may_hold(seat.view, request.slot, tenure)
-    return False
+    return await _publishes(seat, request.slot, tenure) and certificates.may_hold(seat.view, request.slot, tenure)
+
+
+async def _publishes(seat: Seat, slot: int, tenure: Tenure) -> bool:
+    """One publication serves every bid that was in it, since whoever asks now could have asked then."""
+    is_queued = seat.publishing.locked()
+    async with seat.publishing:
+        if seat.published and certificates.may_hold(seat.published, slot, tenure):
+            return True
+        if seat.published or not is_queued:  # Or requests would pile up behind publications that fail.
+            view, seat.published = seat.view, None
+            with suppress(Setback):
+                await joining.publish(seat, view)
+                seat.published = view
+        return seat.published is not None and certificates.may_hold(seat.published, slot, tenure)
 
 
 async def _may_take(seat: Seat, asker: bytes, slot: int, is_silent: Callable[[bytes], bool]) -> bool:
