@@ -1,6 +1,7 @@
 """A simulated disk that keeps exactly what `store.disk.Disk` promises, and no more."""
 
 import errno
+import math
 from collections import Counter
 
 SECTOR_BYTES = 512
@@ -16,6 +17,7 @@ def _sectors(offset, length):
 class File:
     def __init__(self, data=b""):
         self.data = bytearray(data)
+        self.written_at = math.inf
         self.unsynced = []
         """(offset, new bytes or None for a truncation, the bytes replaced, the size before)."""
         self.dropped = {}
@@ -192,6 +194,9 @@ class SimDisk:
     def size(self, name):
         return len(self._file(name).data)
 
+    def age_s(self, name):
+        return max(0.0, self._loop.scheduler.now - self._file(name).written_at)
+
     def read(self, name, offset, length):
         file = self._file(name)
         self._drive.move("read", name, offset, length)
@@ -212,6 +217,7 @@ class SimDisk:
         self._drive.move("write", name, offset, len(data))
         if room > 0:
             file.write(offset, bytes(data[:room]))
+            file.written_at = self._loop.scheduler.now
         self._drive.changed()
         if room < len(data):
             raise OSError(errno.ENOSPC, "No space left on device")

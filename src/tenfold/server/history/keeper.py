@@ -91,9 +91,10 @@ class Keeper:
         """At a start, while the store still has the copies that replaying its log has replaced."""
         for index, copies in self._store.superseded().items():
             if any(copy.header.history for copy in copies):
-                state = self._store.head(index)
-                self._hold(index, copies, state)
+                self._hold(index, copies, self._store.head(index), within_s=int(self._store.replayed_age_s))
                 self._queue(index)
+        if self._waiting:
+            self._store.record_holds()  # The log is being written again, so another start could not date them.
 
     def note(self, index: bytes, old: FileState, new: FileState) -> None:
         if not (leaving := [copy for copy in old.copies if not new.copy(copy.header.id, copy.share)]):
@@ -124,17 +125,22 @@ class Keeper:
                 raise Refusal(Reason.BUSY, "this server is behind with putting earlier versions away")
             self._space.admit_rewrite(head, keeping.displaced_chunks(head, header, added_chunks) * RECORD_BYTES)
 
-    def _hold(self, index: bytes, leaving: Sequence[Copy], state: FileState, old_floor_id: bytes = b"") -> None:
+    def _hold(
+        self, index: bytes, leaving: Sequence[Copy], state: FileState, old_floor_id: bytes = b"", within_s: int = 0
+    ) -> None:
+        """The copies were replaced just now, or `within_s` before."""
         others, floor_id, copies = state.headers(), state.floor().id, (*leaving, *state.copies)
         known = [*(copy.header for copy in leaving), *others]
         kept, card = keeping.to_keep(known, floor_id), self._archive.card(index)
+        now_s = self._now_s()
         for copy in leaving:
+            ended_s = keeping.replayed_end_s(copy.header, known, now_s, within_s) if within_s else now_s
             is_replaced = copy.header.id == old_floor_id != floor_id
             if copy.header in kept or (is_replaced and any(keeping.is_surely_named(copy.header, h) for h in others)):
-                self._keep(copy.header, self._now_s())
+                self._keep(copy.header, ended_s)
             elif self._is_undecided(copy.header, known, floor_id, copies) and self._has_room_for_undecided(index):
                 self._store.hold(index, copy.header.id, b"")
-                self._undecided.setdefault(index, {})[copy.header] = self._now_s()
+                self._undecided.setdefault(index, {})[copy.header] = ended_s
                 self._queue(index)
                 self._on_gap(index)
             elif card and copy.header.id.startswith(card.anchor):
