@@ -86,7 +86,7 @@ def test_a_full_quota_and_a_lost_network_are_shown_and_notified(make_grid, compu
     ann = computer("ann", invite(grid := make_grid(), quota="1 MB"))
     ann.begin_syncing()
     (ann.top / "film").write_bytes(os.urandom(3_000_000))
-    ann.sees("There is no room left")
+    ann.sees("There is no room for some of your changes")
     assert "ask your cooperative" in ann.is_notified("no room")[0][-1]
     (ann.top / "film").unlink()
     ann.sees("All is saved", "h1")
@@ -166,6 +166,30 @@ def test_a_folder_with_the_name_of_a_shared_one_waits_for_the_members_word(share
     ann.click("Sync it")
     ann.sees("All is saved", "h1")
     assert ann.cli("ls", "home:notes").text == "diary"
+
+
+def test_a_share_that_was_stopped_says_so_and_gives_its_name_to_a_new_code(shared_grid, computer, ann):
+    def add():
+        ann.click("Sharing")
+        ann.page.locator("[name=code]").fill(bo.cli("cap", "write", "home:garden").text)
+        ann.page.locator("[name=name]").fill("garden")
+        ann.page.locator("[name=name]").press("Enter")
+
+    bo = computer("bo", invite(shared_grid, "Bo"))
+    bo.cli("mkdir", "home:garden")
+    bo.cli("put", "-", "home:garden/beans", stdin=b"old")
+    add()
+    ann.has("garden/beans", b"old")
+    add()
+    ann.sees("already exists")
+    bo.cli("unshare", "home:garden")
+    bo.cli("put", "-", "home:garden/beans", stdin=b"new")
+    (ann.top / "garden/peas").write_bytes(b"unsent")
+    ann.click("Status")
+    ann.sees("no longer shared with you")
+    add()
+    ann.has("garden/beans", b"new")
+    assert [path.read_bytes() for path in ann.top.glob("garden*/peas")] == [b"unsent"]
 
 
 def test_a_long_directory_is_paged_and_searched(ann):
@@ -255,7 +279,9 @@ def test_a_conflict_is_settled_for_either_side_or_both(ann):
     ann.click("Trash")
     expect(ann.page.locator(".name")).to_contain_text(["b.txt", "a (conflict from Ann"])
     ann.click("Put back: b.txt")
-    ann.sees("rename it in your folder")
+    ann.click("Keep both")
+    ann.has("b (from the trash).txt", b"theirs")
+    ann.has("b.txt", b"mine")
     ann.click("Sharing")
     ann.sees("No folder is shared")
 

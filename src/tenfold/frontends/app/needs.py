@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.base import system
+from tenfold.client.read.finder import DELETED
 from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, sentence
 from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT
@@ -46,6 +47,13 @@ def needs_of(top: Path, status: Status) -> Iterator[Need]:
                 advice = "No change in it is sent until you say so. If it is another folder, give it another name."
                 address = link("release", folder=top, path=path)
                 yield Need(f"Is “{path}” the folder that was shared under that name?", advice, "", "It is", address)
+            elif path != TOP and cause == DELETED:
+                advice = (
+                    "Your copy stays as it is. Ask for a new code and add it under this name, or delete it under Files."
+                )
+                yield Need(
+                    f"“{path}” is deleted, or no longer shared with you", advice, "", "Add a code", link("sharing")
+                )
             elif path != TOP:
                 yield Need(f"“{path}” is not synced", "Once this is mended, Tenfold tries again by itself.", cause)
     for path in islice(status.kept_out, _MOST):
@@ -62,7 +70,8 @@ def _of_whole(top: Path, status: Status) -> Need | None:
             "Delete files that you no longer need, or ask your cooperative for more room."
             " A file that a colleague made counts as theirs, so then they must."
         )
-        return Need("There is no room left", advice, action="Look through your files", address=link("files"))
+        title = "There is no room for some of your changes"
+        return Need(title, advice, action="Look through your files", address=link("files"))
     if status.state is State.REFUSED:
         advice = (
             "If a colleague shared this, move your changes to a folder of your own, or ask for a code that lets you"

@@ -3,6 +3,12 @@
 Advice for which it has none stays as it is, since the command is then the only way.
 """
 
+import re
+
+from tenfold.client.directory.moves.leaving import HOME
+
+_HOME = re.compile(rf"(?<!\S){HOME}:(?=(\S)?)")
+_BEFORE_THE_HOUR = re.compile(r"(?<=\s\d{4}-\d\d-\d\d)T(?=\d\d:)")
 ADVICE = {
     "repeat the command": "do this again",
     "; --partial restores the rest": "; look again at what would change, to put back the rest",
@@ -22,4 +28,4 @@ ADVICE = {
 def for_the_app(message: str) -> str:
     for command, button in ADVICE.items():
         message = message.replace(command, button)
-    return message
+    return _BEFORE_THE_HOUR.sub(" ", _HOME.sub(lambda found: "My files" + " / " * bool(found[1]), message))

@@ -114,12 +114,12 @@ class Restoring:
         self._taken: list[str] = []
         self._lost: list[str] = []
 
-    async def run(self, target: Callable[[], Awaitable[Directory]]) -> None:
-        """`target` finds or makes the directory that is to have the name."""
+    async def run(self, target: Callable[[], Awaitable[Directory]], name: str = "") -> None:
+        """`target` finds or makes the directory that is to have the name, which is the old one unless given."""
         item = await self._filed(self._item)
         await self._find_beginning(item)
         async with self._reporting(), self._taking_from(None if item.label else item.place.removed_with):
-            await self._bring_back(item, await target())
+            await self._bring_back(item, await target(), name)
 
     async def refill(self) -> None:
         """For a directory that has its name."""
@@ -213,22 +213,22 @@ class Restoring:
 
     # ---- Moving ----
 
-    async def _bring_back(self, item: Item, target: Directory) -> None:
+    async def _bring_back(self, item: Item, target: Directory, name: str = "") -> None:
         if item.holder == target.cap:  # The directory that has it is back.
             return
-        item = await self._filed(item)
+        item, name = await self._filed(item), name or item.name
         for left in reversed(range(_ATTEMPTS)):
             try:
-                return await self._try(item, target)
+                return await self._try(item, target, name)
             except (EntryExistsError, NoSuchEntryError, NotFoundError, ConflictError):  # Another restore may be at it.
-                there = await target.get(item.name)
+                there = await target.get(name)
                 if there and there.names_same(item.entry) and not await self._look(item):
                     return None
                 if not left:
                     raise
 
-    async def _try(self, item: Item, target: Directory) -> None:
-        inside, entry, there = item.inside, item.entry, await target.get(item.name)
+    async def _try(self, item: Item, target: Directory, name: str) -> None:
+        inside, entry, there = item.inside, item.entry, await target.get(name)
         if there and there.names_same(entry) and entry.former_register and there.counted:
             return await discard(self._session, [item])
         if there and there.names_same(entry) and entry.counted >= there.counted:
@@ -239,13 +239,13 @@ class Restoring:
             if not (inside and entry.counted and await self._may_merge(entry, there)):
                 return self._taken.append(item.path)
             if not there:
-                there = await target.make(target.new_entry(item.name, Kind.DIRECTORY, entry.mode), overdraw=True)
+                there = await target.make(target.new_entry(name, Kind.DIRECTORY, entry.mode), overdraw=True)
                 self.begun = True
             return await self._merge(item, inside, Directory(self._session, there.write_cap))
         if inside and self._taken_apart(item) and (there or not await has_other_names(self._session, entry)):
             await reopen(self._session, entry.write_cap)
             await self._refill(inside)
-        await self._move(item, target, item.name)
+        await self._move(item, target, name)
 
     async def _move(self, item: Item, target: Directory, name: str) -> None:
         holder = Directory(self._session, item.holder)

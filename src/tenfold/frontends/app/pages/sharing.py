@@ -5,7 +5,7 @@ from aiohttp import web
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.directory.unshare.outward_links import Choice, OutwardLinksError
-from tenfold.errors import BadInputError, UnavailableError
+from tenfold.errors import BadInputError, DeletedError, UnavailableError
 from tenfold.format.caps import WriteCap, parse_cap
 from tenfold.frontends.app.pages.files import is_own
 from tenfold.frontends.app.rendering import name_of
@@ -86,5 +86,15 @@ async def add(visit: Visit) -> web.Response:
     except BadInputError:
         raise BadInputError("that is not a whole code for sharing; copy all of it, from “tf1” to its end") from None
     await visit.grid.file(cap.read_cap()).stat()
+    await _remove_if_dead(place)
     await place.link(visit.grid.path(cap))
     return visit.go("files", f"“{place.name}” is now among your files.", at=place)
+
+
+async def _remove_if_dead(place: GridPath) -> None:
+    """A share whose owner has stopped it gives its name to the new code."""
+    if (old := await place.find()) and old.cap and not old.counted:
+        try:
+            await place.grid.file(old.cap).stat()
+        except DeletedError:
+            await place.pinned(old.mark).remove(recursive=True)

@@ -1,5 +1,6 @@
 """Moving things into the trash, and out of it."""
 
+import os
 from typing import Any
 
 from aiohttp import web
@@ -64,8 +65,20 @@ def _listed(visit: Visit, found: list[Trashed]) -> dict[str, Any]:
 @pages("POST", "undelete")
 async def undelete(visit: Visit) -> web.Response:
     removed_ns = int(text) if (text := visit["removed"][:20]).isdecimal() else 0
+    place = visit.place
+    if visit["name"]:
+        await place.restore_as(name := visit.new_name(), removed_ns=removed_ns)
+        return visit.go("files", f"“{place.name}” is back, as “{name}”.", at=place.parent)
     try:
-        await (place := visit.place).restore(removed_ns=removed_ns)
+        await place.restore(removed_ns=removed_ns)
     except EntryExistsError:
-        raise EntryExistsError("something else has that name now; rename it in your folder, and try again") from None
+        name = " (from the trash)".join(os.path.splitext(place.name))
+        return visit.page(
+            "ask",
+            question=f"Put it back as “{name}”?",
+            effect=f"Something else is called “{place.name}” now. That stays as it is.",
+            answer="Keep both",
+            action=link("undelete", at=place, removed=removed_ns, name=name),
+            back=link("trash"),
+        )
     return visit.go("files", f"“{place.name}” is back.", at=place.parent)
