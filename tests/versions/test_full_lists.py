@@ -10,7 +10,7 @@ from tenfold.client.api.health import repair
 from tenfold.errors import UnavailableError
 from tenfold.protocol.file import keeping
 from tenfold.protocol.wire.history_messages import GetKept
-from tenfold.protocol.wire.messages import Fetch, Write
+from tenfold.protocol.wire.messages import Fetch, Look, Write
 from tenfold.server.history.lists import KeptList
 from tests.versions.helpers import contents, later, moment, on_device, settled, shelved
 from tests.versions.test_keeping import publish
@@ -122,6 +122,37 @@ async def test_after_random_damage_all_holders_have_one_whole_list_of_saved_vers
     assert len(await shelves(world, file)) == 1
     assert [await shelved(server, file) for server in world.servers] == [MOST] * 10
     assert len(found := await contents(file)) == MOST + 1 and found == [text for text in texts if text in found]
+
+
+@on_device()
+async def test_a_holder_with_a_full_disk_gets_a_missed_version_in_the_place_of_older_ones_and_then_rests(world, grid):
+    async def save_hourly(count):
+        for _ in range(count):
+            await save(world, file, 1, 1 << 20)
+            await later(world, 0.1, reviewed=False)
+            await settled()
+
+    async def sequences(server):
+        kept = await server.run(KeptList.read(server.server.shares, file.cap.index))
+        return [entry.kept.sequence for entry in kept.entries]
+
+    (small := world.servers[0]).kill()
+    small.drive.capacity_bytes = 12 << 20
+    small.start()
+    file = await grid.create(b"0")
+    await save_hourly(18)
+    missed = world.hold(Write, Look, targets=[small]), world.hold(Look, sources=[small])
+    await save_hourly(8)
+    for rule in missed:
+        rule.lift()
+    await save_hourly(1)
+    await repair(grid.peers, file.cap.index)
+    own, everything = await sequences(small), await sequences(world.servers[1])
+    assert len(own) < len(everything) and own[-10:] == everything[-10:]
+    fetched = []
+    world.hold(Fetch, sources=[small], where=fetched.append)
+    await repair(grid.peers, file.cap.index)
+    assert not fetched
 
 
 async def give_way(servers, file, revision):

@@ -364,3 +364,15 @@ async def test_a_repair_that_cannot_succeed_ends_and_says_why(world, grid):
         spoil(server, "kept-0", 0.1)
     with pytest.raises(UnavailableError, match="on 8 of the file's servers, which find too few shares"):
         await asyncio.wait_for(repair(grid.peers, file.cap.index), 60)
+
+
+@on_device()
+async def test_repair_finds_rot_in_a_version_that_was_only_just_replaced(world, grid):
+    file = await grid.create(text := world.random.randbytes(400_000))
+    await file.replace(b"other")
+    await asyncio.sleep(10)
+    for first in 0, 4:
+        for server in world.servers[first : first + 4]:
+            spoil(server, "pack", 0.5)
+        await repair(grid.peers, file.cap.index)
+    assert await contents(file) == [text, b"other"]

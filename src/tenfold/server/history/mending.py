@@ -252,7 +252,10 @@ class Mender:
         return await self._scrub(index, await kept.find_sound(), kept.used.total())
 
     async def _verify(self, index: bytes) -> None:
-        """Unless there is rot, it does not wait for a file that is being settled."""
+        """Held versions are read by putting them away. Otherwise it waits for the file's list only if there is rot."""
+        if any(ended_s is not None for _, ended_s in self._keeper.held(index)):
+            async with KeptList.changing(self._shares, index) as kept:
+                await self._keeper.settle(kept)
         kept = await KeptList.read(self._shares, index)
         self._membership.budget.spend(Chore.SCRUB, kept.used.total() / REQUEST_BYTES)
         if len(sound := await kept.find_sound()) < len(kept.entries) or kept.is_worn:
