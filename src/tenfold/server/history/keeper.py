@@ -339,7 +339,7 @@ class Keeper:
             else:  # The share has been handed over.
                 kept.entries.clear()
             if (newest := current.header if current else state.newest()) and newest.history:
-                stored.current_us = newest.history.time_us
+                kept.newest, stored.current_us = newest, newest.history.time_us
             await kept.tidy(erased_below)
             kept.put()
         self._space.settled(index)

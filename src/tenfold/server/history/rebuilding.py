@@ -200,8 +200,7 @@ class Rebuilder:
         size = sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1]
         added = size + sum(one.size for one in present) - (kept.card.kept_bytes if kept.card else 0)
         fits = self._space.has_room(header, added, keeping.rank(version, next_us))
-        is_guarded = keeping.guarded(versions, kept.stored.current_us, now_s) == at
-        return [_Adoptee(source, version, size)] if fits or is_guarded else []
+        return [_Adoptee(source, version, size)] if fits or at in kept.guarded(versions) else []
 
     async def _adopt(self, kept: KeptList, adoptees: list[_Adoptee], current: Copy, shortfall: Shortfall) -> int:
         """Returns how many could not be had."""
