@@ -10,7 +10,7 @@ from tenfold.client.api.health import repair
 from tenfold.errors import UnavailableError
 from tenfold.protocol.file import keeping
 from tenfold.protocol.wire.history_messages import GetKept
-from tenfold.protocol.wire.messages import Fetch, Look, Write
+from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.server.history.lists import KeptList
 from tests.versions.helpers import contents, later, moment, on_device, settled, shelved
 from tests.versions.test_keeping import publish
@@ -141,10 +141,9 @@ async def test_a_holder_with_a_full_disk_gets_a_missed_version_in_the_place_of_o
     small.start()
     file = await grid.create(b"0")
     await save_hourly(18)
-    missed = world.hold(Write, Look, targets=[small]), world.hold(Look, sources=[small])
+    small.kill()
     await save_hourly(8)
-    for rule in missed:
-        rule.lift()
+    small.start()
     await save_hourly(1)
     await repair(grid.peers, file.cap.index)
     own, everything = await sequences(small), await sequences(world.servers[1])
