@@ -135,3 +135,14 @@ async def test_nor_for_much_over_an_hour_if_the_version_that_would_tell_has_give
     await later(world, 1 / 24)
     await settled()
     assert holds(holders, file) == [0] * 10
+
+
+@on_device()
+async def test_nor_on_a_former_holder_which_would_never_hear_that_it_is_erased(world, grid):
+    world.hold(GetKept, sources=(old := world.servers.copy()))
+    file, holders = await with_unnamed_edit(world, grid)
+    await settled()
+    assert holds(holders[:3], file) == [1] * 3
+    world.retire(*holders[:3])
+    await world.add_servers(3, wait=False)
+    await world.until(lambda: not any(holds(old, file)), 600)

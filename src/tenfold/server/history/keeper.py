@@ -319,8 +319,8 @@ class Keeper:
         index, stored = kept.index, kept.stored
         state = await self._store.load(index)
         everything, erased_below = self.held(index), keeping.erased_below(state)
-        for header in [one for one in self._undecided.get(index, ()) if one.sequence < erased_below]:
-            self._end_doubt(header)
+        shares = {self._membership.seat(index).share, *(copy.share for copy in state.copies if not copy.header.deleted)}
+        self.free([c.header for c, _ in everything if c.header.sequence < erased_below or c.share not in shares])
         everything = [one for one in everything if one.copy.header not in self._undecided.get(index, ())]
         held = [one for one in everything if (index, one.copy.header.id) not in self._settled]
         if not kept.entries:
