@@ -75,3 +75,10 @@ its saves ended with "only 6 of the 7 holders needed confirmed it". A guess is t
 Twelve simulated runs of that load, six with those distances, failed no save. It is not known whether turns that carry a whole queue, which were new in this run, are to blame.
 
 The other 1,167 came in the storm's first minute and while slots moved after the revocation. They were not traced.
+
+## The third question
+
+The simulator has since shown a stall like that file's, when repair is starved as in a storm, and a flood of endorsements after a third of the servers restart. Both are cured there, and the first on a small grid of processes too.
+But that these were the causes at full size is an inference, and 32 cores cannot carry 1,000 servers through a storm even with few members.
+**At the full load, does any busy file still stall in the storm, and how soon are saves confirmed after a third of the servers lose power?**
+The servers took up to 211 cores before the network's share, so it needs the same 36 and 16 machines, for one storm and one power cut.
