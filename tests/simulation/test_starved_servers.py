@@ -1,13 +1,18 @@
 """Servers that wait for a processor must still catch up while members go on saving."""
 
 import asyncio
+import math
 from unittest import mock
 
 import pytest
 
+from tenfold.base.waiting import together
 from tenfold.protocol.membership.certificates import ENDORSERS
-from tenfold.protocol.wire.group_messages import Endorse
-from tenfold.server.membership import joining
+from tenfold.protocol.wire.group_messages import Endorse, Invite, News
+from tenfold.server.limits.budget import Chore
+from tenfold.server.membership import joining, renewal
+from tests.simulation.test_renewal import retire_a_councillor
+from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
 from tests.versions.helpers import settled
 
@@ -70,3 +75,42 @@ async def test_an_endorser_publishes_once_for_stand_ins_that_come_together(world
     publish = world.patches.enter_context(mock.patch.object(joining, "publish", mock.Mock(wraps=joining.publish)))
     await world.until(is_replaced)
     assert publish.call_count <= 4 * 2 + 2 * ENDORSERS  # Each stand-in publishes its bid, and that it holds the slot.
+
+
+async def lack_credit(world, server):
+    """Its members wait for the processor, and other groups always have more urgent work."""
+    budget = server.server.membership.budget
+    budget._members = mock.Mock(asked_at=math.inf, wait_s=1.0)
+
+    async def work():
+        while True:
+            await budget.turn(Chore.MEMBERSHIP, 100)
+
+    await server.run(together([work(), work()], 2))
+
+
+async def hear_late(world, server):
+    """On a large grid a group's turn can be 80 s away, and each holder counts that from when it hears."""
+    world.patches.enter_context(mock.patch.object(renewal, "delay_s", return_value=80))
+    news = world.hold(News, targets=[server])
+    await asyncio.sleep(110)
+    news.release()
+
+
+@pytest.mark.parametrize("hindrance", [lack_credit, hear_late])
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_a_busy_holder_renews_its_slot_before_that_counts_as_vacant(world, hindrance):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders, invited = world.holders(file), []
+    hindering = asyncio.create_task(hindrance(world, holders[5]))
+    await asyncio.sleep(1)
+    world.hold(Invite, where=invited.append)
+    retire_a_councillor(world, view_on(holders[0], file))
+    holders[0].kill()
+    holders[0].roster = world.roster, world.roster_raw
+    holders[0].start()
+    await asyncio.sleep(250)
+    hindering.cancel()
+    assert all(holder.generation for holder in view_on(holders[0], file).holders)
+    assert not invited

@@ -14,7 +14,7 @@ _STEP_COST = 4
 async def wait_for_credit(seat: Seat, is_absent: Callable[[bytes], bool], *, is_stuck: bool) -> None:
     """A group that cannot save does not wait, and nor does a server that is taking a slot, until that has failed.
 
-    Of the others, joins go first, and then the groups with the most holders away.
+    Nor does one that is about to lose its slot. Of the others, joins go first, and then the groups with the most away.
     """
 
     def is_joining() -> bool:
@@ -24,7 +24,8 @@ async def wait_for_credit(seat: Seat, is_absent: Callable[[bytes], bool], *, is_
         return sum(not is_absent(key) for key in seat.holders)
 
     def is_pressing() -> bool:
-        return seat.hurried_until > budget.now() or present() < WRITE_QUORUM or (is_joining() and not is_stuck)
+        is_needed = seat.hurried_until > budget.now() or present() < WRITE_QUORUM
+        return is_needed or (is_joining() and not is_stuck) or seat.has_missed_turn
 
     budget = seat.local.budget
     await budget.turn(Chore.MEMBERSHIP, _STEP_COST, 0 if is_joining() else present(), is_pressing)

@@ -49,7 +49,7 @@ class Renewal:
             wait_s = delay_s(seat.group, len(seat.local.book.roster.placement.servers))
             self._generation, self._begins_at = generation, now + wait_s
             asyncio.get_running_loop().call_later(wait_s, seat.wake.set)
-        if now < self._begins_at:
+        if now < self._begins_at and seat.slot not in seat.unrenewed()[0]:  # Or else it has heard late.
             return self._begins_at - now, False  # A timer may fire early.
         present = [slot for slot, key in enumerate(view.servers) if self._is_lively(key)]
         due = [slot for slot in present if view.holders[slot].generation < generation]
