@@ -264,3 +264,21 @@ def test_a_limit_of_just_what_is_in_use_does_not_stop_small_edits():
             await machine.run(file.edit(store, 64, runs=[(1, 2)]))
 
     simulate(scenario)
+
+
+def test_no_pack_outlasts_the_last_file_although_it_is_retired_while_another_is_being_removed():
+    async def work(store):
+        files = [ModelFile(number) for number in range(3)]
+        for file in files:
+            await file.edit(store, 700, staged=[(0, 700)])
+            await store.durable(file.index)
+        for file in files:
+            await file.delete(store)
+
+    async def scenario(machine):
+        store, machine.drive.latency_s = await machine.start(), 0.2
+        await machine.run(work(store))
+        await asyncio.sleep(60)
+        assert not [name for name in machine.sizes if name.startswith("pack")]
+
+    simulate(scenario)
