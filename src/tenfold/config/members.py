@@ -5,6 +5,7 @@ address, which tells two people of one name apart.
 """
 
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -20,6 +21,7 @@ from tenfold.protocol.membership.enrolment import Enrolment
 from tenfold.protocol.membership.roster import Key
 
 _WITH_MAIL = re.compile(r"(.+) <([^<>]+)>")
+_PLAIN_MARKS = str.maketrans("\u2018\u2019\u02bc\u201c\u201d\u2010\u2011\u2013\u2014", "'''\"\"----")
 
 
 class Applicant(msgspec.Struct, frozen=True):
@@ -78,6 +80,11 @@ def _name_and_mail(full: str) -> tuple[str, str]:
     return (match[1], match[2]) if match else (full, "")
 
 
+def _plain(full: str) -> str:
+    """Without what a spreadsheet may change by itself."""
+    return unicodedata.normalize("NFC", full.casefold()).translate(_PLAIN_MARKS)
+
+
 class Members:
     def __init__(self, members: Iterable[Member]) -> None:
         self.all = list(members)
@@ -103,7 +110,13 @@ class Members:
 
     def of_rows(self, full_names: list[str]) -> list[Member | None]:
         """Who each row of a table is. A row may have gained or lost its mail address since the member was invited."""
-        found = [self.find(full) or self._by_full_name.get(_name_and_mail(full)[0]) for full in full_names]
+        names = {_plain(member.name): member for member in reversed(self.all)} | self._by_full_name
+
+        def of_row(full: str) -> Member | None:
+            name = _name_and_mail(full)[0]
+            return self.find(full) or names.get(_plain(full)) or names.get(name) or names.get(_plain(name))
+
+        found = list(map(of_row, full_names))
         rows: dict[Member, str] = {}
         for full, member in zip(full_names, found, strict=True):
             if member and (other := rows.setdefault(member, full)) != full:
