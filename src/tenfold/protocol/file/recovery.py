@@ -22,8 +22,9 @@ def candidates(answers: Sequence[Answer]) -> list[Header]:
     floor = floor_of(answers)
     known = {version: header for answer in answers for version, header in answer.known.items() if version >= floor}
     holders = [answer for answer in answers if answer.slot != NO_SLOT]
-    stands = partial(twins.stands, known=known, witnesses=holders, saved=[floor], overdue=True)
-    return [known[version] for version in sorted(known, reverse=True) if stands(version) is not False]
+    stands = partial(twins.stands, witnesses=holders, saved=[floor], overdue=True)
+    runs = [{header.version: header for header in run} for run in twins.by_claim(known.values())]
+    return [run[version] for run in runs for version in run if stands(version, known=run) is not False][::-1]
 
 
 def twinned(answers: Sequence[Answer], own: Iterable[Header] = ()) -> list[Header]:

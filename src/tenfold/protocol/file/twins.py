@@ -95,11 +95,21 @@ def has_twin(header: Header, known: Iterable[Header], floor: Version) -> bool:
     return False
 
 
+def by_claim(headers: Iterable[Header]) -> list[list[Header]]:
+    """Lowest first, in runs outside of which none has a twin. Failed saves leave too many to compare every pair."""
+    runs: list[list[Header]] = []
+    for header in sorted(headers, key=_version):
+        if not runs or header.sequence >= runs[-1][-1].sequence + SPAN:
+            runs.append([])
+        runs[-1].append(header)
+    return runs
+
+
 def twinned(known: Collection[Header], floor: Version) -> list[Header]:
     """Those that have a twin, where no notice has decided between the two. Highest first."""
     saved = [header for header in known if header.version == floor]
     open_ = [header for header in known if header.version > floor and not has_twin(header, saved, floor)]
-    return sorted((h for h in open_ if any(are_twins(h, other) for other in open_)), key=_version, reverse=True)
+    return [h for run in by_claim(open_) for h in run if any(are_twins(h, other) for other in run)][::-1]
 
 
 def _version(header: Header) -> Version:
@@ -111,6 +121,9 @@ NO_VOTES = Votes()
 
 def votes_by_order(held: Sequence[Header]) -> Votes:
     """For a holder that has recorded none. Release 0.3.0 did not, but it took versions only in ascending order."""
+    if len(held) > SPAN:
+        paired = {h.id for run in by_claim(held) if run[1:] for h in run if any(are_twins(h, other) for other in run)}
+        held = [header for header in held if header.id in paired]
     against = [h.version for at, h in enumerate(held) if at and any(are_twins(h, first) for first in held[:at])]
     return Votes(tuple(against)) if against else NO_VOTES
 
