@@ -8,9 +8,12 @@ A day has three steps. In each, the file may be saved, and any versions but the 
 | unguarded | What the file held a day ago is still kept, and may give way |
 | stuck | A version is guarded a day after the last save, or two days after its own end, so waiting ends no refusal |
 | unreviewed | The guard moves before the time at which a holder would look again |
+
+`exhaust_renaming` follows a name through the files that saves by renaming give it. Each is guarded by itself.
 """
 
 from collections import deque
+from itertools import product
 from typing import NamedTuple
 
 from model.search import Result, unwound
@@ -74,3 +77,34 @@ def exhaust_guarding(guarded=keeping.guarded):
                 visited.add(after)
                 queue.append((after, (path, step)))
     return Result(len(visited), saves)
+
+
+def _guarded_only(versions, current_s, now_s, has_heir):
+    spared = {keeping.guarded(versions, current_s * 10**6, now_s)}
+    spared |= keeping.guarded_for_heir(versions, now_s) if has_heir else set()
+    return [one for at, one in enumerate(versions) if at in spared], current_s
+
+
+def _left_after(saves, burst_s, for_heirs):
+    """At each step from the burst on, when all that may give way does. A file is its versions and its last save."""
+    files = [([], 0)]
+    for now_s, how in zip(range(burst_s - 2 * DAY_S, burst_s + DAY_S, STEP_S), saves, strict=True):
+        if how:
+            versions, saved_s = files.pop()
+            files.append(([*versions, Kept(now_s, b"", 1, keeping.DAYS, saved_s * 10**6, now_s)], now_s))
+            files += [([], now_s)] * (how == "rename")
+        if now_s >= burst_s:
+            files = [_guarded_only(*file, now_s, for_heirs and file is not files[-1]) for file in files]
+            yield [one for versions, _ in files for one in versions]
+
+
+def exhaust_renaming(for_heirs=True):
+    """Each way to save in the two days before a burst and the day after. `saves` is the most guarded at once."""
+    count = most = 0
+    for burst_s in range(4 * DAY_S, 5 * DAY_S, STEP_S):
+        for saves in product(("", "in place", "rename"), repeat=3 * DAY_S // STEP_S):
+            for left in _left_after(saves, burst_s, for_heirs) if saves[2 * DAY_S // STEP_S] else ():
+                count, most = count + 1, max(most, len(left))
+                if not any(one.ended_s <= burst_s for one in left):
+                    return Result(count, most, "exposed", (burst_s, *saves))
+    return Result(count, most)

@@ -19,12 +19,8 @@ async def test_an_append_that_was_cut_off_again_is_told_of_as_a_gap(world, grid,
     assert revision.doubt or await revision.read() == text + b"a line"
 
 
-YOUNG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders cannot see that two files had one name")
-
-
-@pytest.mark.parametrize(
-    ("by_renaming", "days"), [(False, 2), (False, 0.5), (True, 2), pytest.param(True, 0.5, marks=YOUNG)]
-)
+@pytest.mark.parametrize("days", [2, 0.5])
+@pytest.mark.parametrize("by_renaming", [False, True])
 @on_device()
 async def test_a_burst_of_rewrites_leaves_a_version_from_before_it_however_that_was_saved(
     world, grid, by_renaming, days

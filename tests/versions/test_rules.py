@@ -7,7 +7,7 @@ import random
 import pytest
 from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt
 
-from model.guarding import exhaust_guarding
+from model.guarding import exhaust_guarding, exhaust_renaming
 from model.keeping import RULES, exhaust_keeping
 from tenfold.format import checksums, chunks
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES
@@ -49,6 +49,12 @@ def test_the_model_fails_if_only_the_very_version_of_a_day_ago_is_guarded():
         return next((at for at, (began_s, ended_s) in spans if began_s <= now_s - DAY_S < ended_s), None)
 
     assert exhaust_guarding(guarded).failure == "exposed"
+
+
+def test_a_name_that_is_saved_by_renaming_is_as_safe_at_the_cost_of_two_more_versions():
+    result = exhaust_renaming()
+    assert (result.failure, result.saves) == ("", 3)
+    assert exhaust_renaming(for_heirs=False).failure == "exposed"
 
 
 def test_three_false_ages_make_no_version_older_than_an_honest_holder_has_it():
