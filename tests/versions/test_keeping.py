@@ -130,7 +130,7 @@ async def test_a_later_read_cap_opens_no_removed_text_even_with_all_that_holders
     )
     reader = grid.file(file.cap.read_cap())
     assert await contents(reader) == [b"nothing here"]
-    with pytest.raises(RefusedError):
+    with pytest.raises(RefusedError, match="opens earlier versions"):
         await reader.revision(version=old.id.hex())
 
 
