@@ -91,13 +91,16 @@ def cards_mb(files: int, members: int) -> float:
     with tempfile.TemporaryDirectory() as folder:
         volume, owners = Volume(FolderDisk(Path(folder))), [os.urandom(32) for _ in range(members)]
         archive = Archive(volume, [])
+        place = archive.shelf.append(bytes(32), b"list")  # A start passes over cards that lead nowhere.
         for _ in range(files):
-            archive.put(Card(os.urandom(32), 1, owner=random.choice(owners), quota_bytes=10**11, kept_bytes=9999), {})
+            card = Card(os.urandom(32), *place, owner=random.choice(owners), quota_bytes=10**11, kept_bytes=9999)
+            archive.put(card, {place.pack: place.size})
         volume.finish(archive.sync())
         tracemalloc.start()
         volume.finish((archive := Archive(volume, volume.disk.names())).open())
         size, _ = tracemalloc.get_traced_memory()
         tracemalloc.stop()
+        assert archive.card(card.file)
         volume.disk.close()
     return size / 1e6
 
