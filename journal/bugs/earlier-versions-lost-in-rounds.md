@@ -20,6 +20,6 @@ A copy can now reach the shelf after a later one, so the anchor is sorted among 
 **Cost.** A gap within one hour's edits by one member leaves the named ancestor unchanged, and is ruled out on the spot. Otherwise the old copy stays for about a minute, and the later headers may be fetched twice.
 Until it is decided, the copy serves no reader.
 
-**Bounds.** An undecided copy goes after an hour, when it is erased, or when the disk is short of room. A server holds 32 for a file, and those of 8,192 files. Beyond that it depends on the other holders' shares, as before.
+**Bounds.** An undecided copy went after an hour, when it was erased, or when the disk was short of room. [It now stays longer](kept-chunks-in-older-copies.md). A server holds 32 for a file, and those of 8,192 files. Beyond that it depends on the other holders' shares, as before.
 
 Tests: `tests/versions/test_thin_versions.py`.

@@ -31,10 +31,10 @@ For an allowance, it adopts what outranks the last version that gave way, so it 
 | They pass over one that ranks below all older ones, which covers allowances too | Built. It hid the real loss in `test_thin_versions.py` |
 | Compare with the owner's lowest version on this server | It scans all cards for each file that is repaired |
 
-**Left.** Holders can cut an allowance at slightly different ranks. A version between those stays listed while one or two have it, and reading it says that it is unavailable.
-A disk that is full adopts nothing. Where writers' clocks make signed times go backwards, holders can rank a version differently.
+**Left.** Holders cut an allowance at different ranks, and a full disk adopted nothing. [Both were dealt with later](remnants-stayed-listed.md).
+Where writers' clocks make signed times go backwards, holders can rank a version differently.
 
-Under random damage in the simulator, 10 of 25 seeds with a full allowance ended with such an unreadable version. Passing over those that are next in line, in a file that has other gaps,
+Under random damage in the simulator, 10 of 25 seeds with a full allowance ended with a listed version that could not be read. Passing over those that are next in line, in a file that has other gaps,
 took that from 5 to 3 of 16 seeds. That is too little for a guess: [the patch](../patches/remnants-of-an-allowance.patch).
 
 **A fault beside it.** An adopted version's age was counted back from its adoption, not from its listing. Each slow repair so moved its end later, and a restore then missed that it was inexact. It now counts from the question.

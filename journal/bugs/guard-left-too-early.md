@@ -1,0 +1,24 @@
+# A file could lose every version from before a burst of rewrites
+
+**Seen.** By reading the rule, and then in a script with no fault. A file is saved, and 23 hours later ransomware rewrites it and fills the allowance.
+The 23-hour-old version is not guarded, and gives way. An hour later the one before it is no longer what the file held a day ago, and gives way too. The manual had promised a day to restore in.
+One of 15 random seeds also ended with a file that had no day-old version.
+
+**Cause.** Where the version of a day ago was gone, the guard moved on to the *next* one, which is the ransomware's.
+
+**Cure.** It stays on the one *before*, until a later kept one is a day old, and for two days after its own end at most. Without that bound, a file that is saved daily at a full allowance would have others' rewrites refused for 30 days.
+`model/guarding.py` runs the rule itself. It refuted our first claim, that every file over a day old is safe: the version of a day ago must still have been there at the burst.
+
+## Saves by renaming
+
+Each such save makes a new file, and holders cannot tell which files have had one name.
+
+| Option | Result |
+|---|---|
+| Guard every renamed-over file for a second day | Not built. An editor's 50 saves would count 50 times |
+| Only those that had lasted a day (`71d04ea4`) | A name that is saved twice a day was still exposed |
+| Guard what was current at the last two midnights | Not built. It misses a young file that is rewritten in place, and guards versions that never fitted |
+| Guard what was current at the last two midnights that are a day ago, and count it towards refusals | Never exposed in the model, with at most three versions of a name. But four existing tests had an ordinary save refused two days after a rename |
+| **The same, without counting it** | Chosen. No new refusal. History can pass its allowance for two days: by reasoning, up to three times, for a member who renames over half a quota daily |
+
+Tests: `tests/versions/test_keeping.py`, `test_hidden_gaps.py`, `test_busy_renames.py` and `test_rules.py`.

@@ -1,0 +1,34 @@
+# A version that had given way stayed listed
+
+**Seen.** With a full allowance, `history` listed versions that could not be read, and a restore to their time failed.
+
+**How we knew.** A simulated member saved three files of uneven sizes past the allowance. Up to three holders missed each save, and three disks were emptied or spoilt in each of six rounds.
+We recorded each version that gave way on each holder, and printed a row for each version. `S` is on the shelf, and `g` gave way:
+
+    55,000 bytes   SggggggggS
+    350,000 bytes  gg.gggggSS
+
+In 40 seeds, 43 listed versions were unreadable. Each was on one or two holders and had given way on at least seven. Damage had lost none. The same sweep confirmed [a real loss](guard-left-too-early.md).
+
+**Cause.** All holders go by one order, but stop at different places. One that missed a large version, or settled a moment sooner, has room for several small ones more.
+Disks of different sizes do the same. A reader believed any version that its successor names.
+
+| Option | Result |
+|---|---|
+| Pass over those that rank below all older ones, in a file with other gaps | [Built earlier](../patches/remnants-of-an-allowance.patch): from 5 to 3 seeds of 16. An older version can rank lower and have stayed because it was guarded |
+| Holders drop what eight others lack | Not built. It destroys shares while a group moves, and a holder cannot see that others' disks are full |
+| Holders list what gave way | A change of format |
+| **A version that seven lack and fewer than three have is not kept** | From 24 to 0 seeds of 40 |
+
+We had turned the last one down, since a real loss would be silent. It is not: a time in its span gives the version before with a warning, exactly as if all ten had lost it.
+That already happened whenever the two were among the last three to answer. Rot still gives an error, since holders go on listing the version. So does a remnant with nothing older beneath it, which may be on its way to new holders.
+
+**Left.** Versions at the margin of an allowance can stay on three to nine holders: 114 of 561 in those seeds. They can be read, and have given way on the others.
+
+**Two faults beside it.**
+
+- A full disk adopted nothing, so it kept old versions in the place of newer ones that it had missed. It now adopts what outranks all that has given way there, and then makes room.
+  The mark is the highest such rank and not the last, since larger disks go on offering everything.
+- `repair` read only the shelf for rot, and a version stays in the store for a minute. It now has those put away first, which validates them.
+
+Tests: `tests/versions/test_full_lists.py` and `test_mending.py`.

@@ -1,0 +1,12 @@
+# A restore moved an unshared tree to the trash
+
+**Seen.** `unshare d`, and then a restore of its parent to before that, printed both `skip d` and `trash d`. Nothing took its place.
+
+**Cause.** `unshare` gives a tree new keys. So the old entry counted as deleted for good, and the live one as added since.
+
+**Cure.** Whatever has the name and the kind of an entry that cannot be restored stays as it is. Following the closed pointer would also find a tree that was renamed after it was unshared, but was not built. Such a tree still goes to the trash, and the restore says so.
+
+**A fault beside it.** Two kept versions with the same content were shown as one, even with an append and a truncation between them. A time in between then had no warning.
+They are now one only if nothing lies between them, or their signed times are equal.
+
+Tests: `tests/versions/test_hidden_gaps.py`.
