@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.repair_messages import Supply, Verify
 from tests.history.convergence import eventually
 from tests.repair.scripts import KIB, check, head, restored
@@ -77,3 +78,27 @@ async def test_a_share_is_charged_once_while_it_is_on_two_servers(world):
     await asyncio.sleep(30)
     assert sum(len(state.copies) for state in (await world.states(file.cap.index)).values()) == 14
     assert await member.run(member.grid.usage()) == before
+
+
+@simulated(group_bits=0, converges=False)
+async def test_a_former_holder_frees_a_deleted_file_although_its_slots_stand_in_puts_off_copying(world):
+    file = await stored(world)
+    old, freeing = world.holders(file), world.hold(Verify)
+    await world.add_servers(8)
+    await asyncio.sleep(60)
+    pairs = [pair for pair in zip(old, world.holders(file), strict=True) if pair[0] is not pair[1]]
+    council = world.roster.placement.councillors(Group(0, 0))
+    pairs.sort(key=lambda pair: council.index(pair[0].key))  # The last will not stand in themselves.
+    former, successors = zip(*pairs[-2:], strict=True)
+    world.network.partition([file.device], former)
+    await file.delete()
+    for server in successors:
+        server.bury()
+    await world.until(lambda: not set(successors) & set(world.holders(file)))
+    freeing.release()
+
+    async def kept():
+        return [server for server in former if await head(server, file)]
+
+    assert await kept()
+    assert not await eventually(kept, 600)

@@ -82,7 +82,7 @@ def has_votes(summary: bytes) -> bool:
     return bool(summary and summary[-1] & _VOTED)
 
 
-def _is_deleted(summary: Summary) -> bool:
+def is_deleted(summary: Summary) -> bool:
     """Whether it may stand for a final deletion, which outranks any number."""
     return bool(summary.floor) and not summary.flags & _EXISTS
 
@@ -94,7 +94,7 @@ def is_ahead(one: bytes, other: bytes) -> bool:
     first, second = Summary.unpack(one), Summary.unpack(other)
     differs = (first.sequence, first.id_start) != (second.sequence, second.id_start)
     differs |= bool(first.flags & ~second.flags & _JUDGED)
-    if _is_deleted(first) and second.flags & _EXISTS:
+    if is_deleted(first) and second.flags & _EXISTS:
         return True
     return first.floor > second.floor or (differs and first.sequence >= max(second.floor, 1))
 
@@ -102,7 +102,7 @@ def is_ahead(one: bytes, other: bytes) -> bool:
 def is_news(theirs: Summary, state: FileState, share: int) -> bool:
     """Whether another server has a version that this one may need, or knows a later one to be saved."""
     floor, newest = state.floor().sequence, state.newest()
-    if _is_deleted(theirs) and newest and not newest.deleted:
+    if is_deleted(theirs) and newest and not newest.deleted:
         return True
     if theirs.floor > floor or (theirs.flags & _JUDGED and theirs.floor == floor and not state.twin_votes().lost):
         return True

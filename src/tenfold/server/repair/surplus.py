@@ -27,7 +27,7 @@ from tenfold.protocol.file import accept, recovery
 from tenfold.protocol.file.danger import LAST_SHARE
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.file.summary import Summary
+from tenfold.protocol.file.summary import Summary, is_deleted
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.messages import Done
@@ -229,6 +229,8 @@ class Surplus:
         if not summary or share not in self._store.shares(index):
             return []
         own = [copy for copy in (await self._store.peek(index)).copies if copy.share == share]
+        if not sequence and is_deleted(Summary.unpack(summary)):  # A stand-in puts off even a deletion.
+            await self._peers.ask(view.servers[share], Mend(index, share, awaited=False), LATE_S)
         if not any(copy.header.sequence <= sequence or (summary and copy.missing) for copy in own):
             return []
         inquiry, covered = Inquiry(self._peers, index), []
