@@ -56,7 +56,9 @@ Beside a busy writer 440 ms away, a near one now waits at most 0.92 s, against 1
 **What is left.** A turn takes a round trip to the seventh holder. At 250 ms, three new devices a second fill 76% of the time by themselves, and only combining their edits would help.
 One process that also makes the file's 156 reads a second needs 0.85 of a core. It fell behind in two runs of six, to 28 and 41 s.
 
-## Open: a busy file whose holders lag
+## A busy file whose holders lag
+
+This was the first attempt. [The causes were found later](bugs/holders-that-lag.md).
 
 In that run on 1,000 servers the second busiest file failed every save for 280 s, with six confirmations. It had two holders 250 ms away, and two new stand-ins. A holder that lacks an unsaved base must fetch all that is unsaved
 before it can confirm more, and the writer added whole batches to that with every retry. The run before the cures above had no such file, but it lost other servers, so they may or may not have contributed.
