@@ -190,3 +190,4 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [The baseline](baseline.md)
 - [The figures of release 0.1.0](first-release-figures.md)
 - [The figures of 0.2.0](second-release-figures.md)
+- [The figures of 0.3.0 to 0.5.0](figures-before-0-6.md)

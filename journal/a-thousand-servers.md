@@ -63,14 +63,14 @@ The collapse was only seen cured with the devices paused, and one machine satura
 
 ## The second run
 
-[scale.md](../docs/scale.md) has its figures. Its machines had older processors. One host withheld 64% of its time, and the first try at making the files failed, so that machine was replaced.
+Its calm saves took 226 ms at the median and 1.1 s at p99, and 81% of files had ten shares when the load ended. Its machines had older processors. One host withheld 64% of its time, and the first try at making the files failed, so that machine was replaced.
 
 - **The busiest file** kept up: its worst p99 fell from 69 to 11 s, and none of its saves failed.
 - **The collapse** no longer lasted. After a power cut of 36% of the servers, the share of saves confirmed in each 16 s was 44, 41, 48, 62, 81, 91, 95, 98 and 99%. In the first run it fell to 1%.
   58 servers still took themselves for closed, for about a minute. No file stayed unavailable. A cut of all servers was not repeated.
 - **The storm was worse:** 22,555 saves failed or ended as unknown, against 18.
 
-**Open.** 21,388 of those were to the second busiest file, at 84 saves a second. It had lost two holders, and two others were 250 ms away. From about when its stand-ins joined, and for 280 s,
+21,388 of those were to the second busiest file, at 84 saves a second. It had lost two holders, and two others were 250 ms away. From about when its stand-ins joined, and for 280 s,
 its saves ended with "only 6 of the 7 holders needed confirmed it". A guess is that the stand-ins and the far two lacked the unsaved base, and that each retry made a newer one before they had it.
 Twelve simulated runs of that load, six with those distances, failed no save. It is not known whether turns that carry a whole queue, which were new in this run, are to blame.
 
@@ -82,3 +82,19 @@ The simulator has since shown a stall like that file's, when repair is starved a
 But that these were the causes at full size is an inference, and 32 cores cannot carry 1,000 servers through a storm even with few members.
 **At the full load, does any busy file still stall in the storm, and how soon are saves confirmed after a third of the servers lose power?**
 The servers took up to 211 cores before the network's share, so it needs the same 36 and 16 machines, for one storm and one power cut.
+
+## The third run
+
+At `ba4d3c87`, with 112 processes for devices; [scale.md](../docs/scale.md) has its figures. It held 416 cores for 21 minutes. The roster was new, so other files lost other holders, and all cures ran together. One run cannot prove any one of them.
+
+| | Second run | Third |
+|---|---|---|
+| Saves that failed or ended as unknown in the storm | 22,555 | 324 |
+| The worst p99 of the busiest file | 10.8 s | 5.7 s |
+| Files with ten shares when the load ended | 81% | 99.5% |
+| After the power cut, 99% of saves are confirmed again from | about 130 s | about 80 s |
+
+No busy file stalled. What is left has two kinds.
+
+- 238 saves were to files with fewer than seven holders, and 133 errors named a short council. Such a group needs all ten slots filled before it can save, and saves went on failing there for two minutes.
+- 86 saves and about 320 reads failed after the revocation, most as overloaded, while renewal and repair took the servers from 109 cores to 200. Shares also dipped then: a few sampled files had only six for some seconds.
