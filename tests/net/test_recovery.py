@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.base.waiting import together
 from tenfold.net.answer import Answer
 from tenfold.net.pieces import units_in
 from tests.net.test_sessions import ask
@@ -111,3 +112,17 @@ async def test_what_is_sent_again_after_a_broken_stream_does_not_count_against_t
         silences_s.append(link.silent_s())
         await asyncio.sleep(0.1)
     assert len(silences_s) > 50 and max(silences_s) < 1
+
+
+@wired()
+async def test_a_server_that_falls_behind_is_probed_only_as_the_budget_allows(wire):
+    def take_in_turn(*arrival):
+        nonlocal free_at
+        free_at = max(free_at, wire.now()) + 0.02
+        asyncio.get_running_loop().call_later(free_at - wire.now(), take, *arrival)
+
+    (server,), (link,), free_at, count = wire.servers, wire.device(), 0.0, 1000
+    await ask(wire, link)
+    take, server.take, wire.tcp = server.take, take_in_turn, False
+    await together((ask(wire, link, 100, 100) for _ in range(count)), 100)
+    assert wire.sent["datagrams"] < 4 * count

@@ -305,3 +305,18 @@ async def test_a_caller_that_slows_down_with_overloaded_servers_is_not_refused(w
     began_s = world.clock()
     await asyncio.gather(*map(edit, files))
     assert world.clock() > began_s + 10
+
+
+@simulated(servers=10, converges=False)
+async def test_nor_is_one_that_awaits_only_drain(world):
+    async def flood():
+        for file in files:
+            edits.append(asyncio.ensure_future(file.append(b"!")))
+            await file.drain()
+            await asyncio.sleep(1 / (5 * processors_capacity(write_s)))
+        await asyncio.gather(*edits)
+
+    device, write_s, edits = world.device(), 0.05, []
+    files = [await device.run(device.grid.create(b"first")) for _ in range(600)]
+    slow_down(world, world.servers, write_s)
+    await device.run(flood())

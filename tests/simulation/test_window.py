@@ -66,6 +66,19 @@ async def test_a_process_that_is_behind_does_not_blame_the_servers(world):
 
 
 @simulated(servers=0, converges=False)
+async def test_but_while_it_stays_behind_it_starts_no_more(world):
+    behind_s, started = 0.0, []
+    window = Window(lambda: world.clock() + behind_s, Crowding(world.clock))
+    async with asyncio.TaskGroup() as group:
+        for _ in range(100):
+            group.create_task(run(window, [Holder() for _ in range(10)], b"", 2, started))
+            await asyncio.sleep(0.007)
+            behind_s += 0.02
+        assert len(started) < 40
+    assert len(started) == 100
+
+
+@simulated(servers=0, converges=False)
 async def test_files_take_turns_however_many_operations_one_of_them_has(world):
     window, holders, started = Window(world.clock, Crowding(world.clock)), [Holder(0) for _ in range(10)], []
     first = asyncio.gather(*(run(window, holders, b"first", 1, started) for _ in range(3)))
