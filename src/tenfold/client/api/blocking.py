@@ -240,6 +240,7 @@ class GridPath(_Twin[path.GridPath]):
     unshare = _blocking(path.GridPath.unshare)
     trash = _blocking(path.GridPath.trash)
     restore = _blocking(path.GridPath.restore)
+    restore_as = _blocking(path.GridPath.restore_as)
     empty_trash = _blocking(path.GridPath.empty_trash)
     restore_to = _blocking(path.GridPath.restore_to)
     history, revision = _history, _revision
