@@ -108,7 +108,8 @@ def _round_is_over(setup, server):
         case "record":
             return is_recorded(setup, view, informed)
         case "verify":
-            steady = {s.server for s in job.answers if setup.without == "steady" or (s.server, s.boot) in job.earlier}
+            runs = {(n, either) for n, boot in job.earlier for either in (boot, ~boot)}  # In debt or not.
+            steady = {s.server for s in job.answers if setup.without == "steady" or (s.server, s.boot) in runs}
             wide = setup.hasty and is_recorded(setup, view, informed, setup.outvoted * (setup.without != "margin"))
             recorded = wide or is_recorded(setup, view, steady)
             return recorded and is_polled(setup, view, informed) and _has_sources(setup, server)

@@ -1,6 +1,7 @@
 """Servers that wait for a processor must still catch up while members go on saving."""
 
 import asyncio
+import itertools
 import math
 from unittest import mock
 
@@ -11,6 +12,7 @@ from tenfold.protocol.membership.certificates import ENDORSERS
 from tenfold.protocol.wire.group_messages import Endorse, Invite, News
 from tenfold.server.limits.budget import Chore
 from tenfold.server.membership import joining, renewal
+from tenfold.server.membership.seat import Seat
 from tests.simulation.test_renewal import retire_a_councillor
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
@@ -114,3 +116,23 @@ async def test_a_busy_holder_renews_its_slot_before_that_counts_as_vacant(world,
     hindering.cancel()
     assert all(holder.generation for holder in view_on(holders[0], file).holders)
     assert not invited
+
+
+@simulated(servers=21, group_bits=0, converges=False)
+async def test_a_councillors_debt_does_not_spoil_a_bare_majoritys_publication(world):
+    """Stand-ins that come together go into debt, and out of it, between each other's two rounds."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holder, *_ = holders = world.holders(file)
+    debtor, *away = [server for server in world.servers if server not in holders]
+    debts = itertools.cycle((0, 1))
+
+    def boot(seat):
+        return seat.local.boot | (seat.local.key == debtor.key and next(debts))
+
+    world.patches.enter_context(mock.patch.object(Seat, "boot", property(boot)))
+    for server in away:
+        server.pause()
+    seat, began_s = holder.server.membership.seat(file.cap.index), world.clock()
+    await holder.run(joining.publish(seat, seat.view))
+    assert world.clock() - began_s < 1
