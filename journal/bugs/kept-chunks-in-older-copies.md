@@ -15,6 +15,9 @@ The first draft tried the network again for each chunk. For a large version that
 
 Putting an incomplete copy away had two more faults. It gave up all of a window whose hashes it could not prove, even the chunks that it had. And an older version leant on it for chunks that it lacked.
 
+**A base that was older.** A holder that lacked the saved version took its *oldest* copy as the anchor, although it held later ones. When that copy reached the shelf in its turn, the later version could no longer be read there, and yet counted as whole.
+Two of eight random schedules lost a share so (`test_random_pasts.py`). It now takes the newest copy beneath the saved version, and never bases a version on an older one.
+
 **When such a copy goes.** An undecided copy went after an hour, or whenever a save wanted room, which lost a version in the same way. Now it goes:
 
 - once it is ruled out and the later kept versions are here;

@@ -327,7 +327,8 @@ class Keeper:
             stored.share = held[-1].copy.share if held else own_share or 0
         held = [one for one in held if one.copy.share == stored.share and one.copy.header.sequence >= erased_below]
         own = [copy for copy in state.copies if copy.share == stored.share]
-        current = state.copy(state.floor().id, stored.share) or next(iter(own), None)
+        behind = [copy for copy in reversed(own) if copy.header.version < state.floor()]
+        current = state.copy(state.floor().id, stored.share) or next(iter(behind or own), None)
         with self.holding(current):
             await self._store.durable(index)
             await kept.tidy(erased_below)
@@ -372,8 +373,9 @@ class Keeper:
         for done, (copy, ended_s) in enumerate(reversed(held)):
             self.left_to_settle[kept.index] = len(held) - done
             ended_s = None if kept.find(copy.header.id) else ended_s
+            is_base = base and base.header.chunks and base.header.sequence >= copy.header.sequence
             try:
-                lost = await self._undo(kept, copy, ended_s, base if base and base.header.chunks else None, lacking)
+                lost = await self._undo(kept, copy, ended_s, base if is_base else None, lacking)
             except NoRoomError:
                 log.warning("there is no room for earlier versions of file %s", kept.index.hex()[:16])
                 kept.lose(copy.header.id)
