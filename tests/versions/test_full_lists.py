@@ -169,19 +169,19 @@ async def heard_in_order(world, call):
     return await call
 
 
-@pytest.mark.parametrize("left", [0, 2, 3])
+@pytest.mark.parametrize("left", [0, 2, 3, 4])
 @on_device()
-async def test_a_version_that_only_two_holders_had_room_for_is_as_if_none_had(world, grid, left):
+async def test_a_version_that_seven_holders_lack_is_as_if_none_had_it(world, grid, left):
     file = await grid.create(b"0")
     text = await save(world, file, 1)
     then = await moment(grid)
     await file.replace(b"2")
     await settled()
     await give_way(world.servers[left:], file, (await file.history())[1])
-    kept = [b"0", text][: 1 + (left == 3)]
+    kept = [b"0", text][: 1 + (left == 4)]
     assert await heard_in_order(world, contents(file)) == [*kept, b"2"]
     revision = await heard_in_order(world, file.revision(at=then))
-    assert (await revision.read(), "not kept" in revision.doubt) == (kept[-1], left < 3)
+    assert (await revision.read(), "not kept" in revision.doubt) == (kept[-1], left < 4)
 
 
 @on_device()
