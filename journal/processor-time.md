@@ -37,6 +37,7 @@ The interpreter takes 60% on both sides, and a line that runs once in a save tak
 | Huge pages for the heap (`server/huge_pages.py`), which grows from 39 to 40.5 MiB | A server's save | 0.92; 0.95; 0.99 |
 | History finds a block once for its 32 leaves | Putting an edited chunk away, with its checkpoint | 540 to 350 µs, in one simulated run |
 | A member's poll needs no task and no count of free space | A server in the field | Not timed. They were about 3% of its profile |
+| History's rules are skipped when the one copy left is a child that names nothing new, and a lone copy is not checked for piling up. Timed together | A server's save | 0.97; 1.00; 0.95; 0.93. Two copies of one build gave 0.97 that day |
 | A notice is parsed once | A server's save | Too little to show |
 
 History's part comes a minute after the save, so a short benchmark misses it and a longer one charges it to whatever runs then. That is most likely why one round of `compare.py` gave a read 2.4 times bare, and another 5.3.
@@ -53,6 +54,8 @@ They were measured only in virtual machines whose kernel gives none unasked. A d
 | No claim goes along | The device's save 0.92; 0.96; 0.97; 0.91 | A rival then costs a round trip |
 | A carried claim is not verified | A server's save 0.95; 0.95; 0.95 | A forged one could shorten others' turns. Verifying it only when a rival comes would put a check off |
 | Loops for generators and the like, in seven files (`patches/small-trims.patch`) | A server's save 0.98 to 1.00 | Within the noise |
+| The device reads its socket up to four more times before it returns to the event loop | Its save 0.99; 0.94; 1.01. Read 0.99 | Within the noise, and only replies from one room come so close together |
+| The device's program runs on uvloop | Its save 0.95; 0.97; 0.95. Read 0.99 | The loop is the program's to choose |
 | No timer for a round's wait | The device's save 0.98 to 1.02 | Nothing |
 
 ## Twenty servers on two cores

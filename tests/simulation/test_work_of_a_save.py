@@ -7,6 +7,7 @@ from tenfold.client.cache.database import Database
 from tenfold.client.cache.sessions import Sessions
 from tenfold.format.statements import Notice
 from tenfold.peers.survey import Survey
+from tenfold.protocol.file import keeping
 from tenfold.protocol.file.saving import Session, StandingClaim
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.wire.messages import Announce, Look, Write
@@ -114,3 +115,14 @@ async def test_the_folder_is_asked_for_a_newer_claim_only_after_it_has_changed(w
     assert mount.take_newer(index, Session()).claim.base == head
     own.close()
     other.close()
+
+
+@simulated(history=True)
+async def test_a_small_save_that_names_nothing_new_does_not_consult_the_rules_of_history(world, monkeypatch):
+    file, _ = await settled_file(world)
+    asked, to_keep = [], keeping.to_keep
+    monkeypatch.setattr(keeping, "to_keep", lambda *known: asked.append(known) or to_keep(*known))
+    await file.write(0, b"second")
+    assert not asked
+    await file.replace(b"third")
+    assert asked

@@ -188,7 +188,7 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
 
     def is_piled_up(self) -> bool:
         """Whether unconfirmed versions take more than the saves of honest devices do while they are under way."""
-        return any(size > _allowed_bytes(chunks) for chunks, size in self._piles().values())
+        return len(self.copies) > 1 and any(size > _allowed_bytes(chunks) for chunks, size in self._piles().values())
 
     def _piles(self) -> dict[tuple[bytes, int], tuple[int, int]]:
         """By owner and share: the chunks of the largest copy, and the bytes that all of them take."""

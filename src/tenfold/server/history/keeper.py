@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 from tenfold.base.waiting import wait
 from tenfold.format.chunks import MAX_CHUNKS, RECORD_BYTES
-from tenfold.format.history import NO_NAME
+from tenfold.format.history import NO_NAME, WHOLE
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.peers.kept import Lists
@@ -109,7 +109,9 @@ class Keeper:
             return
         if not (before := leaving[0].header.history or leaving[-1].header.history):
             return
-        self._hold(index, leaving, new, self._overtaken.pop(index, b"") or old.floor().id)
+        overtaken = self._overtaken.pop(index, b"")
+        if not self._needs_no_hold(leaving, new):
+            self._hold(index, leaving, new, overtaken or old.floor().id)
         after = new.copies[0].header.history if new.copies else None
         if not after or after.since != before.since:
             if index in self._waiting or index in self._undecided or self._archive.card(index):
@@ -124,6 +126,15 @@ class Keeper:
             if len(self._waiting) > MAX_WAITING_FILES:
                 raise Refusal(Reason.BUSY, "this server is behind with putting earlier versions away")
             self._space.admit_rewrite(head, keeping.displaced_chunks(head, header, added_chunks) * RECORD_BYTES)
+
+    def _needs_no_hold(self, leaving: Sequence[Copy], state: FileState) -> bool:
+        """As after most small saves: the one copy that is left is a child which does not name it."""
+        if len(leaving) > 1 or len(state.copies) != 1 or state.doubts:
+            return False
+        header, child = leaving[0].header, state.copies[0].header
+        before, after, card = header.history, child.history, self._archive.card(header.index)
+        is_unnamed = before and after and before.kept == after.kept and not before.flags & WHOLE
+        return bool(is_unnamed) and child.parent == header.id and not (card and header.id.startswith(card.anchor))
 
     def _hold(
         self, index: bytes, leaving: Sequence[Copy], state: FileState, old_floor_id: bytes = b"", within_s: int = 0
