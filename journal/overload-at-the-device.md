@@ -35,3 +35,21 @@ Callers that fan out, as `unshare` does, also looked like a growing queue. So th
 
 **Not reached.** With 400 devices that each do little, three times the capacity serves 0.50, from 0.28, and drains in 19 s. Each must be refused once by all ten before it knows.
 At ten times, about one error in a thousand is an unknown outcome. A server does not yet drop a request whose caller has given up, beyond refusing what has waited.
+
+## Later: asking first made a mild peak worse
+
+[With few devices the cure failed](bugs/slow-recovery-from-overload.md), and mending that removed most of its cost. Next, 20 simulated servers, 28 to 250 ms away, took a peak of 10 s at about their capacity from 40 devices.
+Once they said "overloaded", every operation first asked one holder, which might be far or refuse, although all ten would have taken it. Saves' p99 in seconds, on two seeds:
+
+| Option | p99 | Polls |
+|---|---|---|
+| Before | 1.86, 1.38 | 6,687, 6,035 |
+| Ask first only after a refusal, or where replies are 0.6 s late. Chosen | **0.72, 0.59** | 6,593, 5,552 |
+| While all ten answer and say "overloaded", wait up to 0.5 s for them before any poll | 1.62, 1.06 | 4,719, 3,092 |
+| Both | 0.71, 0.47 | 5,004, 3,070 |
+
+The wait for all ten adds a timer and gains little beside the other, so it was not built.
+With the chosen one, a test's 20 devices took 11 s to drain. So a call waits only 2.5 s, not 5, also where replies are that late with the least window. The floods of 1, 8, 20 and 40 devices then drain in 5.5, 6.0, 4.9 and 8.4 s. That of 200 took 14 s before this last step.
+
+In one run of `bench.field two-cores` on a loaded machine, before this change, both cores were full even at the ordinary rate, and 448 operations were refused. Polls were a quarter of members' requests, and there was a probe for every three.
+Servers' own requests were a twentieth, so neither suspicion nor repair fed it.

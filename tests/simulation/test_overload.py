@@ -149,6 +149,17 @@ async def test_at_twice_the_processors_capacity_most_of_it_is_still_served_and_n
     assert list(await offer(world, files, capacity / 2, 2)) == [("Stat", True)]
 
 
+@simulated(servers=10)
+async def test_holders_that_say_overloaded_but_answer_promptly_are_not_asked_first(world):
+    file = await world.device().create(b"first")
+    for server in world.servers:
+        server.server.connections.overload._overloaded_until = float("inf")
+    await file.read()
+    questions = world.hold(Look, where=lambda look: look.only_asks)
+    await file.append(b"!")
+    assert not questions.caught
+
+
 def test_a_pause_is_no_overload():
     host, store = SimpleNamespace(now=lambda: clock, wall_us=lambda: 0), SimpleNamespace(backlog=(0, 0))
     clock = 5.0

@@ -1,7 +1,7 @@
 """Which servers have lately said that they are overloaded.
 
 To refuse a request costs a server a good part of serving it, and a write is never refused at all. So while many of a
-file's holders are overloaded, a device first asks one of them whether it would take new work on that file. They all
+file's holders are far behind, a device first asks one of them whether it would take new work on that file. They all
 admit the same files at the same time, so an operation that is turned away costs one small request in place of ten.
 """
 
@@ -12,6 +12,8 @@ from tenfold.net.link import Link
 from tenfold.protocol.file.reading import LIARS
 
 REMEMBERED_S = 30.0
+LONG_QUEUE_S = 0.6
+"""With a shorter queue, servers refuse nothing that has gone to all ten. To ask first would only add a round trip."""
 _AWAY_S = 6.0
 
 
