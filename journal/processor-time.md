@@ -56,7 +56,25 @@ They were measured only in virtual machines whose kernel gives none unasked. A d
 | Loops for generators and the like, in seven files (`patches/small-trims.patch`) | A server's save 0.98 to 1.00 | Within the noise |
 | The device reads its socket up to four more times before it returns to the event loop | Its save 0.99; 0.94; 1.01. Read 0.99 | Within the noise, and only replies from one room come so close together |
 | The device's program runs on uvloop | Its save 0.95; 0.97; 0.95. Read 0.99 | The loop is the program's to choose |
+| Debian's optimized build of Python 3.11, in place of a plain one | A server's save 0.84; 0.93; 1.02; 0.96. The device's 1.02; 0.99; 1.04 | It is the volunteer's to choose. The first run promised more than the others bore out |
 | No timer for a round's wait | The device's save 0.98 to 1.02 | Nothing |
+
+## Against 0.5.0
+
+`compare.py` as in the manual, three runs each in turn on a quiet machine, in µs.
+
+| | 0.5.0 | With the changes above |
+|---|---|---|
+| A save at 33 a second: a server | 1,993; 1,942; 2,012 | 2,130; 2,005; 2,123 |
+| The device | 4,092; 4,091; 4,300 | 4,630; 4,447; 4,657 |
+| Saturated: a server | 768; 753; 774 | 884; 831; 932 |
+| The device | 2,420; 2,501; 2,463 | 3,054; 2,715; 3,019 |
+| A read: a server | 428; 369; 414 | 478; 414; 502 |
+| The device | 2,201; 2,127; 2,200 | 2,332; 1,905; 2,509 |
+
+So a save is still dearer than it was. By the difference of two profiles, shortening is two fifths of what the saturated device has added, and the credit and history a fifth.
+At 33 a second a server checks 3 signatures, syncs twice, writes 6 times and makes about 480 Python calls for a save. The device signs 4 times, sets 3 timers and makes 1,400 calls.
+A sixth of a server's read in that row is what it does when idle, above all heartbeats.
 
 ## Twenty servers on two cores
 
