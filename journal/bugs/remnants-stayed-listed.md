@@ -23,9 +23,10 @@ Disks of different sizes do the same. A reader believed any version that its suc
 We had turned the last one down, since a real loss would be silent. It is not: a time in its span gives the version before with a warning, exactly as if all ten had lost it.
 That already happened whenever the two were among the last three to answer. Rot still gives an error, since holders go on listing the version. So does a remnant with nothing older beneath it, which may be on its way to new holders.
 
-**Three was the wrong bound.** `python -m tests.audit run --faults damage --seconds 120 --seed 57103` then ended with an unreadable version. The stores showed it on three holders, each with rot.
+**Three holders.** `python -m tests.audit run --faults damage --seconds 120 --seed 57103` then ended with an unreadable version. The stores showed it on three holders, each with rot.
 It had been signed 10 ms before all servers were killed, and the next whole save had named it. Repair needs four to vouch for a version, so one bad sector is the end of such a one.
-Now a remnant is whatever seven lack and fewer than four have. A confirmed version is on four even after three lost disks. The oldest ones stay listed with three, as after seven lost disks.
+We first passed over whatever seven lack (`eecacb0c`), but that hid versions that could be read. A listing now reads the first 4 MiB of a version that just three have, and passes it over only if that has rotted.
+Rot further on still leaves it listed, and is an error when it is read.
 
 **Left.** Versions at the margin of an allowance can stay on three to nine holders: 114 of 561 in those seeds. They have given way on the others.
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from itertools import product
 
 import pytest
 
@@ -169,19 +170,21 @@ async def heard_in_order(world, call):
     return await call
 
 
-@pytest.mark.parametrize("left", [0, 2, 3, 4])
+@pytest.mark.parametrize(("left", "rotten"), [(0, 0), (2, 0), (3, 0), (3, 1), (4, 1)])
 @on_device()
-async def test_a_version_that_seven_holders_lack_is_as_if_none_had_it(world, grid, left):
+async def test_a_version_that_most_holders_lack_counts_only_while_it_can_be_read(world, grid, left, rotten):
     file = await grid.create(b"0")
     text = await save(world, file, 1)
     then = await moment(grid)
     await file.replace(b"2")
     await settled()
     await give_way(world.servers[left:], file, (await file.history())[1])
-    kept = [b"0", text][: 1 + (left == 4)]
+    for server, at in product(world.servers[:rotten], (0.1, 0.2)):
+        spoil(server, "kept-0", at)
+    kept = [b"0", text][: 1 + (left - rotten >= 3)]
     assert await heard_in_order(world, contents(file)) == [*kept, b"2"]
     revision = await heard_in_order(world, file.revision(at=then))
-    assert (await revision.read(), "not kept" in revision.doubt) == (kept[-1], left < 4)
+    assert (await revision.read(), "not kept" in revision.doubt) == (kept[-1], left - rotten < 3)
 
 
 @on_device()
