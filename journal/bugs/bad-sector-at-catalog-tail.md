@@ -10,3 +10,5 @@ Found by an independent tester of growing grids.
 log is written again in whole blocks.
 
 **Test.** `tests/store/test_read_errors.py`: `test_a_bad_sector_at_the_end_of_one_catalog_mirror_is_left_behind`.
+
+**Case.** `fixed/growth/bad-sector-at-catalog-tail` waits for a catalog that ends inside a block. The catalog is now written in whole blocks, so it waits for ever. The test above takes its place, and spoils the last block of either mirror.

@@ -12,3 +12,5 @@ Schedule 770000784 of release 0.4.0 has the same shape: a write reached two hold
 **Cost.** One more inquiry, only where a notice is overdue.
 
 **Test.** `test_two_that_got_a_save_long_before_the_rest_free_what_it_replaced` in `tests/simulation/test_staying.py`.
+
+**Case.** `fixed/protocol/two-servers-keep-replaced-version` now fails by design, since all ten servers keep the replaced version as history. With `history=False` it passes: all ten use 11 MB after 20 s. The test above takes its place.
