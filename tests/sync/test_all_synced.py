@@ -139,7 +139,7 @@ def edit_unseen(a, monkeypatch):
     def edit():
         a.write({"f": b"new"}), os.utime(a / "f", (10**9, 10**9))
 
-    for module in "scanning", "steps", "folder":
+    for module in "disk.scanning", "acting.steps", "disk.folder":
         monkeypatch.setattr(
             f"tenfold.frontends.sync.{module}.stamp_of", lambda at: f"{at.st_size}:{at.st_mtime_ns}:0:0"
         )
