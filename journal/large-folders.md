@@ -80,6 +80,10 @@ Now reads of one directory that are made together share one, and 256 names go at
 
 Half of a move's bytes are its verdict. One verdict for a batch would spare them, but a revived directory finds each move's verdict by a key that follows from the file.
 
+A profile of `trash restore` with 200 names counted 353 saves, where the verdicts need 200, and 40,000 trash items, since each name lists the whole trash. Neither has been worked on.
+
+`rm -r` of 1,400 files makes 1,520 reads, each of ten holders, and those are nearly all its time. They take the [fingerprint](expiring-trees.md) that keeps work which is saved after the removal from expiring, so they stay.
+
 ## `usage` and `trash list`
 
 Both read every directory and asked for its trash, which is 4,000 reads for 50,000 files. Stored totals would not help: servers already have the total, and what is missing is where the trashes are.

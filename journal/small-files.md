@@ -46,7 +46,16 @@ With 5,000 files the folder did 49 a second overall, and about 65 while it had w
 
 On a quiet machine, in turns, 2,000 files reached the other folder in 56.7, 52.9 and 52.8 s before all this, and in 49.5, 46.5 and 52.4 s after, the last on a starved host. The bytes fell from 83 to 87 MB to 67, which the line carries in 27 s.
 So running dry is now the larger loss. [Sending only 24 files while directories are being made](patches/directories-first.patch) made it worse, 97 s against 71 under load: each level still took 3 s.
-Making a whole new tree's directories in one step has not been tried.
+
+A trace then showed why: while files are being sent, a plan takes up to 9 s, and often ends with nothing left under way. So we tried [sending none of a new tree's small files until all its directories are made](patches/files-wait-for-directories.patch).
+Plans fell to about 0.4 s and the work no longer ran out. But the ten or so levels took 12 s with the line nearly idle, half of it processor time, and the whole upload's processor time rose from 23 to 34 s (one traced run each).
+
+| `python -m bench.field synced many --easy --servers 10 --only tenfold --repeats 1`, in turns, at a load of 46 to 81 on 32 cores | Seed 701 | 702 | 703 |
+|---|---|---|---|
+| As it is | 67.1 s | 53.2 | 56.2 |
+| Files wait for directories | 73.1 s | 47.9 | 54.0 |
+
+That is within the noise, so it is left out. It has not run on a quiet machine. Making a whole new tree's directories in one step would spare most of the 12 s, and has not been tried.
 
 fsspec's `put` now uses the copier: 32 kB and 49 files a second, against 79 kB and 18, in one run each. The mount and WebDAV do not. The kernel hands a mount one creation at a time for each directory,
 and WebDAV has one request for each file, which can be cancelled alone. Their edits that do overlap already share a save.
