@@ -41,6 +41,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [The slow tail: how many servers to ask](slow-tail.md)
 - [The slowest 1% of saves in the field](field-tail.md)
 - [History is not what makes the slowest saves slow](history-and-the-tail.md)
+- [What the slowest saves and reads wait for](what-the-tail-waits-for.md)
 - [Giving far servers at most three slots: not built](far-servers.md)
 - [One small save, by each way in](ways-in.md)
 
