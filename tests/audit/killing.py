@@ -22,6 +22,8 @@ EMPTY_LIST_BYTES = 5700 + 4096
 """One file of one page: a directory that has been emptied keeps its root. Any two files cost more."""
 SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _CAP = re.compile(r"^tf1[fd]w-\S+", re.MULTILINE)
+_MOVED_OUT = re.compile(r"^tenfold: whoever was given a cap of CAP/\S+ may have kept the keys .* unshare CAP/\S+\n")
+"""`mkdir` prints its directory's cap, so a move out of that succeeds with this warning."""
 _DELETE_AND_DIE = """
 import os, sys, tenfold
 with tenfold.connect_blocking(sys.argv[1]) as grid:
@@ -151,6 +153,8 @@ class Member:
         self.endings[code] += 1
         with self.home.with_suffix(".commands").open("a") as journal:
             print(f"{time.time():.3f}", code, kind, *touched, complaint.strip(), file=journal)
+        if (kind, code) == ("mv", 0):
+            complaint = _MOVED_OUT.sub("", complaint, count=1)
         assert stops or (code in (0, *NOT_APPLIED, 5) and complaint.count("\n") == bool(code)), (kind, code, complaint)
         if code == 0 and not stops and time.monotonic() - started < 3:
             self.taken_s[kind] = time.monotonic() - started
