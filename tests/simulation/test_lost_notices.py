@@ -179,5 +179,10 @@ async def test_a_stand_in_keeps_its_copy_until_the_holder_has_a_saved_version(wo
     world.hold(Mend, targets=[stand_in])  # Or it would swap its copy for a spare one of the saved version.
     missed.lift()
     starved.lift()
+    unfilled = world.hold(Supply, Fetch, sources=[holder])  # It has begun an empty copy of the saved version.
     await asyncio.sleep(120)
     assert (copy in (await stand_in.state(file.cap.index)).copies) is not saved
+    unfilled.lift()
+    await asyncio.sleep(120)
+    assert copy not in (await stand_in.state(file.cap.index)).copies
+    assert saved or any(one.header == base and not one.missing for one in (await holder.state(file.cap.index)).copies)
