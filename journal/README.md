@@ -182,6 +182,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 - [Checking the promises: the checker, the simulator, and what they found](checking.md)
 - [Checking the promises from outside](audit.md)
+- [Checking release 0.6.0 from outside](checking-0-6.md)
 - [Random histories of every command that changes names](random-histories-of-names.md)
 - [A review of the design of 0.2.0](design-review.md)
 - [A second reading against the threat model](security-reading.md)
