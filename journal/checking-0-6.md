@@ -3,7 +3,7 @@
 A model that wrote none of the code listed the promises, recorded what clients sent and got back while servers failed under load, and checked the records.
 It did so on `62edaf1a`, and again on `845edd53`, where the source was frozen. The machine had 32 cores, and other work kept its load between 25 and 117.
 
-**No record has a loss or a wrong answer.** Two runs [failed](#failures): servers stayed behind after heavy churn, and one script was out of date.
+**No record shows a loss or a wrong answer.** Two runs [failed](#failures): servers stayed behind after heavy churn, and one script was out of date.
 
 ## The checks
 
@@ -90,9 +90,12 @@ These are the project's first four, and those of [the manual](../docs/promises.m
 **After heavy churn three servers were not ready, and two had not finished leaving, two minutes after the last fault. This is open.** The seed was 842605, on `845edd53`, at a load of 68 to 117.
 In 90 s the grid had three emptied disks, a blackout, five new servers, two revocations and three departures. Every file could then be read, none had lost an edit, and all 56 had ten shares when first counted, at 120 to 126 s.
 
-The last join in any log came within 20 s. One of the two that were leaving still had earlier versions on its shelf, which last changed at 50 s. So they were probably waiting for the repair of earlier versions.
-That is inferred: the logs do not say what a server waits for, and the recorder deletes the files at its end. It is not known whether the wait would have ended.
-A run of that seed with the waits logged did not show it again. A seed does not fix the timing, so that clears nothing.
+It looks like a stall on one file, and not like a backlog. The last join in any log came within 20 s, and the two that were leaving had handed over every other file.
+Each kept an older version of that one. From 17 s to 125 s every `check` of it showed the same: ten shares of the current version on twelve servers, among them the three that were not ready.
+
+The likely cause is that those three could not get some earlier versions, which both readiness and a hand-over wait for. That is inferred: the logs do not say what a server waits for, and the recorder deletes the files at its end.
+It is not known whether the wait would have ended, nor whether an earlier version was lost, since that recorder reads no history.
+Two runs of the seed with the waits logged did not show it again. A seed does not fix the timing, so that clears nothing.
 
 **`killed_commands` allowed no message from a command that succeeds.** `mkdir` prints its directory's cap, so a later `mv` out of that warns that the cap's holders may have kept keys, as it did in 0.5.0.
 The script was wrong. `5dfe9da8` excuses that one line, and was checked by someone who did not write it. With it, the same seed held on `845edd53`.
