@@ -16,6 +16,8 @@ AUTHOR_CHANGED = 2
 """In this version's minute, one has already been kept for a change of author."""
 UNREFUSED = 4
 """It is no rewrite, and passes although the owner's history is full."""
+STEP = 8
+"""The file is being written anew, in several saves. This one is to be kept unless the next is a further step."""
 
 _FIELDS = struct.Struct(f">BBQ{NAME_BYTES}s")
 _SINCE_BYTES = 8
