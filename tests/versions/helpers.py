@@ -3,7 +3,8 @@
 import asyncio
 import functools
 
-from tenfold.client.history.revision import date_of
+from tenfold.base.times import date_of
+from tenfold.client.directory.entry import Kind
 from tenfold.protocol.file.keeping import DAY_S
 from tenfold.server.history.keeper import REVIEW_S, SETTLE_S
 from tenfold.server.history.lists import KeptList
@@ -46,6 +47,21 @@ async def later(world, days, *, reviewed=True):
 async def contents(file):
     """Oldest first."""
     return [await revision.read() for revision in reversed(await file.history())]
+
+
+async def tree(grid, *paths):
+    """A new directory with these files, which are a little old. Each has its path as its text."""
+    root = grid.path((await grid.create(directory=True)).cap)
+    for path in paths:
+        await (root / path).parent.mkdir(parents=True, exist_ok=True)
+        await (root / path).create(path.encode())
+    await asyncio.sleep(10)
+    return root
+
+
+async def texts(root):
+    files = [path async for path, entry in root.walk() if entry.kind is Kind.FILE]
+    return {"/".join(path.names[len(root.names) :]): await (await path.open()).read() for path in files}
 
 
 def kept_bytes(server):

@@ -183,8 +183,12 @@ async def test_a_version_that_most_holders_lack_counts_only_while_it_can_be_read
         spoil(server, "kept-0", at)
     kept = [b"0", text][: 1 + (left - rotten >= 3)]
     assert await heard_in_order(world, contents(file)) == [*kept, b"2"]
-    revision = await heard_in_order(world, file.revision(at=then))
-    assert (await revision.read(), "not kept" in revision.doubt) == (kept[-1], left - rotten < 3)
+    if text in kept:
+        revision = await heard_in_order(world, file.revision(at=then))
+        assert (await revision.read(), revision.doubt) == (text, "")
+    else:
+        with pytest.raises(UnavailableError, match="not kept"):
+            await heard_in_order(world, file.revision(at=then))
 
 
 @on_device()

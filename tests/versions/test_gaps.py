@@ -1,10 +1,10 @@
-"""Asking for a time whose version is not kept gives an older one, and never without a word."""
+"""Asking for a time whose version is not kept gives an older one with a warning, or an error if it was kept."""
 
 import asyncio
 
 import pytest
 
-from tenfold.client.history.revision import log
+from tenfold.client.history.revision import UnlistedError, log
 from tenfold.protocol.file import keeping
 from tenfold.protocol.wire.history_messages import KeptHeaders
 from tests.versions.helpers import contents, later, moment, on_device, settled
@@ -44,10 +44,12 @@ async def test_each_time_gives_its_own_version_or_says_that_it_was_thinned(
     times, older = await steps(grid, *map(save, texts)), []
     await settled()
     for time, text in zip(times, texts, strict=True):
-        warned.clear()
-        revision = await (root / "f").revision(at=time)
-        older.append(await revision.read() != text)
-        assert ("is not kept" in "".join(warned)) == older[-1] == bool(revision.doubt)
+        try:
+            assert await (await (root / "f").revision(at=time)).read() == text and not warned
+            older.append(False)
+        except UnlistedError:
+            assert text not in await contents(root / "f")
+            older.append(True)
     assert set(older) == {False, True}
 
 
@@ -75,7 +77,11 @@ async def test_a_tree_names_each_file_and_directory_that_it_has_only_from_earlie
     changes = (root / "then").create(b"t"), file.replace(b"b"), (root / "since").create(b"s"), file.replace(b"c")
     time = (await steps(grid, *changes))[1]
     await settled()
-    plan = await root.restore_to(time, dry_run=True)
+    for path in root, root / "f":
+        with pytest.raises(UnlistedError, match="--partial"):
+            await path.restore_to(time)
+    assert await file.read() == b"c" and len(await root.entries()) == 4
+    plan = await root.restore_to(time, dry_run=True, partial=True)
     assert [change.path for change in plan if change.action == "inexact"] == [str(root), str(root / "f")]
 
 

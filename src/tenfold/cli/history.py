@@ -8,8 +8,8 @@ from tenfold.admin.groups import counted
 from tenfold.cli.places import PLACE, TIME, VERSION, on_grid, shown
 from tenfold.cli.table import print_table
 from tenfold.client.api.grid import Grid
-from tenfold.client.history.revision import Revision, show_time
-from tenfold.client.history.rewinding import Action, Change
+from tenfold.client.history.names import ELSEWHERE
+from tenfold.client.history.revision import Revision
 from tenfold.format.caps import WriteCap
 
 
@@ -29,14 +29,23 @@ async def _history(grid: Grid, arguments: argparse.Namespace) -> None:
     elif arguments.forget:
         await path.forget_history()
     elif arguments.json:
-        print(json.dumps(list(map(_fields, await path.history()))))
+        print(json.dumps(list(map(_fields, revisions := await path.history()))))
+        _tell_of_gaps(revisions)
     else:
         revisions = await path.history()
         print_table([("VERSION", "TIME", "AUTHOR", "SIZE"), *map(_row, revisions)])
+        _tell_of_gaps(revisions)
         if not all(isinstance(one.cap, WriteCap) for one in revisions):
             print("tenfold: only the write cap shows earlier versions", file=sys.stderr)
         elif not all(one.header.history for one in revisions[:1]):
             print("tenfold: this file keeps no earlier versions; 'tenfold history --on' changes that", file=sys.stderr)
+
+
+def _tell_of_gaps(revisions: list[Revision]) -> None:
+    if times := [one.shown_time for one in revisions if one.names_unlisted]:
+        print(f"tenfold: some versions from before {times[0]} are missing: lost, or given way", file=sys.stderr)
+    if others := [one.version[:12] for one in revisions if one.doubt == ELSEWHERE]:
+        print(f"tenfold: only --version finds those from under another name: {' '.join(others)}", file=sys.stderr)
 
 
 def _fields(one: Revision) -> dict[str, object]:
@@ -44,7 +53,7 @@ def _fields(one: Revision) -> dict[str, object]:
 
 
 def _row(one: Revision) -> tuple[str, ...]:
-    return one.version[:12], show_time(one.time_us), shown(one.author), str(one.size)
+    return one.version[:12], one.shown_time, shown(one.author), str(one.size)
 
 
 def add_restore(parser: argparse.ArgumentParser) -> None:
@@ -53,7 +62,7 @@ def add_restore(parser: argparse.ArgumentParser) -> None:
     which.add_argument("--at", metavar="TIME", help=TIME)
     which.add_argument("--version", metavar="VERSION", help=VERSION)
     parser.add_argument("--dry-run", action="store_true", help="only list what would change")
-    parser.add_argument("--partial", action="store_true", help="in a tree, skip what has no readable version from then")
+    parser.add_argument("--partial", action="store_true", help="go on although versions from then are missing")
     on_grid(parser, _restore)
 
 
@@ -62,9 +71,6 @@ async def _restore(grid: Grid, arguments: argparse.Namespace) -> None:
     if arguments.version is None:
         changes = await path.restore_to(arguments.at, dry_run=arguments.dry_run, partial=arguments.partial)
     else:
-        old = await path.revision(version=arguments.version)
-        changes = [Change(Action.REVERT, str(path), f"to {show_time(old.time_us)}")]
-        if not arguments.dry_run:
-            await (await path.open()).restore(old)
+        changes = await path.restore_version(arguments.version, dry_run=arguments.dry_run)
     for action, where, detail in changes:
         print(f"{action:9}{shown(where)}" + (f" ({shown(detail)})" if detail else ""))

@@ -3,12 +3,12 @@
 import argparse
 import time
 from contextlib import closing
-from datetime import datetime
 from pathlib import Path
 
 from tenfold.admin.census import Census
 from tenfold.admin.estate import Heir
 from tenfold.admin.groups import counted
+from tenfold.base.times import microseconds
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.passphrase import add_passphrase_option, add_passphrase_verb, chosen_passphrase
 from tenfold.cli.signed import say_signed, write_invitation
@@ -55,10 +55,7 @@ def add_succession_verbs(verbs: Verbs) -> None:
 
 
 def _past_s(text: str) -> int:
-    try:
-        time_s = int(datetime.fromisoformat(text).timestamp())
-    except (ValueError, OverflowError, OSError):
-        raise BadInputError(f"{text!r} is not a date or a time, such as 2027-03-14 or 2027-03-14T18:30") from None
+    time_s = microseconds(text) // 10**6
     if not 0 <= time_s <= time.time():
         raise BadInputError(f"{text!r} is not between 1970 and now")
     return time_s

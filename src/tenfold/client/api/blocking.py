@@ -12,12 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager, ExitStack, contextmanager
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, overload
 
+from tenfold.base.times import Time
 from tenfold.client.api import file, grid
 from tenfold.client.api.loop_thread import LoopThread
 from tenfold.client.directory import aliases, path
 from tenfold.client.directory.entry import Entry
 from tenfold.client.history import revision
-from tenfold.client.history.revision import Time
 from tenfold.client.local.source import Data
 from tenfold.client.read import snapshot
 from tenfold.client.read.snapshot import Stat
@@ -243,6 +243,7 @@ class GridPath(_Twin[path.GridPath]):
     restore_as = _blocking(path.GridPath.restore_as)
     empty_trash = _blocking(path.GridPath.empty_trash)
     restore_to = _blocking(path.GridPath.restore_to)
+    restore_version = _blocking(path.GridPath.restore_version)
     history, revision = _history, _revision
     start_history = _blocking(path.GridPath.start_history)
     forget_history = _blocking(path.GridPath.forget_history)

@@ -1,8 +1,9 @@
 """Giving a draft the content of an earlier version. Only what differs is sent, sealed afresh."""
 
-from collections.abc import Iterator
-from contextlib import aclosing
+from collections.abc import AsyncIterator, Iterator
+from contextlib import aclosing, asynccontextmanager
 from pathlib import Path
+from typing import IO
 
 from tenfold.base.waiting import together
 from tenfold.client.history.revision import Revision
@@ -38,13 +39,19 @@ async def revert(draft: Draft, old: Revision, scratch: Path | None) -> None:
                 for at, length in tree.merge(filled):
                     await draft.store((first + at) * CHUNK_BYTES, data[at * CHUNK_BYTES : (at + length) * CHUNK_BYTES])
     else:
-        with scratch_file(scratch) as copy:
-            async with aclosing(old.stream()) as parts:
-                async for part in parts:
-                    copy.write(part)
-            copy.seek(0)
+        async with downloaded(old, scratch) as copy:
             await replace(draft, Source(old.snapshot.fetcher.peers.host, copy), None)
     draft.history_flags = WHOLE | UNREFUSED
+
+
+@asynccontextmanager
+async def downloaded(old: Revision, scratch: Path | None) -> AsyncIterator[IO[bytes]]:
+    with scratch_file(scratch) as copy:
+        async with aclosing(old.stream()) as parts:
+            async for part in parts:
+                copy.write(part)
+        copy.seek(0)
+        yield copy
 
 
 async def reads_same(old: Revision, current: Snapshot | None) -> bool:

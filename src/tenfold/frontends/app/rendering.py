@@ -5,9 +5,9 @@ from urllib.parse import urlencode
 import jinja2
 
 from tenfold.base.secrets import without_secrets
+from tenfold.base.times import show_time
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.path import GridPath
-from tenfold.client.history.revision import show_time
 from tenfold.config.units import show_size
 from tenfold.errors import TenfoldError
 from tenfold.frontends.app.wording import for_the_app

@@ -100,7 +100,8 @@ def inherited(old: Entry, heir: Entry, succession: Succession) -> Entry:
     passed = (*old.pointers, *old.caps[: stays(old, succession)]) if succession.leads_on else ()
     if not passed:
         return heir
-    return heir.but(pointers=tuple(dict.fromkeys([*passed, *heir.pointers]))[:MAX_POINTERS], turn=succession.turn)
+    pointers = tuple(dict.fromkeys([*passed, *heir.pointers]))[:MAX_POINTERS]
+    return heir.but(pointers=pointers, turn=succession.turn, was=heir.was or old.was)
 
 
 def _last_turn(header: Header) -> int:

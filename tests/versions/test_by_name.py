@@ -1,0 +1,177 @@
+"""History is stored by file and asked for by name. These are the ways in which the two part."""
+
+import asyncio
+
+import pytest
+
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.history import rewinding
+from tenfold.errors import RefusedError
+from tests.versions.helpers import contents, later, moment, on_device, texts, tree
+from tests.versions.test_keeping import publish
+
+
+async def save(path, text):
+    """As an editor does."""
+    await (path.parent / "tmp").create(text)
+    await (path.parent / "tmp").rename(path)
+
+
+def lines(changes):
+    return [f"{change.action} {change.path.removeprefix('CAP/')}" for change in changes]
+
+
+@on_device()
+async def test_a_time_gives_the_file_that_had_the_path_and_not_the_past_of_the_one_that_has_it(world, grid):
+    root = await tree(grid, "prices", "draft")
+    then = await moment(grid)
+    await (root / "prices").rename(root / "old")
+    await (root / "draft").rename(root / "prices")
+    assert await (await (root / "prices").revision(at=then)).read() == b"prices"
+
+
+@on_device()
+async def test_history_lists_the_files_that_were_removed_and_made_anew(world, grid):
+    path = await tree(grid, "f") / "f"
+    for text in b"second", b"third":
+        await asyncio.sleep(10)
+        await path.remove()
+        await path.create(text)
+    assert await contents(path) == [b"f", b"second", b"third"]
+    await path.restore_version((await path.history())[-1].version)
+    assert await texts(path.parent) == {"f": b"f"}
+
+
+@pytest.mark.parametrize("by", ["tree", "time", "version"])
+@on_device()
+async def test_undoing_a_forced_move_shows_the_moved_files_cap_nothing_new(world, grid, by):
+    root = await tree(grid, "salaries")
+    then, version = await moment(grid), (await (root / "salaries").history())[0].version
+    await (root / "notice").create(b"notice")
+    sams = grid.file((await (root / "notice").cap()).read_cap())
+    await (root / "notice").rename(path := root / "salaries")
+    await (path.restore_version(version) if by == "version" else (root if by == "tree" else path).restore_to(then))
+    assert await texts(root) == {"salaries": b"salaries"} and await sams.read() == b"notice"
+
+
+@on_device()
+async def test_a_version_from_before_an_editors_saves_comes_back_under_the_names_cap(world, grid):
+    path = await tree(grid, "f") / "f"
+    file = grid.file(await path.cap())
+    for text in b"2", b"3", b"4":
+        await save(path, text)
+    for old in (await path.history())[2:]:
+        assert lines(await path.restore_version(old.version)) == ["revert f"]
+        assert await file.read() == await old.read()
+
+
+@on_device()
+async def test_a_private_files_version_is_not_saved_through_a_link_that_has_its_name(world, grid):
+    path, theirs = await tree(grid, "f") / "f", await grid.create(b"theirs")
+    version = (await path.history())[0].version
+    await path.remove()
+    await path.link(grid.path(theirs.cap))
+    await path.restore_version(version)
+    assert await theirs.read() == b"theirs" and await texts(path.parent) == {"f": b"f"}
+
+
+@on_device()
+async def test_a_newer_shared_directory_is_not_filled(world, grid):
+    root = await tree(grid, "work/project/salaries")
+    then = await moment(grid)
+    await (root / "work/project").rename(root / "archive")
+    await (root / "work/project").mkdir()
+    sams = grid.path((await (root / "work/project").cap()).read_cap())
+    with pytest.raises(RefusedError, match="shared"):
+        await (root / "work/project/salaries").restore_to(then)
+    await (root / "work").restore_to(then)
+    assert await sams.entries() == [] and "project/salaries" in await texts(root / "work")
+
+
+@on_device()
+async def test_a_hard_link_that_has_parted_keeps_its_saves_and_its_history_to_itself(world, grid):
+    note = await tree(grid, "note") / "note"
+    await save(note, b"2")
+    await (private := note.parent / "private").link(note)
+    await save(note, b"3")
+    await asyncio.sleep(2)
+    await private.put(b"secret")
+    await save(private, b"later")
+    assert await contents(note) == [b"note", b"2", b"3"]
+    await note.remove(final=True)
+    assert await contents(private) == [b"2", b"secret", b"later"]
+
+
+@pytest.mark.parametrize(("name", "is_noted"), [("d", True), ("d", False), ("f", True)])
+@on_device()
+async def test_what_was_unshared_and_renamed_gets_its_name_back(world, grid, name, is_noted, monkeypatch):
+    if not is_noted:  # As by release 0.6.0.
+        monkeypatch.setattr(Entry, "lineage", (), raising=False)
+    before = await texts(root := await tree(grid, "d/a", "f"))
+    then = await moment(grid)
+    for _ in range(2):
+        await (root / name).unshare()
+    await (root / name).rename(root / "renamed")
+    assert lines(await root.restore_to(then)) == [f"move {name}", f"skip {name}"]
+    assert await texts(root) == before
+
+
+@on_device()
+async def test_files_that_shrink_make_room_for_the_others(world, grid):
+    await publish(world, grid, quotas={grid.peers.key: 3_000_000})
+    root = await tree(grid, "year")
+    await (root / "other").create(world.random.randbytes(1_500_000))
+    for number in range(10):
+        await (root / f"log{number}").create(world.random.randbytes(120_000))
+    before, then = await texts(root), await moment(grid)
+    for number in range(10):
+        await (root / f"log{number}").put(b"")
+    await asyncio.sleep(30)
+    await (root / "year").put(world.random.randbytes(1_400_000))
+    await asyncio.sleep(30)
+    await root.restore_to(then)
+    assert await texts(root) == before
+
+
+@pytest.mark.parametrize("junk", ["junk", "keep"])
+@on_device()
+async def test_a_removed_tree_from_which_a_restore_took_a_file_still_expires(world, grid, junk):
+    root = await tree(grid, "keep")
+    then = await moment(grid)
+    await (root / "junk").mkdir()
+    await (root / "junk/big").create(b"big")
+    await (root / "keep").rename(root / "junk/keep")
+    await ((root / "junk").remove(recursive=True) if junk == "junk" else (root / "junk").rename(root / "keep"))
+    await root.restore_to(then)
+    await grid.chores.finished()
+    await later(world, 31)
+    assert await root.trash() == [] and await texts(root) == {"keep": b"keep"}
+
+
+@on_device()
+async def test_taking_a_directory_from_the_trash_in_two_steps_keeps_its_history(world, grid):
+    before = await texts(root := await tree(grid, "docs/plan", "docs/urgent"))
+    then = await moment(grid)
+    await (root / "docs/plan").put(b"spoilt")
+    await (root / "docs").remove(recursive=True)
+    await (root / "docs/urgent").restore()
+    await (root / "docs").restore()
+    await root.restore_to(then)
+    assert await texts(root) == before
+
+
+@on_device()
+async def test_a_file_that_is_made_again_is_never_empty(world, grid):
+    root = await tree(grid, "d/f")
+    then = await moment(grid)
+    await (root / "d/f").rename(root / "f")
+    assert lines(await (root / "d").restore_to(then)) == ["create d/f"]
+    assert await contents(await (root / "d/f").open()) == [b"d/f"]
+
+
+@on_device()
+async def test_a_preview_names_the_links_that_it_does_not_follow(world, grid):
+    root, theirs = await tree(grid, "own/f"), await tree(grid, "ledger")
+    for name, source in ("theirs", theirs), ("inner", root / "own"), ("seen", grid.path(theirs.root.read_cap())):
+        assert (await (root / name).link(source)).kind is Kind.DIRECTORY
+    assert (await rewinding.preview(root, grid.peers.host.wall_us())).links == (root / "theirs",)
