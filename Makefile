@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 SOURCES := pyproject.toml constraints.txt $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*/*.c src/tenfold/*/*.h)
 
-.PHONY: setup demo test test-newest-python lint wheels test-wheels clean
+.PHONY: setup demo test test-newest-python test-oldest-dependencies lint wheels test-wheels clean
 
 setup: .venv/ready
 
@@ -26,6 +26,10 @@ test-newest-python:
 	scripts/install-system-packages build
 	scripts/install-system-packages test
 	scripts/test-newest-python
+
+test-oldest-dependencies: setup
+	scripts/install-system-packages test
+	scripts/test-oldest-dependencies
 
 lint: setup
 	$(BIN)/ruff check .
