@@ -30,7 +30,7 @@ async def test_requests_arrive_whole_among_losses_repeats_restarts_and_dropped_t
         link.send(body, on_reply, about=bytes([file]), records=slice(len(start), len(start) + len(records)))
         await asyncio.sleep(rng.choices((0, 0.03, 0.3, 25), (20, 20, 59, 1))[0])
         if rng.random() < 0.1:
-            server.listener._shelves[2].put("others' texts", 1 << 30, lambda: None)
+            server.listener._shelves[0].texts.put("others' texts", 1 << 30, lambda: None)
         if rng.random() < 0.01:
             server.restart()
     await asyncio.sleep(60)

@@ -44,7 +44,7 @@ async def test_a_small_edit_after_another_is_two_datagrams_to_each_holder(world)
 async def test_holders_that_have_dropped_the_earlier_text_get_the_whole_write(world):
     file, noted = await edited_file(world), note_restored(world)
     for server in world.servers:
-        shelf: Shelf = server.host.listener._shelves[2]
+        shelf: Shelf = server.host.listener._shelves[0].texts
         shelf.put("others' texts", 1 << 30, lambda: None)
     versions = len(world.headers)
     await file.append(b"second")

@@ -22,6 +22,8 @@ PUNCHING_PORTS = range(49152, 65536)
 
 MAX_PACKET_BYTES = 512 << 10
 _PREFIX_BYTES = 4
+_LEAST_WRITE_BYTES = 1024
+"""Shorter pieces are joined, since each would wait in the transport at several times its size."""
 _SHORT_SEGMENT_BYTES = 1200
 _SHORT_FOR_S = 600.0
 _LAST_DATA_MS = struct.Struct("52xI")
@@ -152,7 +154,8 @@ class Stream(asyncio.Protocol):
     def _flush(self) -> None:
         corked, self._corked = self._corked, []
         if corked and self._transport and not self._transport.is_closing():
-            self._transport.writelines(corked)
+            are_short = len(corked) * _LEAST_WRITE_BYTES > sum(map(len, corked))
+            self._transport.writelines([b"".join(corked)] if are_short else corked)
 
 
 Dial = Callable[[], Coroutine[Any, Any, Stream]]
