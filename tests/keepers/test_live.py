@@ -132,8 +132,9 @@ def test_a_succession_undoes_a_thiefs_rosters_and_shuts_the_old_key_out(coop):
             tenfold("put", "-", "--home", home)
         for home in false_zoe, accomplice:
             tenfold("get", cap, "--home", home, code=4)
-        tenfold("join", coop.run("invite", "Trudy", folder=thief).text, "--home", coop.path / "trudy", code=4)
-        coop.run("revoke", "Mallory", folder=thief)
+        with Cooperative.open(thief) as offline:
+            tenfold("join", offline.invite("Trudy", 10**9).code(), "--home", coop.path / "trudy", code=4)
+            offline.revoke("Mallory")
         assert b"former keeper" in coop.publish(folder=thief, code=4).stderr
         coop.run("catch-up", new / "roster", folder=thief, code=4)
         coop.run("quota", "Zoë", "80 GB")

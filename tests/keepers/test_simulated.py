@@ -85,7 +85,8 @@ async def take_over(world, base, stolen_at_s=None, *, term=1, trustees="t", sign
         heir = Heir(Census(device.identity, device.host), AddressBook(base), successions)
         estate = await heir.estate(stolen_at_s)
         roster = first_roster(base, successions, estate, lambda key: signer(key).key)
-        await heir.publish(AddressBook(roster, roster.sign(keeper)), estate.inherited)
+        await heir.deliver(estate.inherited)
+        await heir.publish(AddressBook(roster, roster.sign(keeper)))
         return roster
 
     successions = (*base.successions, succession)

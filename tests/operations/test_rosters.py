@@ -166,3 +166,14 @@ def test_a_revocation_that_would_stop_saves_is_published_only_by_force(make_grid
     coop(grid, "retire", tenth, "--gone")
     assert b"do not answer: a, b, c, d." in grid.cli("publish", roster, code=4).stderr
     assert b"have taken roster" in grid.cli("publish", roster, "--force").stdout
+
+
+def test_so_is_a_roster_that_shuts_out_the_seventh_running_server(make_grid, tmp_path):
+    grid = make_grid()
+    for index in range(3):
+        grid.kill(index)
+    coop(grid, "admit", "mill", "--address", "127.0.0.1:1", "--disk", "1 TB")
+    for change in ("retire", "server-3", "--gone"), ("rekey", "server-3", "--server"):
+        tenfold("coop", *change, "--dir", copy := shutil.copytree(grid.folder / "cooperative", tmp_path / change[0]))
+        assert b"which are running: server-3." in grid.cli("publish", copy / "roster", code=4).stderr
+    grid.cli("put", "-")

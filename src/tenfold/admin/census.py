@@ -29,6 +29,7 @@ from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
 from tenfold.protocol.membership.envelope import Envelope
+from tenfold.protocol.membership.keepers import term_of
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.quotas import QUOTA_LIST
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
@@ -50,6 +51,10 @@ ROSTER_TIMEOUT_S = 30.0
 LONGEST_FETCH_S = 120.0
 """A server that trickles its roster is given up after this."""
 ENOUGH_FOR_NEWS = 32
+LACK_MEMBERS = (
+    "lack the list of the former keeper's members, and turn those away. If that lasts, the new keeper must run"
+    " 'tenfold coop take-over' again"
+)
 _NO_ROSTER = 1 << 62
 """A serial above any roster's, so that none is sent."""
 
@@ -206,9 +211,11 @@ class Census:
         """The book's changes of address, or newer ones, from the first few servers to answer. None if none does."""
 
         async def greet(server: ServerEntry) -> None:
-            if isinstance(await self.ask(server, GetStatus()), Status):
+            if isinstance(status := await self.ask(server, GetStatus()), Status):
                 answering.append(server)
+                terms.append(term_of(status.roster))
 
+        terms: list[int] = []
         answering: list[ServerEntry] = []
         servers = [server for server in self._open_first(book)[:ENOUGH_FOR_NEWS] if not _is_elsewhere(server)]
         asking = {asyncio.create_task(greet(server)) for server in servers}
@@ -219,6 +226,10 @@ class Census:
                         _, asking = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
         finally:
             await stop(asking)
+        if sum(term > book.roster.term for term in terms) > LIARS:
+            raise RefusedError(
+                "nothing was changed: the servers follow a later keeper, so this folder's key is of no use"
+            )
         await self.take_moves(found := book.copy(), answering[: LIARS + 1])
         return list(found.moves.values()) if answering else None
 
@@ -282,6 +293,8 @@ class Census:
             if any(isinstance(reply, Refused) and reply.detail == NOT_INHERITED for reply in replies):
                 raise RefusedError(f"{NOT_INHERITED}. This member's id is {self._identity.key.hex()}")
             raise RefusedError("the cooperative has revoked this key; see 'tenfold rekey' if it sent you a new one")
+        if 2 * sum(status.lacks_members and not status.release for _, status in heard) > len(heard):
+            raise RefusedError(f"the servers {LACK_MEMBERS}")  # They tell this member nothing else.
         return dict(sorted(heard, key=lambda pair: (is_hung(pair[1]), -pair[1].roster)))
 
     async def _catch_up(self, book: AddressBook, statuses: Mapping[ServerEntry, Status]) -> None:

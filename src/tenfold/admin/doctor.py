@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.admin import access, traffic
-from tenfold.admin.census import Census, NamelessError, listed_servers
+from tenfold.admin.census import LACK_MEMBERS, Census, NamelessError, listed_servers
 from tenfold.admin.clocks import WrongClocks, show_offset
 from tenfold.admin.groups import (
     GONE_DISK_ADVICE,
@@ -66,6 +66,7 @@ def _problem(text: str) -> Finding:
 async def examine_device(path: Path) -> AsyncIterator[Finding]:
     try:
         device = load_device(path)
+        yield _ok(f"this member's id is {device.identity.key.hex()}")
         yield _privacy(path)
         with closing(Census(device.identity)) as census:
             book = device.book()
@@ -243,6 +244,8 @@ def _unfit(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
             f"the newest quotas have yet to reach {_names(lacking, NAMED_SERVERS)}; if that lasts, publish the"
             " cooperative's roster file again"
         )
+    if lacking := [server for server, status in up.items() if status.lacks_members]:
+        yield _problem(f"{_names(lacking, NAMED_SERVERS)} {LACK_MEMBERS}")
     if closed := [server for server, status in up.items() if status.unreachable]:
         yield _problem(f"other servers cannot connect to {_names(closed, NAMED_SERVERS)}; have their ports forwarded")
 
@@ -354,6 +357,8 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
         yield _note("the server runs, and does not count until it has caught up with its peers")
     if (losses := Losses.of([status])).warning:
         yield _problem(f"on this server, {losses.warning}") if losses.headline else _note(losses.warning)
+    if status.lacks_members:
+        yield _problem(f"this server and all that it has asked {LACK_MEMBERS}")
     if status.awaits_disk:
         yield _note(
             "it writes new saves twice, in case its earlier disk returns, and refuses those that do not fit in a"

@@ -18,12 +18,12 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.addresses import AddressBook, introducers_of
 from tenfold.protocol.membership.enrolment import MAX_MEMBERS, Enrolment, Inherited, believed
-from tenfold.protocol.membership.keepers import NO_TERM, Successions
+from tenfold.protocol.membership.keepers import NO_TERM, Successions, term_of
 from tenfold.protocol.membership.roster import Roster, ServerEntry, ServerKeys
 from tenfold.protocol.membership.takeover import Estate, councils_of
 from tenfold.protocol.wire import keeper_messages as asked
 from tenfold.protocol.wire.group_messages import News
-from tenfold.protocol.wire.messages import Message, Refused
+from tenfold.protocol.wire.messages import Done, Message, Refused
 
 LARGE_AT_ONCE = 8
 STRAGGLERS_S = 60.0
@@ -69,7 +69,7 @@ class Heir:
             addresses={key: server.address for key, server in self._found.items()},
             registrars=frozenset(reports),
             enrolments=believed(reports, roster, await self._inherited(), stolen_at_s),
-            undone=await self._undone(),
+            undone=await self.later_rosters(trusting=stolen_at_s is None),
             in_views=frozenset(key for answer in self._answers.values() for key in answer.in_views),
             bits=self.bits,
         )
@@ -81,8 +81,21 @@ class Heir:
         claims = sorted({*told.values()}, reverse=True)
         return next((bits for bits in claims if self._one_is_honest({key for key in told if told[key] >= bits})), 0)
 
-    async def publish(self, book: AddressBook, inherited: Inherited) -> list[bytes]:
-        """Returns the servers that have the roster. They pass it on faster than this does."""
+    async def deliver(self, inherited: Inherited) -> None:
+        """The list of members, also to servers that have the roster already. Without it they turn every member away."""
+
+        async def put(servers: Iterable[ServerEntry]) -> int:
+            request = asked.PutInherited(self._successions, inherited.marks)
+            replies = await asyncio.gather(*(self._ask_large(server, request) for server in servers))
+            return sum(isinstance(reply, Done) for reply in replies)
+
+        if (count := await put(self._open())) <= LIARS:
+            count += await put(server for server in self._found.values() if introducers_of(server))
+        if count < max(1, min(LIARS + 1, len(self._open()))):
+            raise UnavailableError(f"only {count} servers took the list of members; run this again")
+
+    async def publish(self, book: AddressBook) -> list[bytes]:
+        """After `deliver`. Returns the servers that have the roster. They pass it on faster than this does."""
 
         def lacking(servers: Iterable[ServerEntry]) -> list[ServerEntry]:
             return [server for server in servers if self._answers[server.key].roster < book.roster.serial]
@@ -90,7 +103,7 @@ class Heir:
         async def send(servers: Iterable[ServerEntry], request: Message) -> None:
             await asyncio.gather(*(self._ask_large(server, request) for server in lacking(servers)))
 
-        await send(servers := self._open(), asked.PutInherited(self._successions, inherited.marks))
+        servers = self._open()
         for start in range(0, len(servers), ENOUGH_FOR_NEWS):
             await asyncio.gather(*map(self._greet, batch := servers[start : start + ENOUGH_FOR_NEWS]))
             await send(batch, News(book.roster.serial, book.roster_raw))
@@ -150,7 +163,8 @@ class Heir:
                 return found
         return None
 
-    async def _inherited(self) -> Inherited:
+    async def _inherited(self) -> Inherited | None:
+        """None if no server has it."""
         roster = self._book.roster
         if not roster.inherited:
             return Inherited()
@@ -158,18 +172,26 @@ class Heir:
             reply = await self._ask_large(server, asked.GetInherited(self._successions, roster.term))
             if isinstance(reply, asked.InheritedMarks) and (found := Inherited(reply.marks)).digest == roster.inherited:
                 return found
-        raise UnavailableError("no server has the roster's list of members; nothing was changed")
+        return None
 
-    async def _undone(self) -> tuple[Roster, ...]:
-        """The servers' rosters that do not lead up to the book's. With a thief's help, one liar could show any."""
-        base, found = self._book.roster, {}
+    async def later_rosters(self, *, trusting: bool) -> tuple[Roster, ...]:
+        """Those that the servers have now, and that do not lead up to the book's.
+
+        With a thief's help one liar could show any, so unless it is `trusting` that takes four, or this keeper's key.
+        """
+        await asyncio.gather(*map(self._greet, self._found.values()))
+        base, keeper, found = self._book.roster, self._successions[-1], {}
         counts = Counter((answer.roster, answer.roster_mark) for answer in self._answers.values())
         for server in self._open():
             name = self._answers[server.key].roster, self._answers[server.key].roster_mark
-            if counts[name] > LIARS and name not in base.line and name not in found:
+            is_believed = trusting or counts[name] > LIARS
+            if (is_believed or term_of(name[0]) == keeper.term) and name not in base.line and name not in found:
                 news = await self._ask_large(server, asked.GetNews(self._successions, roster=True))
                 with suppress(Refusal):
                     roster = Roster.verify(news.roster if isinstance(news, News) else b"", base.cooperative)
-                    if (roster.serial, roster.mark) == name:
+                    if (roster.serial, roster.mark) == name and (is_believed or roster.keeper == keeper.keeper):
                         found[name] = roster
+        unseen = {name for name, count in counts.items() if count > LIARS} - base.line - found.keys()
+        if self._one_is_honest({key for key, one in self._answers.items() if (one.roster, one.roster_mark) in unseen}):
+            raise UnavailableError(f"no server sent its roster {max(unseen)[0]}; nothing was changed")
         return tuple(found.values())

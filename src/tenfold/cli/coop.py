@@ -18,9 +18,9 @@ from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.passphrase import add_passphrase_option, chosen_passphrase
 from tenfold.cli.signed import invitation_path, say_signed, write_invitation
-from tenfold.cli.succession import add_succession_verbs, ask_own_keys
+from tenfold.cli.succession import add_succession_verbs, ask_own_keys, some
 from tenfold.cli.table import print_table
-from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, Cooperative, Offer
+from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, KEY_FILE, Cooperative, Offer
 from tenfold.config.keys import read_roster
 from tenfold.config.members import Member
 from tenfold.config.offers import (
@@ -152,10 +152,24 @@ def _read_overview(path: Path) -> Overview:
 
 def _found(arguments: argparse.Namespace) -> None:
     offers = read_offers(arguments.servers)
-    cooperative = Cooperative.found(arguments.dir, offers, passphrase=chosen_passphrase(arguments))
+    cooperative = _half_founded(arguments.dir, offers) or Cooperative.found(
+        arguments.dir, offers, passphrase=chosen_passphrase(arguments)
+    )
     print(f"Founded in {cooperative.path}. Keep that folder offline, and keep a copy of it.")
     print("Once the servers run, name five trustees with 'tenfold coop trustees': only they can replace its key.")
     write_invitations(cooperative, offers)
+
+
+def _half_founded(path: Path, offers: list[Offer]) -> Cooperative | None:
+    """That of an earlier run on the same table, which ended before it had written every invitation."""
+    if not (path / KEY_FILE).exists():
+        return None
+    with Cooperative.open(path) as cooperative:
+        listed = [
+            Offer(*(getattr(one, field) for field in Offer.__struct_fields__)) for one in cooperative.roster.servers
+        ]
+        is_same = cooperative.roster.serial == 1 and listed == offers
+        return cooperative if is_same and not invitation_path(cooperative, offers[-1].name).exists() else None
 
 
 async def _admit(arguments: argparse.Namespace) -> None:
@@ -249,14 +263,11 @@ async def _invite(arguments: argparse.Namespace) -> None:
 def _invite_new_rows(cooperative: Cooperative, table: Table, quota_bytes: int | None) -> None:
     """A member's code is not printed again, so a mail merge cannot send it to a newcomer of the same name."""
     applicants = read_applicants(table, quota_bytes, cooperative.usual_quota_bytes)
-    members = cooperative.members.of_rows([applicant.name for applicant in applicants])
+    members = _members_of_rows(cooperative, [applicant.name for applicant in applicants])
     rows = list(zip(applicants, members, strict=True))
     cooperative.invite_all(new := [applicant for applicant, member in rows if not member])
     _print_codes(table, [None if member else cooperative.member_invitation(row.name).code() for row, member in rows])
     with redirect_stdout(sys.stderr):
-        for row, member in rows:
-            if member and member.name.casefold() != row.name.casefold():
-                print(f"{row.name} is taken to be the member {member.name}.")
         if old := len(rows) - len(new) - len(_revoked(cooperative, members)):
             print(f"{len(new):,} invited. Members already: {counted(old, 'row')}, left out, with quotas unchanged.")
             print("If they have yet to get their codes, 'tenfold coop code --table' prints those.")
@@ -266,10 +277,11 @@ async def _code(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
         invitation = cooperative.server_invitation if arguments.server else cooperative.member_invitation
         if not arguments.table:
+            name = arguments.name if arguments.server else _meant(cooperative, arguments.name)
             if not arguments.server:
-                cooperative.check_not_revoked(cooperative.member(arguments.name))
-                _invite_anew(cooperative, [arguments.name] * arguments.anew)
-            print(invitation(arguments.name).code())
+                cooperative.check_not_revoked(cooperative.member(name))
+                _invite_anew(cooperative, [name] * arguments.anew)
+            print(invitation(name).code())
         elif arguments.server:
             table = members_table(arguments.table)
             _print_codes(table, table.parse(lambda cells: invitation(parse_name(cells["name"])).code()))
@@ -281,9 +293,26 @@ async def _code(arguments: argparse.Namespace) -> None:
 
 
 def _invite_anew(cooperative: Cooperative, names: list[str]) -> None:
-    if names and cooperative.invite_anew(names):
-        with redirect_stdout(sys.stderr):
+    before = [*map(cooperative.member, names)]
+    with redirect_stdout(sys.stderr):
+        if names and cooperative.invite_anew(names):
             say_signed(cooperative)
+        elif before != [*map(cooperative.member, names)]:
+            print(
+                "A new code opens no earlier files. Whoever has some needs 'tenfold coop rekey NAME --id ID' instead."
+            )
+
+
+def _meant(cooperative: Cooperative, typed: str) -> str:
+    return cooperative.members.meant_by(typed).name
+
+
+def _members_of_rows(cooperative: Cooperative, names: list[str]) -> list[Member | None]:
+    members = cooperative.members.of_rows(names)
+    for name, member in zip(names, members, strict=True):
+        if member and member.name.casefold() != name.casefold():
+            print(f"{name} is taken to be the member {member.name}.", file=sys.stderr)
+    return members
 
 
 def _revoked(cooperative: Cooperative, members: Sequence[Member | None]) -> set[Member]:
@@ -298,7 +327,7 @@ def _members_in(cooperative: Cooperative, table: Table) -> list[Member]:
     """Each row must be one."""
     names = full_names(table)
     rows = (
-        one or cooperative.member(name) for name, one in zip(names, cooperative.members.of_rows(names), strict=True)
+        one or cooperative.member(name) for name, one in zip(names, _members_of_rows(cooperative, names), strict=True)
     )
     return table.parse(lambda _: next(rows))  # So that an error is given its line.
 
@@ -320,7 +349,7 @@ async def _quota(arguments: argparse.Namespace) -> None:
             print(f"Raised to {show_size(arguments.all)}: {counted(count, 'member')}. The others keep what they have.")
             print(f"Those who are invited from now on get {show_size(cooperative.usual_quota_bytes)}.")
         else:
-            cooperative.set_quota(arguments.name, arguments.quota)
+            cooperative.set_quota(_meant(cooperative, arguments.name), arguments.quota)
     say_signed(cooperative)
 
 
@@ -349,9 +378,11 @@ async def _rekey(arguments: argparse.Namespace) -> None:
             say_signed(cooperative)
             return print(f"Then send the volunteer {write_invitation(cooperative, arguments.name)}, privately.")
         if arguments.id:
-            cooperative.adopt(Member(arguments.name, arguments.id, cooperative.usual_quota_bytes))
-        cooperative.rekey(arguments.name)
-        print(cooperative.member_invitation(arguments.name).code())
+            name = cooperative.adopt(Member(arguments.name, arguments.id, cooperative.usual_quota_bytes)).name
+        else:
+            name = _meant(cooperative, arguments.name)
+        cooperative.rekey(name)
+        print(cooperative.member_invitation(name).code())
     with redirect_stdout(sys.stderr):
         say_signed(cooperative)
         print("Send the member this code, by a way that the lost device cannot read.")
@@ -364,13 +395,16 @@ async def _revoke(arguments: argparse.Namespace) -> None:
         if table := arguments.table and members_table(arguments.table):
             table.check_all_meant("revoke")
         listed = _members_in(cooperative, table) if table else []
-        cooperative.revoke(*arguments.names, *(member.name for member in listed))
+        members, barred = [*map(cooperative.members.meant_by, arguments.names), *listed], cooperative.roster.barred
+        cooperative.revoke(*(member.name for member in members))
+    if again := [member.name for member in members if member.key in barred]:
+        print(f"Revoked already in this folder's roster: {some(again)}.")
     say_signed(cooperative)
 
 
 async def _reinstate(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
-        cooperative.reinstate(arguments.name)
+        cooperative.reinstate(_meant(cooperative, arguments.name))
     say_signed(cooperative)
     print("All their devices and codes then work again. If one was lost or stolen, run 'tenfold coop rekey' first.")
 
@@ -403,8 +437,12 @@ def _catch_up(arguments: argparse.Namespace) -> None:
         rekeyed = cooperative.catch_up(grid, raw, own_quotas=arguments.own_quotas)
     names, roster = {member.key: member.name for member in cooperative.members.all}, cooperative.roster
     for member, quota_bytes in quotas.items():
-        if quota_bytes not in (member.quota_bytes, cooperative.quota_of(member)):
-            print(f"The quota of {member.name} is the servers': {show_size(cooperative.quota_of(member))}.")
+        if quota_bytes != (new_bytes := cooperative.quota_of(member)):
+            print(f"The quota of {member.name} is the servers': {show_size(new_bytes)}.")
+    for key in sorted((own.barred - roster.barred) - roster.by_key.keys()):
+        print(f"The other copy has reinstated {names.get(key, key.hex())}. If they should stay out, revoke them again.")
+    for key in sorted((roster.barred - (own.barred & grid.barred)) - roster.by_key.keys()):
+        print(f"Only one copy had revoked {names.get(key, key.hex())}, who is shut out unless you reinstate them.")
     for server in own.servers:
         if _server_row(roster, roster.by_key[server.key]) != _server_row(own, server):
             print(
@@ -414,7 +452,9 @@ def _catch_up(arguments: argparse.Namespace) -> None:
         if server.key in roster.barred - grid.barred:
             print(f"This shuts out {server.name}. If it should stay, run 'tenfold coop recall' before you publish.")
     for key in rekeyed:
-        print(f"Both copies had rekeyed {names.get(key, key.hex())}. Send them the new key: 'tenfold coop code'.")
+        name = roster.by_key[key].name if key in roster.by_key else names.get(key, key.hex())
+        where = write_invitation(cooperative, name) if key in roster.by_key else "'tenfold coop code'"
+        print(f"Both copies had rekeyed {name}. Send them the new key: {where}.")
     print("Members who were invited from the other copy keep their keys; invite them by the same names to list them.")
     if roster is grid:
         print(f"This folder now has roster {roster.serial}, as the servers do.")

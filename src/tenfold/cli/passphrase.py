@@ -1,11 +1,12 @@
 """The option and the verb that put a keeper's or a trustee's key under a passphrase."""
 
 import argparse
+import os
 from functools import partial
 from pathlib import Path
 
 from tenfold.cli.options import Verbs
-from tenfold.config.key_file import new_passphrase, read_key, write_key
+from tenfold.config.key_file import PASSPHRASE_FILE, is_sealed, new_passphrase, read_key, write_key
 from tenfold.config.private import locked
 from tenfold.errors import BadInputError
 
@@ -28,6 +29,8 @@ def add_passphrase_verb(verbs: Verbs, key_file: str) -> None:
 def _change(key_file: str, arguments: argparse.Namespace) -> None:
     if not (path := arguments.dir / key_file).exists():
         raise BadInputError(f"{arguments.dir} has no {key_file}; name the folder with --dir")
+    if os.environ.get(PASSPHRASE_FILE) and is_sealed(path) and not (arguments.new or arguments.remove):
+        raise BadInputError(f"{PASSPHRASE_FILE} gives the present passphrase; give the new one with --new FILE")
     with locked(arguments.dir):
         write_key(path, read_key(path), "" if arguments.remove else new_passphrase(arguments.new))
     if arguments.remove:

@@ -2,22 +2,23 @@
 
 import argparse
 import asyncio
-from contextlib import closing
+from collections.abc import Mapping
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 
 from tenfold.admin.census import ENOUGH_FOR_NEWS, Census, Rival
-from tenfold.admin.foresight import missed_under
+from tenfold.admin.foresight import missed_under, shut_out_of
 from tenfold.cli.options import add_home
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import keep_roster, read_roster
 from tenfold.config.private import write_private
-from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.refusal import Refusal
 from tenfold.net.host import Host
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.addresses import AddressBook
-from tenfold.protocol.membership.keepers import leads_on
+from tenfold.protocol.membership.keepers import leads_on, term_of
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.membership.spreading import FEW_BYTES
 from tenfold.protocol.wire.status_messages import Status
@@ -49,9 +50,11 @@ async def _publish(arguments: argparse.Namespace) -> None:
             book.needs_quotas = True
             await census.exchange_news(book)
             raise _outdated(device, roster, Rival(book.roster.serial, book.file(), is_stray=False))
+        statuses = await census.all_statuses(book)
+        _check_taken_over(roster, statuses)
         if roster.term > device.roster.term:  # A thief's roster may have hidden the servers from this device.
             keep_roster(device.path, roster, raw)
-        count, rival = await _spread(census, book, force=arguments.force)
+        count, rival = await _spread(census, book, device.book(), statuses, force=arguments.force)
     if rival and not (count or rival.is_stray):
         raise _outdated(device, roster, rival)
     if count:
@@ -73,13 +76,50 @@ def _check_keeper(roster: Roster, known: Roster) -> None:
         raise RefusedError("nothing was changed: the trustees whom this grid knows have not named this roster's keeper")
 
 
-async def _spread(census: Census, book: AddressBook, *, force: bool) -> tuple[int, Rival | None]:
+def _check_taken_over(roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> None:
+    """Only `take-over` brings the list of members, and sees what a succession would undo."""
+    terms = [term_of(status.roster) for status in statuses.values() if status]
+    if min(terms, default=roster.term) < roster.term and terms.count(roster.term) <= LIARS:
+        raise RefusedError(
+            "nothing was changed: the servers still follow the former keeper. Finish the succession by running"
+            " 'tenfold coop take-over' again"
+        )
+
+
+async def _check_harmless(
+    census: Census, roster: Roster, present: AddressBook, statuses: Mapping[ServerEntry, Status | None]
+) -> None:
+    with suppress(UnavailableError, RefusedError):  # This device may need the new roster to reach them.
+        await census.exchange_news(present)
+    shut_out = await shut_out_of(present, census, statuses)
+    if not (missed := await missed_under(roster, census, statuses, shut_out)):
+        return
+    running, causes = {server.key for server in shut_out}, []
+    if names := ", ".join(server.name for server in missed if server.key in running):
+        causes.append(f"It shuts out or moves these servers, which are running: {names}.")
+    if names := ", ".join(server.name for server in missed if server.key not in running):
+        causes.append(
+            f"It counts on these servers that do not answer: {names}. Start them, or retire them with --gone."
+        )
+    raise RefusedError(
+        f"nothing was changed: saves would fail under roster {roster.serial}. {' '.join(causes)} To shut a stolen key"
+        " out at that price, add --force"
+    )
+
+
+async def _spread(
+    census: Census,
+    book: AddressBook,
+    present: AddressBook,
+    statuses: Mapping[ServerEntry, Status | None],
+    *,
+    force: bool,
+) -> tuple[int, Rival | None]:
     """How many servers took the book's roster, and any rival to it.
 
     One server gets it ahead of the rest, the same for everyone. Of two rivals that are published at once, it takes one.
     """
     roster, find_rival = book.roster, partial(census.find_rival, book.roster, with_quotas=True)
-    statuses = await census.all_statuses(book)
     rival = await find_rival(statuses)
     if rival and not rival.is_stray:
         return 0, rival
@@ -95,12 +135,8 @@ async def _spread(census: Census, book: AddressBook, *, force: bool) -> tuple[in
             f"nothing was changed: this copy of roster {roster.serial} lacks the members' quotas, as a device's does."
             " Publish the file from the cooperative's folder, or add --force to leave the servers' quotas as they are"
         )
-    if not force and (missed := await missed_under(roster, census, statuses)):
-        raise RefusedError(
-            f"nothing was changed: saves would fail under roster {roster.serial}, which counts on these servers that do"
-            f" not answer: {', '.join(server.name for server in missed)}. Start them, or retire them with --gone. To"
-            " shut a stolen key out at that price, add --force"
-        )
+    if not force:
+        await _check_harmless(census, roster, present, statuses)
     first = min(lacking, key=lambda server: server.key)
     await census.offer(book, first)
     if not _has((await census.statuses([first]))[0], book):

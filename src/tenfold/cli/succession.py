@@ -2,6 +2,7 @@
 
 import argparse
 import time
+from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
@@ -14,8 +15,8 @@ from tenfold.cli.passphrase import add_passphrase_option, add_passphrase_verb, c
 from tenfold.cli.signed import say_signed, write_invitation
 from tenfold.cli.table import print_table
 from tenfold.cli.trustee import print_succession
-from tenfold.config.cooperative import INHERITED_FILE, KEY_FILE, MEMBERS_FILE, Cooperative
-from tenfold.config.keys import ROSTER_FILE
+from tenfold.config.cooperative import KEY_FILE, MEMBERS_FILE, UNFINISHED_FILE, Cooperative
+from tenfold.config.keys import ROSTER_FILE, read_roster
 from tenfold.config.members import read_members
 from tenfold.config.moves import read_moves, write_moves
 from tenfold.config.private import locked
@@ -24,8 +25,7 @@ from tenfold.config.text import read_bounded
 from tenfold.config.trustees import fingerprint, read_code, read_trustees
 from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError, UnavailableError
 from tenfold.protocol.file.reading import LIARS
-from tenfold.protocol.membership.enrolment import Inherited
-from tenfold.protocol.membership.keepers import QUORUM, TRUSTEES, Succession
+from tenfold.protocol.membership.keepers import QUORUM, TRUSTEES, Succession, Successions, first_serial
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.takeover import Estate
 
@@ -89,7 +89,7 @@ def _say_unlisted(roster: Roster, estate: Estate) -> None:
     lacking = [one.name for one in servers if estate.own_keys.get(one.key, one.keys.own or b"") != one.keys.own]
     print(f"The roster has the own keys of {len(servers) - len(lacking)} of {counted(len(servers), 'server')}.")
     if lacking:
-        print(f"Run 'tenfold coop refresh' with a network, while these are up: {_some(lacking)}.")
+        print(f"Run 'tenfold coop refresh' with a network, while these are up: {some(lacking)}.")
 
 
 def _say_members(cooperative: Cooperative, estate: Estate) -> None:
@@ -97,12 +97,12 @@ def _say_members(cooperative: Cooperative, estate: Estate) -> None:
     lacking = [member.name for member in members if member.key not in estate.enrolments]
     print(f"{len(members) - len(lacking):,} of {counted(len(members), 'member')} have enrolled their own keys.")
     if lacking:
-        print(f"After a succession these need 'tenfold coop rekey', or a new invitation: {_some(lacking)}.")
+        print(f"After a succession these need 'tenfold coop rekey', or a new invitation: {some(lacking)}.")
     if twice := [member.name for member in members if len(estate.enrolments.get(member.key, ())) > 1]:
-        print(f"These have joined anew, or someone has passed for them; the last key counts: {_some(twice)}.")
+        print(f"These have joined anew, or someone has passed for them; the last key counts: {some(twice)}.")
 
 
-def _some(names: list[str]) -> str:
+def some(names: list[str]) -> str:
     return ", ".join(names[:_NAMED]) + (f" and {len(names) - _NAMED:,} more" if len(names) > _NAMED else "")
 
 
@@ -124,52 +124,90 @@ def _propose(arguments: argparse.Namespace) -> None:
 
 
 async def _take_over(arguments: argparse.Namespace) -> None:
-    """The roster is on disk before any server has it, so a second run only publishes it."""
+    """The roster is on disk before any server has it. Until one has, a second run asks and checks all over again."""
     proposal, path = read_proposal(arguments.dir), arguments.dir
     signed = {f"code {number}": read_code(text, Succession) for number, text in enumerate(arguments.codes, 1)}
     successions, base = proposal.completed(signed), proposal.base.roster
     before = Cooperative(path, proposal.signer, base, read_bounded(path / BASE_FILE), read_members(path / MEMBERS_FILE))
     with closing(Census(before.identity())) as census:
-        heir, estate = Heir(census, before.book, successions), None
+        heir = Heir(census, before.book, successions)
         with locked(path):
-            if not (path / ROSTER_FILE).exists():
-                estate = await heir.estate(proposal.succession.stolen_at_s)
-                if any(one.keeper == proposal.signer.key for one in estate.undone):
-                    raise RefusedError(
-                        "nothing was changed: this key has already taken over, from another copy of this folder. Go on"
-                        " with that copy. If it is lost, propose again in a new folder, with a server's roster"
-                    )
-                if not arguments.force:
-                    _check_whole(estate, proposal)
-                before.take_over(successions, estate)
-        with Cooperative.open(path) as cooperative:
+            estate = await _sign_first_roster(heir, proposal, successions, before, force=arguments.force)
+        with Cooperative.open(path, taking_over=True) as cooperative:
+            cooperative.keep_split(heir.bits)
             if estate:
                 _say_estate(cooperative, base, estate)
-            else:
-                print("An earlier run has signed the roster. 'tenfold coop trustees' names the members that it lacks.")
-                await heir.own_keys(trusting=proposal.succession.stolen_at_s is None)
-                cooperative.keep_split(heir.bits)
-        takers = await heir.publish(cooperative.book, Inherited(read_bounded(path / INHERITED_FILE)))
-    for server in cooperative.roster.servers:
-        if server.keys.later and not (server.keys.own or server.key in cooperative.roster.barred):
-            print(f"{server.name} is shut out until its volunteer has {write_invitation(cooperative, server.name)}.")
+            _invite_keyless(cooperative)
+            await heir.deliver(cooperative.inherited())
+            if estate and proposal.is_trusting and not arguments.force:  # The former keeper is still in office.
+                _check_none_undone(await heir.later_rosters(trusting=True), proposal)
+            takers = await heir.publish(cooperative.book)
+            if len(takers) > LIARS or (takers and arguments.force):
+                cooperative.finish_taking_over()
     if len(takers) <= LIARS:
         raise OutcomeUnknownError("too few servers confirmed that they took the new roster; run this again")
     print(f"You are the keeper. {len(takers)} servers have roster {cooperative.roster.serial}, and pass it on.")
 
 
+async def _sign_first_roster(
+    heir: Heir, proposal: Proposal, successions: Successions, before: Cooperative, *, force: bool
+) -> Estate | None:
+    """None if some server has taken that of an earlier run, which cannot be called back."""
+    path, base = before.path, before.roster
+    earlier = read_roster(path / ROSTER_FILE, base.cooperative)[0] if (path / ROSTER_FILE).exists() else None
+    if earlier:
+        await heir.own_keys(trusting=proposal.is_trusting)
+        later = await heir.later_rosters(trusting=proposal.is_trusting)
+        if _has_begun(later, proposal, earlier):
+            print("An earlier run has signed the roster. 'tenfold coop trustees' names the members that it lacks.")
+            if serials := [one.serial for one in later if one.keeper != earlier.keeper]:
+                print(
+                    f"Some servers still have roster {max(serials)}. All that was signed after {base.serial} is undone."
+                )
+            return None
+    estate = await heir.estate(proposal.succession.stolen_at_s)
+    if _has_begun(estate.undone, proposal, earlier):
+        return None
+    if not force:
+        _check_whole(estate, proposal)
+    if not earlier or earlier.serial == first_serial(earlier.term) or (path / UNFINISHED_FILE).exists():
+        before.take_over(successions, estate, earlier)  # Otherwise that would drop what other commands have signed.
+    return estate
+
+
+def _has_begun(later: Sequence[Roster], proposal: Proposal, earlier: Roster | None) -> bool:
+    own = [one for one in later if one.keeper == proposal.signer.key]
+    if own and not (earlier and any(one.continues(earlier) or earlier.continues(one) for one in own)):
+        raise RefusedError(
+            "nothing was changed: this key has already taken over, from another copy of this folder. Go on"
+            " with that copy. If it is lost, propose again in a new folder, with a server's roster"
+        )
+    return bool(own)
+
+
+def _invite_keyless(cooperative: Cooperative) -> None:
+    for server in cooperative.roster.servers:
+        if server.keys.later and not (server.keys.own or server.key in cooperative.roster.barred):
+            print(f"{server.name} is shut out until its volunteer has {write_invitation(cooperative, server.name)}.")
+
+
+def _check_none_undone(later: Sequence[Roster], proposal: Proposal) -> None:
+    if serials := [one.serial for one in later if one.keeper != proposal.signer.key]:
+        raise RefusedError(
+            f"nothing was changed: this would undo the servers' roster {max(serials)}, since it goes on from roster"
+            f" {proposal.base.roster.serial}. Propose again with the newest, or add --force"
+        )
+
+
 def _check_whole(estate: Estate, proposal: Proposal) -> None:
-    base, succession = proposal.base.roster, proposal.succession
+    base = proposal.base.roster
     if not proposal.base.quotas.belongs_to(base):
         raise RefusedError(
             f"nothing was changed: '{BASE_FILE}' is a device's copy, which lacks the members' quotas. Copy the same"
             " roster over it from a server's or the former keeper's folder, or add --force to undo all changes of quota"
         )
-    if estate.undone and succession.stolen_at_s is None:
-        raise RefusedError(
-            f"nothing was changed: this would undo the servers' roster {max(one.serial for one in estate.undone)},"
-            f" since it goes on from roster {base.serial}. Propose again with the newest, or add --force"
-        )
+    if proposal.is_trusting:
+        _check_none_undone(estate.undone, proposal)
     if estate.may_lose_files(base):
         raise RefusedError(
             f"nothing was changed: files could be lost, since these servers were admitted after roster {base.serial}"
@@ -180,13 +218,14 @@ def _check_whole(estate: Estate, proposal: Proposal) -> None:
         silent = [one.name for one in base.placement.servers if one.key not in estate.registrars]
         raise UnavailableError(
             "nothing was changed: members could be shut out, since too many servers did not answer with their own"
-            f" keys: {_some(silent)}. Try again when they are up, or add --force"
+            f" keys: {some(silent)}. Try again when they are up, or add --force"
         )
-    if estate.would_stop_saves(base):
-        keyless = [one.name for one in base.placement.servers if not (one.keys.own or one.key in estate.own_keys)]
+    if missed := estate.missed_under(base):
+        ended = [one.name for one in missed if any(one.key in roster.ends for roster in estate.undone)]
+        retired = f" The rosters that this undoes had retired {some(ended)}." if ended else ""
         raise RefusedError(
-            "nothing was changed: saves would fail until these servers, whose own keys are not known, have new"
-            f" invitations: {_some(keyless)}. To go on at that price, add --force"
+            "nothing was changed: saves would fail without these servers, which are down or have no known own key:"
+            f" {some([one.name for one in missed])}.{retired} To go on at that price, add --force"
         )
     if not estate.enrolments:
         raise RefusedError(
@@ -198,7 +237,7 @@ def _check_whole(estate: Estate, proposal: Proposal) -> None:
 def _admitted_since(estate: Estate, base: Roster) -> str:
     """A thief may have chosen their names."""
     names = (one.name if one.name.isprintable() else "" for one in estate.admitted_since(base))
-    return _some([name[:80] or "?" for name in names])
+    return some([name[:80] or "?" for name in names])
 
 
 def _say_estate(cooperative: Cooperative, base: Roster, estate: Estate) -> None:
@@ -210,8 +249,8 @@ def _say_estate(cooperative: Cooperative, base: Roster, estate: Estate) -> None:
     if silent := [one.name for one in base.placement.servers if one.keys.own and one.key not in estate.own_keys]:
         print(
             "These did not answer to their own keys. Any that is running has lost that key, and needs"
-            f" 'tenfold coop rekey NAME --server': {_some(silent)}."
+            f" 'tenfold coop rekey NAME --server': {some(silent)}."
         )
     if unlisted := [one.name for one in base.servers if roster.by_key[one.key].keys.own != one.keys.own]:
-        print(f"These servers' own keys were not in the roster, and are taken on their word: {_some(unlisted)}.")
+        print(f"These servers' own keys were not in the roster, and are taken on their word: {some(unlisted)}.")
     _say_members(cooperative, estate)

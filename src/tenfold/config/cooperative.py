@@ -15,8 +15,9 @@ from tenfold.config.key_file import KeyFile, read_key, write_key
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
 from tenfold.config.members import Applicant, Member, Members, read_members, with_inherited, without_mail, write_members
 from tenfold.config.moves import read_book, write_moves
-from tenfold.config.private import locked, make_folder, make_private_folder, write_private
+from tenfold.config.private import locked, make_folder, make_private_folder, remove_durably, write_private
 from tenfold.config.records import damaged
+from tenfold.config.text import read_bounded
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.authors import make_badge
 from tenfold.format.chunks import TOTAL_SHARES
@@ -25,19 +26,22 @@ from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.membership.addresses import AddressBook, Move
 from tenfold.protocol.membership.balance import balanced
+from tenfold.protocol.membership.enrolment import Inherited
 from tenfold.protocol.membership.handicaps import CLOSED, marked
 from tenfold.protocol.membership.keepers import Succession, Successions, Trustee, first_serial, leads_on
-from tenfold.protocol.membership.merging import merged, parted_at
+from tenfold.protocol.membership.merging import merged, noting_repeats, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
 from tenfold.protocol.membership.quotas import ID_BYTES, MAX_QUOTAS, QUOTA_LIST, SECTION, QuotaList
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
-from tenfold.protocol.membership.takeover import Estate, first_roster, with_key
+from tenfold.protocol.membership.takeover import Estate, first_roster, in_place_of, with_key
 from tenfold.protocol.wire.features import FEATURES, PROTOCOL_5
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 KEY_FILE = "cooperative-key.json"
 MEMBERS_FILE = "members.json"
 INHERITED_FILE = "inherited"
+UNFINISHED_FILE = "taking-over"
+"""Present until the servers have a successor's first roster. An invitation would bring it to them unchecked."""
 EARLIER_FOLDER = "earlier"
 EARLIER_ROSTERS = 100
 """They show `catch_up` which of two copies has changed something."""
@@ -88,13 +92,15 @@ class Cooperative:
 
     @classmethod
     @contextmanager
-    def open(cls, path: Path) -> Iterator[Self]:
+    def open(cls, path: Path, *, taking_over: bool = False) -> Iterator[Self]:
         if not (path / KEY_FILE).exists():
             raise BadInputError(f"{path} is not a cooperative's folder; name one with --dir")
         with locked(path):
             signer, first_key = read_key(path / KEY_FILE)
             if first_key and not (path / ROSTER_FILE).exists():
                 raise BadInputError(f"the key in {path} is not the keeper's until 'tenfold coop take-over' has run")
+            if (path / UNFINISHED_FILE).exists() and not taking_over:
+                raise BadInputError(f"the succession in {path} is unfinished; run 'tenfold coop take-over' again")
             roster, raw = read_roster(path / ROSTER_FILE, first_key or signer.key)
             _check_keeper(roster, signer)
             yield cls(path, signer, roster, raw, read_members(path / MEMBERS_FILE))
@@ -124,19 +130,38 @@ class Cooperative:
         first = Succession(self._signer.key, 0, self._signer.key, trustees).signed_by(self._signer)
         self._issue(self._with_own_keys(own_keys), successions=(first,))
 
-    def take_over(self, successions: Successions, estate: Estate) -> None:
-        """Goes on from this roster, which is a former keeper's. The new roster is written last."""
+    def take_over(self, successions: Successions, estate: Estate, unsent: Roster | None = None) -> None:
+        """Goes on from this roster, which is a former keeper's. `unsent` is what an earlier run has signed.
+
+        The new roster is written last, so the list of members that the folder's roster names is always there.
+        """
+        write_private(self.path / UNFINISHED_FILE, b"")
         self._keep_members(with_inherited(self.members.all, estate.enrolments, self.roster.keepers))
-        write_private(self.path / INHERITED_FILE, estate.inherited.marks)
+        write_private(self._inherited_path(estate.inherited.digest), estate.inherited.marks)
         serial, salt = first_serial(successions[-1].term), os.urandom(KEY_BYTES)
+        estate = replace(estate, bits=max(estate.bits, unsent.placement.bits if unsent else 0))
         roster = first_roster(
             self.roster, successions, estate, lambda key: Signer(self._device_seed(key, serial)).key, salt
         )
+        roster = in_place_of(unsent, roster) if unsent else roster
         if QUOTA_LIST in roster.features:  # Or a former keeper who is a member could sign themselves any quota.
             room = MAX_QUOTAS - len(self.book.quotas.by_id) - len(roster.quotas)
             inherited = [member for member in self.members.all if member.inherited][:room]
             roster = replace(roster, quotas=roster.quotas | {member.key: self.quota_of(member) for member in inherited})
         self._sign(_naming(roster, self.book.quotas))
+
+    def inherited(self) -> Inherited:
+        """The list that a successor's roster names. Release 0.6.0 kept it under the bare name."""
+        for path in self._inherited_path(self.roster.inherited or b""), self.path / INHERITED_FILE:
+            if path.exists() and (found := Inherited(read_bounded(path))).digest == self.roster.inherited:
+                return found
+        raise BadInputError(
+            f"{self.path} lacks the list of members that its roster names; propose again in a new folder, with a"
+            " server's roster"
+        )
+
+    def finish_taking_over(self) -> None:
+        remove_durably(self.path / UNFINISHED_FILE)
 
     def keep_split(self, bits: int) -> None:
         """A thief may have split the groups again since `take_over`, and servers take no roster that merges them."""
@@ -176,7 +201,7 @@ class Cooperative:
         _check_distinct(servers)
         if sum(not server.retired for server in servers) < TOTAL_SHARES:
             raise BadInputError(f"that would leave fewer than {TOTAL_SHARES} servers; admit another one first")
-        self._issue(servers=servers, revoked=tuple(dict.fromkeys([*self.roster.revoked, *revoked])))
+        self._issue(servers, shut_out=revoked)
 
     def recall(self, name: str) -> None:
         """Let a revoked server connect again. It stays retired, so its key signs for no later generation."""
@@ -245,13 +270,18 @@ class Cooperative:
         )
         return bool(admitted)
 
-    def adopt(self, member: Member) -> None:
-        """Lists one whom a former keeper invited, and of whom neither the servers nor a list had told."""
+    def adopt(self, member: Member) -> Member:
+        """The member of that id. It lists one whom a former keeper invited, and of whom nobody had told."""
+        if listed := self.members.find(member.key.hex()):
+            if listed not in self.members.fitting(without_mail(member.name)):
+                raise BadInputError(f"that is the id of {listed.name!r}")
+            return listed
         if not self.roster.term:
             raise BadInputError("there has been no former keeper; invite them by the same name to list them")
-        if self.members.find(member.name) or member.key in (one.key for one in self.members.all):
-            raise BadInputError("a member of that name or id is listed already; see 'tenfold coop list'")
+        if self.members.fitting(member.name):
+            member = replace(member, name=member.name_with_id)
         self._keep_members([*self.members.all, member])
+        return member
 
     def rekey(self, name: str) -> None:
         """Shuts out every device of the member until it is given their new invitation."""
@@ -285,10 +315,9 @@ class Cooperative:
         return len(quotas)
 
     def revoke(self, *names: str) -> None:
-        """All in one roster, or none."""
-        keys = dict.fromkeys(self.member(name).key for name in names)
-        if fresh := [key for key in keys if key not in self.roster.barred]:
-            self._issue(revoked=(*self.roster.revoked, *fresh))
+        """All in one roster, or none. It signs for those who are revoked already too: this folder may be outdated."""
+        if names:
+            self._issue(shut_out=[self.member(name).key for name in names])
 
     def reinstate(self, name: str) -> None:
         """Undoes a member's revocation."""
@@ -305,9 +334,9 @@ class Cooperative:
         self._issue(features=tuple(sorted({*self.roster.features, feature})))
 
     def catch_up(self, grid: Roster, raw: bytes, *, own_quotas: bool = False) -> list[bytes]:
-        """Takes in a roster that was signed from another copy of the folder. Returns the members who got a new key.
+        """Takes in a roster that was signed from another copy of the folder. Returns the ids that got a new key.
 
-        Those are the ones whom both copies have rekeyed since they parted: a thief may have either key.
+        Those are the members and servers that both copies have rekeyed since they parted: a thief may have either key.
         With `own_quotas` it goes on even if that roster's list of quotas is not at hand.
         """
         own = self.roster
@@ -338,10 +367,16 @@ class Cooperative:
         is_listed = QUOTA_LIST in own.features + grid.features
         own, grid, *between = (_with_quotas(book) if is_listed else book.roster for book in books)
         both = merged(own, grid, device_keys, os.urandom(KEY_BYTES), between)
+        twice = {one.key for one in both.servers if _has_new_key(own, one, parted) and _has_new_key(grid, one, parted)}
+        servers = (self._invited_anew(one, both.serial) if one.key in twice else one for one in both.servers)
+        both = replace(both, servers=tuple(servers))
         if usual := max(one.sections.get(_USUAL_QUOTA, b"") for one in (own, grid)):  # It only ever rises.
             both = replace(both, sections=both.sections | {_USUAL_QUOTA: usual})
         self._sign(balanced(_naming(both, self.book.quotas)))
-        return rekeyed
+        return [*rekeyed, *twice]
+
+    def _inherited_path(self, digest: bytes) -> Path:
+        return self.path / f"{INHERITED_FILE}-{digest[:8].hex()}"
 
     def _with_offers(self, offers: Sequence[Offer]) -> tuple[ServerEntry, ...]:
         servers = list(self.roster.servers)
@@ -359,8 +394,8 @@ class Cooperative:
         """`serial` is that of the roster which first names the key. A server's later keys are made likewise."""
         return tagged_hash("device-seed", self._signer.seed + member + serial.to_bytes(8))
 
-    def _invited_anew(self, server: ServerEntry) -> ServerEntry:
-        serial = self.roster.serial + 1
+    def _invited_anew(self, server: ServerEntry, serial: int = 0) -> ServerEntry:
+        serial = serial or self.roster.serial + 1
         return with_key(server, Signer(self._device_seed(server.key, serial)).key, serial)
 
     def _rekeyed_at(self, roster: Roster, member: bytes) -> int:
@@ -386,7 +421,10 @@ class Cooperative:
         closed = (moves[one.key].ways.introducers if one.key in moves else CLOSED in one.handicaps for one in servers)
         return marked(servers, CLOSED, {one.key for one in itertools.compress(servers, closed)})
 
-    def _issue(self, servers: Sequence[ServerEntry] = (), **changes: object) -> None:
+    def _issue(self, servers: Sequence[ServerEntry] = (), shut_out: Sequence[bytes] = (), **changes: Any) -> None:
+        again = dict.fromkeys(key for key in shut_out if key in self.roster.barred)
+        changes["sections"] = noting_repeats(changes.get("sections", self.roster.sections), again)
+        changes.setdefault("revoked", tuple(dict.fromkeys([*self.roster.revoked, *shut_out])))
         servers = self._with_closed(servers or self.roster.servers)
         roster = self.roster.amended(os.urandom(KEY_BYTES), servers=servers, **changes)
         self._sign(roster if roster.placement.servers == self.roster.placement.servers else balanced(roster))
@@ -452,6 +490,12 @@ def _with_quotas(book: AddressBook) -> Roster:
     """For merging: its roster with all its quotas inside, by id."""
     inside = {key[:ID_BYTES]: size for key, size in book.roster.quotas.items()}
     return replace(book.roster, quotas=book.quotas.by_id | inside)
+
+
+def _has_new_key(roster: Roster, server: ServerEntry, after_serial: int) -> bool:
+    return server.key in roster.by_key and any(
+        since > after_serial for since, _ in roster.by_key[server.key].keys.later
+    )
 
 
 def _naming(roster: Roster, quotas: QuotaList) -> Roster:

@@ -52,6 +52,10 @@ def read_key(path: Path) -> KeyFile:
     return KeyFile(Signer(seed), record.cooperative)
 
 
+def is_sealed(path: Path) -> bool:
+    return read_record(path, _Record).sealed is not None
+
+
 def write_key(path: Path, key: KeyFile, passphrase: str = "") -> None:
     if not passphrase:
         return write_record(path, _Record(key.signer.seed, cooperative=key.cooperative))

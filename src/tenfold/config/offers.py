@@ -17,6 +17,8 @@ _NOT_A_NAME = re.compile(
 )
 """What a spreadsheet writes by itself: a formula's error, or the label of a row that adds the others up."""
 _YES_OR_NO = dict.fromkeys(["yes", "y", "true", "1"], True) | dict.fromkeys(["no", "n", "false", "0"], False)
+_MAIL_ADDRESS = re.compile(r"\S@\S+\.\w")
+_PART_OF_NAME = re.compile(r"\b(sur|last|family|second|middle|first|given|fore|vor|nach)[ _-]?name", re.IGNORECASE)
 _UNIT = re.compile(r"\b[kmgtp]i?b\b")
 _SPEAKS_OF_SIZE = re.compile(r"quota|\b[kmgtp]i?b\W+[\d.,]+\s*$|\s[\d.,]+ ?([kmgtp]i?b|[gt])\s*$", re.IGNORECASE)
 """A heading and a cell, as in `Space (GB) 50` or `Space 50 GB`."""
@@ -36,7 +38,11 @@ def read_offers(path: Path) -> list[Offer]:
 
 
 def members_table(path: Path) -> Table:
-    return Table(path, ["name"], ["mail", "quota"])
+    """A column that is passed over may be the one that tells a row from its namesake."""
+    table = Table(path, ["name"], ["mail", "quota"])
+    table.check_not_misnamed("mail", "add an empty column of that name", _MAIL_ADDRESS.search)
+    table.check_not_split("name", _PART_OF_NAME.search)
+    return table
 
 
 def full_names(table: Table) -> list[str]:

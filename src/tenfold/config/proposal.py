@@ -40,6 +40,11 @@ class Proposal(NamedTuple):
     succession: Succession
     base: AddressBook
 
+    @property
+    def is_trusting(self) -> bool:
+        """Whether all that the former key has signed is its keeper's own doing."""
+        return self.succession.stolen_at_s is None
+
     def completed(self, signed: Mapping[str, Succession]) -> Successions:
         """The first roster's successions, given the trustees' signed copies by where each came from."""
         signatures: dict[bytes, bytes] = {}

@@ -19,7 +19,9 @@ SEPARATORS = ",;\t|"
 _WORKBOOKS = b"PK\3\4", b"\xd0\xcf\x11\xe0"
 """How .xlsx and .ods files start, and .xls files."""
 _TICKS = {"yes", "no", "y", "n", "true", "false", "x"}
-_HEADING = re.compile(r"\W*(?P<column>[a-z]+)[^\w(\[]*(?:[(\[](?P<note>[^()]*)[)\]]\W*)?")
+_MARK = rf"[^\w{SEPARATORS}]"
+"""A separator beside a heading means that the line was split by the wrong one."""
+_HEADING = re.compile(rf"{_MARK}*(?P<column>[a-z]+)[^\w(\[{SEPARATORS}]*(?:[(\[](?P<note>[^()]*)[)\]]{_MARK}*)?")
 _MAIL = re.compile(r"\b(e-?)?mail([ _-]?address(es)?)?")
 
 
@@ -74,6 +76,12 @@ class Table:
         if unknown and column not in self._columns:
             with self._on_line(self._heading_line):
                 raise BadInputError(f"if {' or '.join(unknown)} is the {column}, name it {column}; if not, {otherwise}")
+
+    def check_not_split(self, column: str, is_part: Callable[[str], object]) -> None:
+        """`is_part` says whether a heading is that of a part of the column."""
+        if part := next(filter(is_part, (one for one in self._heading if not self._column_of(one))), None):
+            with self._on_line(self._heading_line):
+                raise BadInputError(f"put the whole {column} under {column}, and remove the column {part!r}")
 
     def check_all_meant(self, verb: str) -> None:
         """A column of yes and no may be meant to pick some rows, or to say how to treat them."""

@@ -11,6 +11,7 @@ from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from tenfold.base.tasks import until_one_ends
 from tenfold.config.keys import keep_roster, with_secret
@@ -95,9 +96,11 @@ async def _serve(
         host = Host()
         if settings.bandwidth_bytes_s:
             host.uplink.limit(settings.bandwidth_bytes_s)
+        identity = with_secret(folder.path).identity()  # Only now: a folder that is refused stays untouched.
+        folder = replace(folder, identity=identity)
         server = Server(
             host,
-            with_secret(folder.path).identity(),  # Only now: a folder that is refused stays untouched.
+            identity,
             folder.roster,
             folder.roster_raw,
             store,

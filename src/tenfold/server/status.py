@@ -30,6 +30,7 @@ from tenfold.protocol.wire.status_messages import (
 )
 from tenfold.server.audit.service import Audits
 from tenfold.server.compare import table
+from tenfold.server.keepers.service import Keepers
 from tenfold.server.limits.pool import Pool
 from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Membership, Seat
@@ -53,6 +54,7 @@ class Reporter:
         connections: Connections,
         repair: Repair,
         audits: Audits,
+        keepers: Keepers,
     ) -> None:
         self._peers = peers
         self._store = store
@@ -61,6 +63,7 @@ class Reporter:
         self._connections = connections
         self._repair = repair
         self._audits = audits
+        self._keepers = keepers
         self.traffic: Callable[[], Traffic | None] = lambda: None
         self._knocks = Pool(MAX_KNOCKS)
         self._started = peers.host.now()
@@ -71,7 +74,7 @@ class Reporter:
         held = membership.held()
         old_files = [(seat.group.prefix, await self._old_files(seat)) for seat in held if seat.witness and seat.since]
         groups, surplus = {seat.group for seat in membership.seats()}, self._repair.surplus
-        councils = membership.needed_on_councils() if membership.departing else []
+        councils = {*membership.needed_on_councils(), *self._keepers.owed_groups()} if membership.departing else set()
         if membership.departing:
             groups.update(councils, surplus.owed_groups())
         owed_files, access = surplus.owed_files(), membership.access
@@ -81,6 +84,7 @@ class Reporter:
             leaving=membership.leaving,
             roster=membership.roster.serial,
             lacks_quotas=membership.book.lacks_quotas,
+            lacks_members=self._keepers.lacks_members,
             roster_mark=membership.roster.mark,
             uptime_s=int(self._peers.host.now() - self._started),
             used_bytes=store.used_bytes,

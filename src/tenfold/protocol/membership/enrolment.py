@@ -9,11 +9,13 @@ secret that they made on joining.
    liars can neither invent nor backdate one. Of several, the last counts: the member has joined anew.
 3. The successor's roster names the list of these *inherited* members, which every server keeps. A former keeper's pass
    then admits only a member on that list, who signs with the own key.
+4. A new registrar copies the enrolments that count. The copy is as of the day on which it is made, since whoever has
+   the keeper's key can pass for four registrars and name any date. Their date only says which key is a member's last.
 """
 
 import bisect
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from statistics import mode
 from typing import Annotated, Self
 
@@ -42,10 +44,28 @@ class Enrolment(msgspec.Struct, frozen=True, array_like=True):
     badge: Badge
     term: KeeperTerm
     time_s: TimeS
+    first_s: TimeS | None = None
+    """In a copy, the time that its sources gave."""
 
     @property
     def member(self) -> bytes:
         return Pass.parse(self.admission).key
+
+    @property
+    def pair(self) -> bytes:
+        return self.member + self.own_key
+
+    @property
+    def since_s(self) -> int:
+        return self.time_s if self.first_s is None else self.first_s
+
+    def counts(self, roster: Roster, inherited: "Inherited | None", stolen_at_s: int | None = None) -> bool:
+        """The roster's list has settled the enrolments of earlier terms. If it is lost, they are judged once more."""
+        if inherited and inherited.has(self.member, self.own_key):
+            return True
+        thefts_s = stolen_at_s, *(one.stolen_at_s for one in roster.successions if one.term > self.term)
+        is_timely = all(theft_s is None or self.time_s < theft_s for theft_s in thefts_s)
+        return is_timely and (self.term >= roster.term or not inherited)
 
 
 class Inherited:
@@ -78,27 +98,38 @@ def enough_of(registrars: int) -> int:
     return max(WRITE_QUORUM, 2 * registrars // 3)
 
 
+def copied(counting: Enrolment, roster: Roster, now_s: int) -> Enrolment:
+    return msgspec.structs.replace(counting, term=roster.term, time_s=now_s, first_s=min(now_s, counting.since_s))
+
+
+def is_handed_over(
+    enrolment: Enrolment, roster: Roster, pairs: Mapping[bytes, Container[bytes]], excused: Container[bytes]
+) -> bool:
+    """Whether seven registrars have it, or all if there are fewer, without those that leave or can take no copy."""
+    staying = [key for key in registrars(roster, enrolment.member) if key not in excused]
+    return sum(enrolment.pair in pairs.get(key, ()) for key in staying) >= min(WRITE_QUORUM, len(staying))
+
+
 def believed(
-    reports: Mapping[bytes, Iterable[Enrolment]], roster: Roster, inherited: Inherited, stolen_at_s: int | None
+    reports: Mapping[bytes, Iterable[Enrolment]], roster: Roster, inherited: Inherited | None, stolen_at_s: int | None
 ) -> dict[bytes, list[Enrolment]]:
     """By member, oldest first, the enrolments that count among those which each server has reported.
 
-    `inherited` is the roster's own list. It has settled the enrolments of earlier terms, which may be a thief's.
+    `inherited` is the roster's own list, unless no server has it.
     The pass and the badge, which give a rebuilt list its quotas and names, are those that most servers have.
     """
     heard: defaultdict[tuple[bytes, bytes], dict[bytes, Enrolment]] = defaultdict(dict)
     for server, enrolments in reports.items():
         for one in enrolments if server not in roster.barred else ():
-            member, is_timely = one.member, stolen_at_s is None or one.time_s < stolen_at_s
-            counts = inherited.has(member, one.own_key) or (one.term >= roster.term and is_timely)
+            member, counts = one.member, one.counts(roster, inherited, stolen_at_s)
             if counts and roster.has_sat(server, Group.of(member, roster.placement.bits)):
                 heard[member, one.own_key].setdefault(server, one)
     found: defaultdict[bytes, list[Enrolment]] = defaultdict(list)
     for (member, own_key), by_server in heard.items():
-        copies = sorted(by_server.values(), key=lambda one: one.time_s)
+        copies = sorted(by_server.values(), key=lambda one: one.since_s)
         admission, badge = mode((one.admission, one.badge) for one in copies)
-        if inherited.has(member, own_key):
+        if inherited and inherited.has(member, own_key):
             found[member].append(Enrolment(admission, own_key, badge, copies[len(copies) // 2].term, 0))
         elif len(copies) > LIARS:
             found[member].append(msgspec.structs.replace(copies[LIARS], admission=admission, badge=badge))
-    return {member: sorted(own, key=lambda one: one.time_s) for member, own in found.items()}
+    return {member: sorted(own, key=lambda one: one.since_s) for member, own in found.items()}

@@ -5,15 +5,25 @@ tell what that is, and the result shuts out whoever either shuts out. A server t
 on signing in the other, so it ends only with the result.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from tenfold.protocol.membership.placement import free_spot
 from tenfold.protocol.membership.roster import Roster, ServerEntry, ServerKeys
 
+SHUT_OUT_AGAIN = "shut-out-again"
+"""A section of one roster alone: the start of each key that it was told to revoke, and found revoked already."""
+_START_BYTES = 6
 _SETTABLE = "address", "capacity_bytes", "zone", "contact"
 _AMENDABLE = "revoked", "quotas", "device_keys", "features", "successions"
+
+
+def noting_repeats(sections: Mapping[str, bytes], keys: Iterable[bytes] = ()) -> dict[str, bytes]:
+    """The next roster's sections. Another copy of the folder may have let these keys in again."""
+    starts = b"".join(key[:_START_BYTES] for key in keys)
+    kept = {name: value for name, value in sections.items() if name != SHUT_OUT_AGAIN}
+    return kept | ({SHUT_OUT_AGAIN: starts} if starts else {})
 
 
 def parted_at(one: Roster, other: Roster) -> int:
@@ -55,7 +65,7 @@ def merged(
         device_keys=dict(device_keys),
         features=tuple(sorted({*own.features, *grid.features})),
         successions=grid.successions or own.successions,
-        sections=own.sections | grid.sections,
+        sections=noting_repeats(own.sections | grid.sections),
     )
     return replace(
         roster, ancestors=tuple(sorted(own.line | grid.line)), traced_from=max(own.traced_from, grid.traced_from)
@@ -70,12 +80,17 @@ def _recalled(base: Roster, by: Roster, other: Roster, earlier: Sequence[Roster]
     later = [at_hand[name] for name in since]
     if any(_repeats(one, before) for one in later for before in (base, *later)):
         return frozenset()
-    return (base.barred - by.barred).intersection(*(one.barred for one in later))
+    starts = b"".join(one.sections.get(SHUT_OUT_AGAIN, b"") for one in later)
+    again = {starts[at : at + _START_BYTES] for at in range(0, len(starts), _START_BYTES)}
+    let_in = (base.barred - by.barred).intersection(*(one.barred for one in later))
+    return frozenset(key for key in let_in if key[:_START_BYTES] not in again)
 
 
 def _repeats(roster: Roster, before: Roster) -> bool:
-    """Whether it was signed next and changed nothing, as when a key is shut out again. It does not show which."""
-    is_same = all(getattr(roster, field) == getattr(before, field) for field in _AMENDABLE)
+    """Whether it came next and changed nothing, as when release 0.6.0 shut a key out again, without saying which."""
+    is_same = SHUT_OUT_AGAIN not in roster.sections and all(
+        getattr(roster, field) == getattr(before, field) for field in _AMENDABLE
+    )
     return roster.serial == before.serial + 1 and is_same and _as_asked(roster) == _as_asked(before)
 
 

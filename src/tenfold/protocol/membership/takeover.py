@@ -2,6 +2,7 @@
 
 Later rosters are undone, but the grid may have acted on them. So it keeps what views and files need.
 Groups stay split, features stay on, and a server that a thief has got into a view stays listed, as revoked.
+A key that they gave a server stays listed too, and ends with the succession: views have its signatures.
 """
 
 from collections import Counter
@@ -17,10 +18,12 @@ from tenfold.protocol.membership.enrolment import Enrolment, Inherited, enough_o
 from tenfold.protocol.membership.keepers import MAX_SUCCESSIONS, Successions, first_serial
 from tenfold.protocol.membership.merging import larger
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.quorum import can_save
+from tenfold.protocol.membership.prospects import short_councils
 from tenfold.protocol.membership.roster import Roster, ServerEntry, ServerKeys
-from tenfold.protocol.membership.view import Council
 from tenfold.protocol.wire.features import FEATURES
+
+UNDONE_KEYS = 4
+"""So many of a server's are kept. Each renews its groups, and a thief must not fill the roster with them."""
 
 
 class Estate(msgspec.Struct, frozen=True):
@@ -55,14 +58,15 @@ class Estate(msgspec.Struct, frozen=True):
         councils = (keys for roster in self.undone for keys in councils_of(roster))
         return any(sum(key not in base.by_key for key in keys[:TOTAL_SHARES]) > LIARS for keys in councils)
 
-    def would_stop_saves(self, base: Roster) -> bool:
-        """Whether some group needs the servers that have no own key, and so will be shut out."""
-        kept = {server.key for server in base.servers if server.keys.own or server.key in self.own_keys}
-        councils = (Council.of(base, group) for group in Group(0, 0).at(base.placement.bits))
-        return not all(
-            can_save(one, kept) and len(kept.intersection(one.members[:TOTAL_SHARES])) >= WRITE_QUORUM
-            for one in councils
-        )
+    def missed_under(self, base: Roster) -> list[ServerEntry]:
+        """The servers without which some group could not save: silent, or with no own key and so to be shut out."""
+        short = short_councils(base, self.own_keys).values()
+        missed = {key for council in short for key in council.members if key not in self.own_keys}
+        keyless = {server.key for server in base.servers if not (server.keys.own or server.key in self.own_keys)}
+        for keys in councils_of(base):
+            if len(lost := keyless.intersection(keys[:TOTAL_SHARES])) > TOTAL_SHARES - WRITE_QUORUM:
+                missed |= lost
+        return [server for server in base.servers if server.key in missed]
 
 
 def councils_of(roster: Roster) -> Iterator[tuple[bytes, ...]]:
@@ -81,11 +85,19 @@ def first_roster(
     """`invited` gives the key of a new invitation, for a server whose own key is not known."""
     serial, reaches = first_serial(successions[-1].term), base.reaches_so_far()
     claims = Counter([*estate.addresses.values(), *(server.address for server in base.servers)])
+
+    def rekeyed(server: ServerEntry, own: bytes | None = None) -> ServerEntry:
+        for roster in estate.undone if server.key in estate.in_views else ():
+            for since, key in roster.by_key.get(server.key, server).keys.later[-UNDONE_KEYS:]:
+                if (since, key) not in server.keys.later:
+                    server = with_key(server, key, serial)
+        return with_key(server, own or invited(server.key), serial, own)
+
     servers = []
     for server in base.servers:
         own, told = estate.own_keys.get(server.key, server.keys.own), estate.addresses.get(server.key, "")
         address = told if told and claims[told] == 1 else server.address
-        servers.append(replace(with_key(server, own or invited(server.key), serial, own), address=address))
+        servers.append(replace(rekeyed(server, own), address=address))
     strangers = {
         one.key: ServerEntry(one.key, "", 0, "", f"stranger {one.key[:8].hex()}", one.spot, retired=True)
         for roster in estate.undone
@@ -103,7 +115,7 @@ def first_roster(
     )
     roster = before.amended(
         salt,
-        servers=(*servers, *(with_key(one, invited(one.key), serial) for one in strangers.values())),
+        servers=(*servers, *map(rekeyed, strangers.values())),
         revoked=(*base.revoked, *strangers),
         features=tuple(
             sorted({*base.features, *(FEATURES & {name for one in estate.undone for name in one.features})})
@@ -113,6 +125,19 @@ def first_roster(
     )
     roster = replace(roster, ancestors=tuple(sorted(base.line)))
     return roster if roster.placement.bits == base.placement.bits else balanced(roster)
+
+
+def in_place_of(unsent: Roster, first: Roster) -> Roster:
+    """A first roster that is signed anew. It outranks the earlier one, which some silent server may have after all."""
+    return replace(
+        first,
+        serial=unsent.serial + 1,
+        ancestors=tuple(sorted(unsent.line)),
+        servers=(*first.servers, *(one for one in unsent.servers if one.key not in first.by_key)),
+        revoked=tuple(dict.fromkeys([*first.revoked, *unsent.revoked])),
+        ends=unsent.ends | first.ends,
+        reaches=larger(first.reaches, unsent.reaches),
+    )
 
 
 def _with_rivals(successions: Successions, undone: tuple[Roster, ...]) -> Successions:

@@ -9,6 +9,7 @@ import msgspec
 
 from tenfold.protocol.membership.enrolment import Badge, Enrolment, Marks
 from tenfold.protocol.membership.keepers import KeeperTerm, Key, Successions
+from tenfold.protocol.membership.placement import BUCKET_BITS, Group
 from tenfold.protocol.membership.view import Number
 from tenfold.protocol.wire.message import Message
 
@@ -48,10 +49,20 @@ class GetEnrolments(Message):
     count: Annotated[int, msgspec.Meta(ge=1, le=PAGE_ENROLMENTS)] = PAGE_ENROLMENTS
 
 
+class ShareEnrolments(Message):
+    """From a server, for those of members whose ids fall in these groups."""
+
+    groups: Annotated[tuple[Group, ...], msgspec.Meta(max_length=1 << BUCKET_BITS)]
+    start: Number
+    leaving: bool
+    """The receiver should see whether it lacks any of the sender's."""
+
+
 class Enrolments(Message):
     enrolments: list[Enrolment]
     next: Number
     """Where to go on, or 0 at the end."""
+    leaving: bool = False
 
 
 class PutInherited(Message):
@@ -72,5 +83,5 @@ class InheritedMarks(Message):
     marks: Marks
 
 
-KeeperRequest = Enrol | GetKeys | GetNews | GetEnrolments | PutInherited | GetInherited
+KeeperRequest = Enrol | GetKeys | GetNews | GetEnrolments | ShareEnrolments | PutInherited | GetInherited
 KeeperReply = OwnKeys | Enrolments | InheritedMarks

@@ -187,6 +187,8 @@ class Status(Message):
     """It has yet to get the list that its roster names, and goes by an earlier one."""
     lacks_history: bool = False
     """It has yet to get earlier versions from before its start, or from before it took a slot. It votes meanwhile."""
+    lacks_members: bool = False
+    """It has yet to get the list of those whom former keepers invited, and turns them away."""
 
     @property
     def is_caught_up(self) -> bool:

@@ -31,16 +31,22 @@ class EnrolmentFile:
         self._pairs: set[bytes] = set()
         self._counts = Counter[bytes]()
 
-    async def add(self, enrolment: Enrolment) -> None:
+    async def add(self, *enrolments: Enrolment) -> None:
+        """All of one term. One that is beyond a limit is refused, once the others are on disk."""
         async with self._lock:
-            if enrolment.term != self._term:
-                await self._index(enrolment.term)
-            if enrolment.member + enrolment.own_key in self._pairs:
-                return
-            if self._counts[enrolment.member] >= KEYS_PER_MEMBER or len(self._pairs) >= MAX_MEMBERS:
+            if enrolments and enrolments[0].term != self._term:
+                await self._index(enrolments[0].term)
+            term, self._term, fresh = self._term, -1, []  # So that the index is made anew if the disk fails.
+            for one in enrolments:
+                has_room = self._counts[one.member] < KEYS_PER_MEMBER and len(self._pairs) < MAX_MEMBERS
+                if has_room and one.pair not in self._pairs:
+                    self._note(one)
+                    fresh.append(one)
+            if fresh:
+                await self._disk.run(partial(self._append, fresh))
+            self._term = term
+            if any(one.pair not in self._pairs for one in enrolments):
                 raise Refusal(Reason.TOO_LARGE, "too many keys have been enrolled")
-            await self._disk.run(partial(self._append, enrolment))
-            self._note(enrolment)
 
     async def page(self, start: int, count: int = PAGE_ENROLMENTS) -> tuple[list[Enrolment], int]:
         """Some from that cell on, and where the rest begin, or 0."""
@@ -57,7 +63,7 @@ class EnrolmentFile:
                 self._term = term
 
     def _note(self, enrolment: Enrolment) -> None:
-        self._pairs.add(enrolment.member + enrolment.own_key)
+        self._pairs.add(enrolment.pair)
         self._counts[enrolment.member] += 1
 
     def _cells(self) -> int:
@@ -65,8 +71,9 @@ class EnrolmentFile:
             return self._disk.size(_FILE) // _CELL_BYTES
         return 0
 
-    def _append(self, enrolment: Enrolment) -> None:
-        self._disk.write(_FILE, self._cells() * _CELL_BYTES, framed(enrolment).ljust(_CELL_BYTES, b"\0"))
+    def _append(self, enrolments: list[Enrolment]) -> None:
+        cells = b"".join(framed(one).ljust(_CELL_BYTES, b"\0") for one in enrolments)
+        self._disk.write(_FILE, self._cells() * _CELL_BYTES, cells)
         self._disk.sync(_FILE)
         self._disk.sync_folder()
 

@@ -10,12 +10,14 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.hello import Welcome
 from tenfold.protocol.membership.enrolment import Enrolment, Inherited
 from tenfold.protocol.membership.keepers import Successions, first_serial, keeper_after, leads_on
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity
 from tenfold.protocol.wire import keeper_messages as asked
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.messages import Done, Message, Refused
 from tenfold.protocol.wire.status_messages import GetStatus, Status
 from tenfold.server.keepers.enrolments import EnrolmentFile
+from tenfold.server.keepers.handover import Handover
 from tenfold.server.keepers.inheritance import Inheritance
 from tenfold.server.membership import Membership
 from tenfold.server.serving.connection import Connection, Connections
@@ -28,22 +30,31 @@ class Keepers:
         self._enrolments = EnrolmentFile(keys)
         self._inheritance = inheritance = Inheritance(membership.contacts, identity.key, keys)
         connections.inherited = inheritance.present
-        membership.on_roster(lambda _: self._fetch_inherited())
+        self._handover = Handover(identity.key, membership, self._enrolments, inheritance)
+        membership.on_roster(lambda _: self._follow_roster())
 
     def start(self) -> None:
         """Call it once all other handlers are in place."""
         handlers, guest_handlers = self._connections.handlers, self._connections.guest_handlers
-        handlers[asked.Enrol] = self._enrol
+        handlers[asked.Enrol], handlers[asked.ShareEnrolments] = self._enrol, self._share_enrolments
         guest_handlers.update(dict.fromkeys(handlers, self._turn_away))
         guest_handlers[News], guest_handlers[GetStatus] = self._swap_news, self._show_serial
         for table in handlers, guest_handlers:
             table[asked.GetKeys], table[asked.GetNews] = self._get_keys, self._get_news
             table[asked.GetEnrolments] = self._get_enrolments
             table[asked.PutInherited], table[asked.GetInherited] = self._put_inherited, self._get_inherited
-        self._fetch_inherited()
+        self._follow_roster()
 
-    def _fetch_inherited(self) -> None:
+    @property
+    def lacks_members(self) -> bool:
+        return self._inheritance.present() is None
+
+    def owed_groups(self) -> list[Group]:
+        return self._handover.owed_groups()
+
+    def _follow_roster(self) -> None:
         self._inheritance.present()
+        self._handover.check()
 
     # ---- Guests ----
 
@@ -63,9 +74,8 @@ class Keepers:
 
     async def _show_serial(self, peer: Connection, request: GetStatus) -> Status:
         roster = self._membership.roster
-        return Status(
-            False, False, roster.serial, 0, 0, 0, 0, 0, 0, [0] * (TOTAL_SHARES + 1), 0, 0, 0, 0, 0, (), (), roster.mark
-        )
+        blank = Status(False, False, roster.serial, 0, 0, 0, 0, 0, 0, [0] * (TOTAL_SHARES + 1), 0, 0, 0, 0, 0)
+        return replace(blank, roster_mark=roster.mark, lacks_members=self.lacks_members)
 
     # ---- Members ----
 
@@ -79,6 +89,13 @@ class Keepers:
             await self._enrolments.add(Enrolment(peer.admission.raw, request.own_key, request.badge, term, time_s))
             return Done()
         raise Refusal(Reason.FAILED, "the server cannot write beside its keys")
+
+    async def _share_enrolments(self, peer: Connection, request: asked.ShareEnrolments) -> asked.Enrolments:
+        if peer.admission.key not in self._membership.roster.by_key:
+            raise Refusal(Reason.NOT_ADMITTED, "only a server in the roster may ask that")
+        with suppress(OSError):
+            return await self._handover.share(peer.admission.key, request)
+        raise Refusal(Reason.FAILED, "the server cannot read beside its keys")
 
     # ---- The keeper, or a successor ----
 

@@ -1,0 +1,185 @@
+"""Each of the keeper's commands is killed after each of its steps, and the keeper then does as the manual says."""
+
+import contextlib
+import itertools
+import os
+import shutil
+from unittest import mock
+
+import pytest
+
+from tenfold.admin.census import Census
+from tenfold.admin.estate import Heir
+from tenfold.base import system
+from tenfold.cli.main import main
+from tenfold.config.cooperative import Cooperative
+from tenfold.config.proposal import read_proposal
+from tenfold.config.server import load_server
+from tenfold.errors import UnavailableError
+from tests.keepers.test_commands import name_trustees, run  # noqa: F401
+from tests.keepers.test_live import coop  # noqa: F401
+from tests.live_grid import tenfold, wait_for
+
+
+class Killed(BaseException):
+    pass
+
+
+def is_killed(steps, *arguments):
+    """A step is a file that is put in place, or the first answer to another kind of request."""
+    left, kinds, replace, ask = [steps], [None], system.replace, Census.ask
+
+    def step(count=1):
+        left[0] -= count
+        if left[0] <= 0:
+            raise Killed
+
+    def replacing(*paths):
+        replace(*paths)
+        step()
+
+    async def asking(census, server, request, **options):
+        step(0)
+        reply = await ask(census, server, request, **options)
+        kinds.append(type(request))
+        step(kinds[-1] is not kinds[-2])
+        return reply
+
+    with mock.patch.object(system, "replace", replacing), mock.patch.object(Census, "ask", asking):
+        with contextlib.suppress(Killed):
+            assert main(list(map(str, arguments))) == 0
+            return False
+        return True
+
+
+def summary(folder):
+    """What the keeper has asked for, whichever serials and keys it took."""
+    with Cooperative.open(folder) as keeper:
+        roster = keeper.roster
+        for server in roster.servers:
+            keeper.server_invitation(server.name)
+        return (
+            [(one.name, one.zone, one.retired, one.key in roster.barred, not one.keys.later) for one in roster.servers],
+            [
+                (one.name, keeper.quota_of(one), one.key in roster.barred, one.key in roster.device_keys)
+                for one in keeper.members.all
+            ],
+        )
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "admit --table servers.csv",
+        "change s1 --zone north",
+        "retire s1 --gone",
+        "recall s0",
+        "rekey s1 --server",
+        "invite Lee",
+        "revoke Ida",
+        "reinstate Kit",
+        "rekey Ida",
+        "quota Ida 1GB",
+        "catch-up other/roster",
+    ],
+)
+def test_a_command_that_is_repeated_leaves_what_one_whole_run_does(run, tmp_path, monkeypatch, command):  # noqa: F811
+    monkeypatch.setattr(Census, "newer_moves", mock.AsyncMock(return_value=[]))
+    (tmp_path / "servers.csv").write_text("name,address,disk\nmill,127.0.0.1:31,1 TB\nbarn,127.0.0.1:32,1 TB\n")
+    for port in 21, 22:
+        run("coop", "admit", f"spare{port}", "--address", f"127.0.0.1:{port}", "--disk", "1 TB")
+    for earlier in "invite Ida", "invite Kit", "revoke Kit":
+        run("coop", *earlier.split())
+    run("coop", "revoke", "Ida", "--dir", shutil.copytree("cooperative", "other"))
+    run("coop", "retire", "s0", "--gone")
+    outcomes = []
+    for steps in itertools.count(1):
+        arguments = [
+            "coop",
+            *command.split(),
+            "--dir",
+            str(folder := shutil.copytree("cooperative", tmp_path / f"{steps}")),
+        ]
+        if not is_killed(steps, *arguments):
+            break
+        main(arguments)
+        outcomes.append(summary(folder))
+    assert outcomes and outcomes == [summary(folder)] * len(outcomes)
+    assert summary(folder) != summary(tmp_path / "cooperative")
+
+
+def test_so_do_those_that_make_a_folder(run, tmp_path):  # noqa: F811
+    name_trustees(tmp_path / "cooperative")
+    rows = "".join(f"s{port},127.0.0.1:{port},1 TB\n" for port in range(1, 11))
+    (tmp_path / "servers.csv").write_text("name,address,disk\n" + rows)
+    for command, check in ("found servers.csv", summary), ("propose cooperative/roster --not-stolen", read_proposal):
+        for steps in itertools.count(1):
+            arguments = ["coop", *command.split(), "--dir", str(folder := tmp_path / f"{command[0]}{steps}")]
+            if not is_killed(steps, *arguments):
+                break
+            main(arguments)
+            assert check(folder)
+            assert command[0] == "p" or len(os.listdir(folder / "invitations")) == 10
+
+
+def prepared(coop):  # noqa: F811
+    sam = coop.join("sam", coop.run("invite", "Sam").text)
+    cap = tenfold("put", "-", "--home", sam, stdin=b"minutes").text
+    coop.name_trustees()
+    coop.enrol(coop.grid.home, sam)
+    members = "--members", coop.keeper / "members.json"
+    return ("get", cap, "--home", sam), *coop.propose("new", coop.keeper / "roster", "--not-stolen", *members)
+
+
+def cut_off(folder, codes):
+    with mock.patch.object(Heir, "publish", side_effect=UnavailableError("cut off")):
+        assert main(["coop", "take-over", *codes, "--dir", str(folder)]) == 3
+
+
+def test_members_read_wherever_take_over_is_killed_although_its_roster_is_then_published(coop):  # noqa: F811
+    get, new, codes = prepared(coop)
+    for steps in itertools.count(1):
+        if not is_killed(steps, "coop", "take-over", *codes, "--dir", new):
+            break
+        if (new / "roster").exists():
+            coop.publish("--force", folder=new, code=None)
+            wait_for(lambda: tenfold(*get, code=None).text == "minutes")
+    coop.take_over(new, codes)
+    assert tenfold(*get).text == "minutes"
+
+
+def test_a_repeated_take_over_undoes_no_rekey_and_nothing_else_sends_its_roster(coop):  # noqa: F811
+    get, new, codes = prepared(coop)
+    cut_off(new, codes)
+    coop.run("rekey", "Sam")
+    coop.publish()
+    assert b"would undo the servers' roster" in coop.run("take-over", *codes, folder=new, code=4).stderr
+    assert b"take-over' again" in coop.publish("--force", folder=new, code=4).stderr
+    assert (
+        b"unfinished" in coop.run("admit", "x", "--address", "127.0.0.1:1", "--disk", "1 TB", folder=new, code=2).stderr
+    )
+    wait_for(lambda: tenfold(*get, code=None).returncode == 4)
+    coop.grid.cli("put", "-")
+
+
+def test_a_repeated_take_over_keeps_a_member_who_has_enrolled_meanwhile(coop):  # noqa: F811
+    get, new, codes = prepared(coop)
+    cut_off(new, codes)
+    old, late = coop.keeper, coop.join("late", coop.run("invite", "Late").text)
+    coop.enrol(coop.grid.home, get[-1], late)
+    coop.take_over(new, codes)
+    assert tenfold(*get[:-1], late).text == "minutes"
+    assert b"a later keeper" in coop.run("invite", "Trudy", folder=old, code=4).stderr
+    assert not any("server rekey" in coop.grid.log(at) for at in range(10))
+
+
+@pytest.mark.parametrize("is_folder_lost", [False, True])
+def test_a_grid_whose_servers_lack_the_list_of_members_is_opened_again(coop, is_folder_lost):  # noqa: F811
+    get, new, codes = prepared(coop)
+    with mock.patch.object(Heir, "deliver"):
+        assert main(["coop", "take-over", *codes, "--dir", str(new)]) == 0
+    wait_for(lambda: all(load_server(coop.grid.settings_folder(at)).roster.term for at in range(10)))
+    assert "take-over' again" in tenfold("doctor", *get[-2:], code=1).text
+    assert "take-over' again" in tenfold("doctor", "--dir", coop.grid.settings_folder(0), code=1).text
+    coop.take_over(*(coop.propose("third", new / "roster", "--not-stolen") if is_folder_lost else (new, codes)))
+    assert tenfold(*get).text == "minutes"

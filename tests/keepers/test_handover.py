@@ -1,0 +1,90 @@
+"""What a succession needs of the time before it: enrolments, and the keys that have signed in views."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from model.keepers import FIRST, NAMED, SERVERS, signer
+from tenfold.format.deed import Pass, Role
+from tenfold.protocol.membership.enrolment import Enrolment, Inherited, believed, copied
+from tenfold.protocol.membership.keepers import NO_TERM, Succession, first_serial
+from tenfold.protocol.membership.takeover import Estate, first_roster, with_key
+from tenfold.server.keepers.enrolments import _CELL_BYTES
+from tenfold.server.membership.key_notes import framed
+from tests.keepers.test_simulated import enrol, prepare, publish, spread, take_over
+from tests.repair.test_leaving import status
+from tests.simulation.world import simulated
+
+ENROLMENT = Enrolment(Pass.issue(FIRST, Role.MEMBER, signer("member").key).raw, signer("own").key, b"", 0, 50)
+
+
+def everywhere(*enrolments):
+    return {server.key: enrolments for server in SERVERS}
+
+
+@simulated(packets=True, group_bits=0, converges=False)
+async def test_a_member_who_is_away_stays_one_although_seven_of_ten_servers_leave(world):
+    device, _ = await prepare(world)
+    await enrol(traveller := world.device("traveller"))
+    file = await traveller.create(b"thesis")
+    traveller.kill()
+    leavers = world.servers[:7]
+    await world.add_servers(7)
+    world.retire(*leavers)
+    await publish(world, device)
+    for server in leavers:
+        for _ in range(600):
+            await asyncio.sleep(1)
+            if (told := await status(server)).departing and not told.groups:
+                break
+        assert not told.groups
+    for server in leavers:
+        server.bury()
+    world.amend(revoked=tuple(server.key for server in leavers))
+    await publish(world, world.device())
+    await spread(world)
+    await take_over(world, world.roster)
+    await spread(world)
+    assert await (await world.device("traveller").open(file.cap)).read() == b"thesis"
+
+
+def test_a_thief_who_passes_for_four_registrars_cannot_have_an_enrolment_backdated_by_copying():
+    assert believed(everywhere(copied(ENROLMENT, NAMED, 99)), NAMED, Inherited(), 100)
+    assert not believed(everywhere(copied(ENROLMENT, NAMED, 100)), NAMED, Inherited(), 100)
+
+
+def test_the_last_of_a_members_keys_stays_the_last_in_whichever_order_they_are_copied():
+    later = replace(ENROLMENT, own_key=signer("anew").key, time_s=60)
+    copies = everywhere(copied(later, NAMED, 70), copied(ENROLMENT, NAMED, 80))
+    assert believed(copies, NAMED, Inherited(), None)[later.member][-1].own_key == later.own_key
+
+
+def test_the_largest_copy_fits_its_cell():
+    largest = replace(ENROLMENT, badge=bytes(128), term=NO_TERM, time_s=1 << 35, first_s=1 << 35)
+    assert len(framed(largest)) <= _CELL_BYTES
+
+
+def succeeded(estate, stolen_at_s=None):
+    succession = Succession(FIRST.key, 1, signer("next").key, NAMED.successions[0].trustees, stolen_at_s=stolen_at_s)
+    return first_roster(NAMED, (*NAMED.successions, succession), estate, lambda key: signer(key).key)
+
+
+def test_without_the_list_an_earlier_thiefs_enrolment_still_counts_for_nothing():
+    thiefs = replace(ENROLMENT, own_key=signer("thief").key, time_s=100)
+    found = believed(everywhere(ENROLMENT, thiefs), succeeded(Estate(), 100), None, None)
+    assert found == {ENROLMENT.member: [ENROLMENT]}
+
+
+def test_a_servers_key_that_is_undone_has_signed_until_the_succession_and_no_longer():
+    server, undone_key = NAMED.servers[0], signer("undone").key
+    undone = NAMED.amended(servers=(with_key(server, undone_key, NAMED.serial + 1), *NAMED.servers[1:]))
+    entry = succeeded(Estate(undone=(undone,), in_views=frozenset(NAMED.by_key))).by_key[server.key]
+    assert {server.key, undone_key} <= {*entry.keys_for(undone.serial)}
+    assert {server.key, undone_key}.isdisjoint(entry.keys_for(first_serial(1)))
+
+
+def test_a_successor_counts_only_on_the_servers_that_answered():
+    base = replace(NAMED, servers=tuple(replace(one, keys=replace(one.keys, own=one.key)) for one in NAMED.servers))
+    keys = list(base.by_key)
+    assert not Estate({key: key for key in keys[3:]}).missed_under(base)
+    assert Estate({key: key for key in keys[4:]}).missed_under(base) == list(base.servers[:4])

@@ -1,0 +1,115 @@
+"""Whoever the keeper means is shut out and stays out, and nobody else is."""
+
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from model.keepers import FIRST, signer
+from tenfold.admin.census import Census
+from tenfold.config import key_file
+from tenfold.config.cooperative import Cooperative
+from tenfold.config.members import Members, with_inherited
+from tenfold.errors import BadInputError
+from tenfold.format.authors import make_badge
+from tenfold.format.deed import Pass, Role
+from tenfold.protocol.membership.enrolment import Enrolment
+from tests.keepers.test_commands import run  # noqa: F401
+
+
+@pytest.fixture
+def coop(run, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(Census, "newer_moves", mock.AsyncMock(return_value=[]))
+    return lambda *arguments, **options: run("coop", *arguments, **options)
+
+
+def table(text):
+    Path("table.csv").write_text(text)
+    return "--table", "table.csv"
+
+
+def opened(folder="cooperative"):
+    with Cooperative.open(Path(folder)) as keeper:
+        return keeper
+
+
+def revoked():
+    keeper = opened()
+    return {one.name for one in keeper.members.all if one.key in keeper.roster.barred}
+
+
+def test_a_rebuilt_list_takes_no_row_for_one_of_two_namesakes():
+    keys = [signer(at).key for at in range(2)]
+    enrolments = {
+        key: [Enrolment(Pass.issue(FIRST, Role.MEMBER, key).raw, key, make_badge(FIRST, key, "Jun Ito"), 0, 0)]
+        for key in keys
+    }
+    members = Members(with_inherited([], enrolments, [FIRST.key]))
+    for row in "Jun Ito", "Jun Ito <ito@example.org>":
+        with pytest.raises(BadInputError, match="say which"):
+            members.of_rows([row])
+    assert [members.meant_by(key.hex()).key for key in keys] == keys
+
+
+def test_a_bare_name_is_not_taken_for_the_namesake_who_has_no_mail(coop):
+    for name in "Jun Ito", "Jun Ito <ito@example.org>":
+        coop("invite", name)
+    for command in (
+        ("revoke", "Jun Ito"),
+        ("rekey", "Jun Ito"),
+        ("code", "Jun Ito"),
+        ("revoke", *table("name\nJun Ito")),
+    ):
+        said = coop(*command, code=2)
+        assert "say which" in said
+    coop("revoke", said.split("'")[3])
+    assert revoked() == {"Jun Ito"}
+
+
+@pytest.mark.parametrize("verb", ["revoke", "code", "invite"])
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [("name,Kontakt\nJun,ito@example.org", "'Kontakt' is the mail"), ("Name;Surname\nJun;Sato", "'Surname'")],
+)
+def test_a_column_that_may_tell_namesakes_apart_is_not_passed_over(coop, verb, text, cause):
+    coop("invite", "Jun <jun@example.org>")
+    assert cause in coop(verb, *table(text), code=2)
+
+
+@pytest.mark.parametrize(
+    "text", [";Name\n;Amal\n", "Name;;\nAmal;;\n", "\tName\n\tAmal\n", "|Name (in full)|\n|Amal|\n"]
+)
+def test_the_separators_of_empty_columns_are_no_part_of_a_name(coop, text):
+    coop("invite", *table(text))
+    assert [one.name for one in opened().members.all] == ["Amal"]
+
+
+@pytest.mark.parametrize("named", [["Sam"], ["Sam", "Kim"]])
+def test_a_revocation_from_a_backup_outlasts_catching_up_and_shuts_nobody_else_out(coop, named):
+    for name in "Sam", "Kim", "Lee", "Robin":
+        coop("invite", name)
+    coop("revoke", "Sam", "Lee")
+    shutil.copytree("cooperative", "lost")
+    for command in ("reinstate", "Sam"), ("reinstate", "Lee"), ("quota", "Robin", "500 GB"):
+        coop(*command, "--dir", "lost")
+    coop("revoke", *named)
+    coop("quota", "Robin", "15 GB")
+    said = coop("catch-up", "lost/roster")
+    assert revoked() == {*named}
+    assert "reinstated Lee" in said and "Robin is the servers': 500 GB" in said
+
+
+def test_a_server_that_both_copies_have_rekeyed_gets_a_third_key(coop):
+    for folder in shutil.copytree("cooperative", "lost"), "cooperative":
+        coop("rekey", "s0", "--server", "--dir", folder)
+    assert "rekeyed s0" in coop("catch-up", "lost/roster")
+    key = opened().server_invitation("s0").keys.identity().signer.key
+    assert key == opened().server("s0").signing_key != opened("lost").server("s0").signing_key
+
+
+def test_the_present_passphrase_is_not_taken_for_a_new_one(coop, monkeypatch):
+    Path("words").write_text("crème brûlée at noon")
+    monkeypatch.setenv(key_file.PASSPHRASE_FILE, "words")
+    coop("passphrase")
+    assert "--new FILE" in coop("passphrase", code=2)
