@@ -12,7 +12,7 @@ from tenfold.client.directory.register import Register
 from tenfold.errors import TenfoldError, UnavailableError
 from tests.members.old_moves import add_second_name
 from tests.mount.mounting import at_once, needs_fuse, sh
-from tests.mount.test_webdav import dav, start_dav  # noqa: F401
+from tests.mount.test_webdav import RCLONES_QUESTION, dav, start_dav  # noqa: F401
 
 COMPOSED, DECOMPOSED = "caf\u00e9", "cafe\u0301"
 
@@ -74,7 +74,7 @@ def test_a_webdav_client_cannot_delete_a_file_that_it_has_found_under_the_other_
     if below:
         (root / DECOMPOSED).mkdir()
     (root / (DECOMPOSED + below)).create(b"text")
-    assert dav("PROPFIND", COMPOSED, Depth=depth, User_Agent="rclone").status == 207
+    assert dav("PROPFIND", COMPOSED, RCLONES_QUESTION, Depth=depth, User_Agent="rclone").status == 207
     assert dav("DELETE", DECOMPOSED + below, User_Agent="rclone").status == 409
     assert dav("PROPFIND", DECOMPOSED, Depth=depth, User_Agent="another").status == 207
     assert dav("DELETE", DECOMPOSED + below, User_Agent="another").status == 204

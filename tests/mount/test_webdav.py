@@ -30,6 +30,9 @@ from tests.mount.counted import COUNTED
 from tests.mount.mounting import at_once, sh, traffic
 
 NAMES = ["a b", "été", "a?b", "a;b", "a#b", "100%25", "<img src=x onerror=alert(1)>&'\"", "line\nbreak", "bell\a"]
+RCLONES_QUESTION = (
+    b'<propfind xmlns="DAV:"><prop><getlastmodified/><checksums xmlns="http://owncloud.org/ns"/></prop></propfind>'
+)
 
 
 class Dav:
@@ -126,6 +129,14 @@ def test_rclone(dav, root, tmp_path):
     assert [entry.name for entry in root.entries()] == ["piped", "third"]
     assert (root / "piped").open().read() == b"streamed\n"
     assert (root / "third/sub/a b").info().mtime_ns == 10**15
+
+
+def test_rclone_is_refused_if_it_would_compare_only_sizes(dav, root, tmp_path):
+    (root / "file").create(b"old")
+    (tmp_path / "file").write_bytes(b"new")
+    script = f"""export RCLONE_CONFIG=$PWD/none RCLONE_WEBDAV_URL={dav.url} RCLONE_WEBDAV_USER=me RCLONE_RETRIES=1
+        RCLONE_WEBDAV_PASS=$(echo '{dav.password}' | rclone obscure -) rclone copy file :webdav:"""
+    assert "vendor to owncloud" in sh(script, tmp_path, code=1)
 
 
 def test_the_guides_settings_for_rclone(start_dav, make_grid, tmp_path):

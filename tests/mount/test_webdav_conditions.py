@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from urllib.parse import unquote
 
 import pytest
@@ -11,7 +12,7 @@ import pytest
 from tenfold.errors import ConflictError
 from tenfold.frontends.webdav.copying import Terms, copy
 from tests.mount.mounting import at_once
-from tests.mount.test_webdav import dav, start_dav  # noqa: F401
+from tests.mount.test_webdav import RCLONES_QUESTION, dav, start_dav  # noqa: F401
 
 WISH = b'<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>'
 
@@ -111,7 +112,7 @@ def test_rclones_first_delete_of_a_file_that_only_an_earlier_process_has_shown_i
     for name in ("listed", "unlisted"):
         (root / name).mkdir()
         (root / name / "mail").create(b"last night's")
-    assert server("PROPFIND", "listed/", Depth="1", User_Agent="rclone/v1").status == 207
+    assert server("PROPFIND", "listed/", RCLONES_QUESTION, Depth="1", User_Agent="rclone/v1").status == 207
     paths = ["listed/mail", "unlisted/mail", "unlisted/mail", "unlisted/"]
     assert [server("DELETE", path, User_Agent="rclone/v1").status for path in paths] == [204, 409, 204, 204]
 
@@ -236,3 +237,15 @@ def test_a_download_that_resumes_by_date_gets_no_part_of_another_version(server)
     whole = server("GET", "doc", Range="bytes=1-", If_Range=since)
     assert (whole.status, whole.body) == (200, b"new")
     assert server("GET", "doc", Range="bytes=1-", If_Range=whole.headers["ETag"]).body == b"ew"
+
+
+def test_a_download_that_was_broken_off_does_not_count_as_reading(server, root):
+    stored = (root / "doc").create(b"old")
+    held = lock(server, "doc")
+    stored.truncate(100_000_000)
+    with closing(server.begin("GET", "doc", User_Agent="editor")) as download:
+        assert download.getresponse().status == 200
+    assert server("PUT", "doc", b"mine", **held).status == 412
+    stored.truncate(0)
+    server("GET", "doc", User_Agent="editor")
+    assert server("PUT", "doc", b"mine", **held).status == 204

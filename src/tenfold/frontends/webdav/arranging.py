@@ -1,5 +1,7 @@
 """DELETE, MOVE and COPY, once WsgiDAV has checked their conditions."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from http import HTTPStatus
 
@@ -11,6 +13,7 @@ from tenfold.format.caps import Cap
 from tenfold.frontends.links import leads_through_a_link
 from tenfold.frontends.webdav.copying import Terms, copy
 from tenfold.frontends.webdav.errors import failure, translated
+from tenfold.frontends.webdav.replacing import vacated
 from tenfold.frontends.webdav.resource import Resource
 from tenfold.frontends.webdav.uploads import key_of
 
@@ -29,7 +32,8 @@ class Arrangeable(Resource):
         locks.check_write_permission(url=self.get_ref_url(), depth="infinity", token_list=tokens, principal=user)
         if self.provider.writable:  # Again: after a pause, this request may have overtaken its upload.
             self.provider.uploads.check_deletable(self.environ)
-        self._delete()
+        with self._deleting():
+            self.place.remove(recursive=True)
         return True
 
     @translated()
@@ -39,18 +43,25 @@ class Arrangeable(Resource):
         seen = old._expected_versions() if old else None
         if self.provider.locked.concerns(key_of(destination), self.environ):
             self.environ[MOVED] = self.provider.locked.seen_of(self.versions(), self.environ)
-        if old and Kind.DIRECTORY in (old.entry.kind, self.entry.kind):
-            old._delete()
-            seen = None
-        replace = self.environ["HTTP_OVERWRITE"] == "T"
+        in_the_way = old if old and Kind.DIRECTORY in (old.entry.kind, self.entry.kind) else None
+        source, root = self.place.twin, self.provider.root.twin
         if self.entry.kind is Kind.DIRECTORY:  # Its move needs the whole path.
-            try:
-                (self.provider.root / self.path).rename(self.provider.root / destination, replace=replace)
-            except IntoItselfError as error:
-                raise failure(HTTPStatus.FORBIDDEN, str(error)) from None
+            rename = partial((root / self.path).rename, root / destination, replace=False)
+        elif in_the_way:
+            rename = partial(source.rename, target.twin, replace=False)
         else:
-            rename = partial(self.place.twin.rename, replace=replace, if_version=next(iter(seen or ()), ""))
-            self.provider.grid.thread.run(lambda: rename(target.twin))
+            replace = self.environ["HTTP_OVERWRITE"] == "T"
+            rename = partial(source.rename, target.twin, replace=replace, if_version=next(iter(seen or ()), ""))
+
+        async def move() -> None:
+            async with vacated(target.twin, in_the_way.entry) if in_the_way else nullcontext():
+                await rename()
+
+        try:
+            with in_the_way._deleting() if in_the_way else nullcontext():
+                self.provider.grid.thread.run(move)
+        except IntoItselfError as error:
+            raise failure(HTTPStatus.FORBIDDEN, str(error)) from None
         if old and not self.provider.history.was_made_here(old.cap):
             self.provider.history.forget(self.cap)
         else:
@@ -64,12 +75,10 @@ class Arrangeable(Resource):
     def handle_copy(self, destination: str, *, depth_infinity: bool) -> bool:
         def on_copied(source: Cap, made: Cap) -> None:
             self.provider.custom.set(made, self.provider.custom.get(source))
-            if not old:
-                self.provider.history.note_made(made)
 
         old, target = self._destination(destination, moving=False)
         replace = self.environ["HTTP_OVERWRITE"] == "T"
-        terms = Terms(replace, old._expected_versions() if old else None, on_copied)
+        terms = Terms(replace, old._expected_versions() if old else None, on_copied, self.provider.history.note_made)
         self.provider.grid.thread.run(lambda: copy(self.trail, target.twin, terms, deep=depth_infinity))
         return True
 
@@ -105,13 +114,15 @@ class Arrangeable(Resource):
         grid = self.provider.grid
         return grid.thread.run(lambda: lies_in(grid.twin, trail, top))
 
-    def _delete(self) -> None:
+    @contextmanager
+    def _deleting(self) -> Iterator[None]:
+        """Goes around the removal of this name."""
         if len(self.trail) == 1:
             raise failure(HTTPStatus.FORBIDDEN, "the shared directory itself cannot be removed")
         grid = self.provider.grid
         if grid.thread.run(lambda: leads_through_a_link(grid.twin, self.trail[:-1])) and not self._is_spare():
             raise failure(HTTPStatus.FORBIDDEN, "this is in a linked directory, and has its name elsewhere too")
-        self.place.remove(recursive=True)
+        yield
         if self.entry.sole_name:
             self.keep_custom({})
         self._unlock()

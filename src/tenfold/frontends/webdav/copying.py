@@ -1,16 +1,24 @@
-"""COPY. WsgiDAV's own empties the destination first, through links too, so a failure would lose it."""
+"""COPY. WsgiDAV's own empties the destination first, through links too, so a failure would lose it.
 
+Here nothing is removed until all is copied. What must replace a thing of another kind waits under a passing name.
+"""
+
+import secrets
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
-from tenfold.errors import ConflictError, DeletedError
+from tenfold.errors import ConflictError, DeletedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.replaced import by_name
+from tenfold.frontends.webdav import replacing
 
 FILES_AT_ONCE = 8
 
@@ -20,6 +28,8 @@ class Terms(NamedTuple):
     versions: set[str] | None
     """If given, no other version of any file is overwritten."""
     on_copied: Callable[[Cap, Cap], None]
+    on_made: Callable[[Cap], None] = lambda made: None
+    """For a copy whose name was free."""
 
 
 async def copy(trail: list[Entry], target: GridPath, terms: Terms, *, deep: bool) -> None:
@@ -27,56 +37,96 @@ async def copy(trail: list[Entry], target: GridPath, terms: Terms, *, deep: bool
 
     One with hard links is replaced instead. Another of its names may be part of this copy, and get other content.
     """
-    grid, entry, (replace, versions, on_copied) = target.grid, trail[-1], terms
-    if not entry.cap:
-        await target.symlink(entry.target, mtime_ns=entry.mtime_ns, replace=replace)
-        return
-    old = await target.find() if replace else None
-    if old and not (old.sole_name and old.kind is entry.kind) and Kind.DIRECTORY in (old.kind, entry.kind):
-        await target.remove(recursive=True)
+    job = _Copying(terms)
+    try:
+        await job.add(trail, target, deep=deep)
+        await job.clear_the_way()
+    except TenfoldError:
+        for copied, _, _ in job.waiting:
+            with suppress(TenfoldError):  # It was never made, or else stays in sight.
+                await copied.remove(recursive=True)
+        raise
 
-    async def copy_file(entry: Entry) -> None:
+
+class _Copying:
+    def __init__(self, terms: Terms) -> None:
+        self.waiting: list[tuple[GridPath, GridPath, Entry]] = []
+        """Each copy that has a passing name, its place, and what has that now."""
+        self._extra: list[GridPath] = []
+        self._terms = terms
+
+    async def add(self, trail: list[Entry], target: GridPath, *, deep: bool) -> None:
+        entry, replace = trail[-1], self._terms.replace
+        old = await target.find() if replace else None
+        if old and (old.kind is not entry.kind or (old.kind is Kind.DIRECTORY and not old.sole_name)):
+            passing = target.parent / f"being copied {secrets.token_hex(4)}"
+            self.waiting.append((passing, target, old))
+            target, old = passing, None
+        if not entry.cap:
+            await target.symlink(entry.target, mtime_ns=entry.mtime_ns, replace=replace)
+        elif entry.kind is Kind.FILE:
+            assert trail[-2].cap
+            source = GridPath(target.grid, trail[-2].cap, (entry.name,))
+            await by_name(source.entry, partial(self._add_file, target, old), entry)
+        else:
+            await self._add_directory(trail, entry.cap, target, old, deep=deep)
+
+    async def clear_the_way(self) -> None:
+        while self.waiting:
+            copied, target, old = self.waiting[-1]
+            async with replacing.vacated(target, old):
+                await copied.rename(target, replace=False)
+            self.waiting.pop()
+        await each(self._extra, lambda there: there.remove(recursive=True))
+
+    async def _add_file(self, target: GridPath, old: Entry | None, entry: Entry) -> None:
         if not entry.cap:
             raise PathError(f"{entry.name!r} is no longer a file")
-        mtime_ns = (await grid.path(entry.cap).info(entry)).mtime_ns
-        async with grid.path(entry.cap).downloaded() as data:
-            if old and await _can_edit(target, old, conditional=versions is not None):
+        source, holder, versions = target.grid.path(entry.cap), await target.holder(), self._terms.versions
+        mtime_ns = (await source.info(entry)).mtime_ns
+        async with source.downloaded() as data:
+            if not old:
+                upload = Upload(target.name, partial(replacing.rewound, data), entry.mode, mtime_ns)
+                made, was_free = await replacing.create(holder, upload, replace=self._terms.replace)
+                cap: Cap = made.write_cap
+                if was_free:
+                    self._terms.on_made(cap)
+            elif await _can_edit(target, old, conditional=versions is not None):
                 file = await target.open()
                 version = None if versions is None else (await file.stat()).last_change
                 if versions is not None and version not in versions:
                     raise ConflictError(f"another device has saved {old.name!r} since it was read")
-                stat, holder = await file.replace(data, if_version=version), await target.holder()
+                cap, stat = file.cap, await file.replace(data, if_version=version)
                 await holder.set_attributes(target.name, mode=entry.mode, mtime_ns=mtime_ns, stat=stat, before=old)
             else:
-                file = await target.create(data, mode=entry.mode, mtime_ns=mtime_ns, replace=replace)
-        on_copied(entry.cap, file.cap)
+                cap = (await target.create(data, mode=entry.mode, mtime_ns=mtime_ns, replace=True)).cap
+        self._terms.on_copied(entry.cap, cap)
 
-    if entry.kind is Kind.FILE:
-        assert trail[-2].cap
-        return await by_name(GridPath(grid, trail[-2].cap, (entry.name,)).entry, copy_file, entry)
+    async def _add_directory(
+        self, trail: list[Entry], source: Cap, target: GridPath, old: Entry | None, *, deep: bool
+    ) -> None:
+        async def add_child(child: Entry) -> None:
+            way = [Entry.for_cap("", cap), *trail, child]  # A link may lead into the copy as well as into the source.
+            await self.add(way, inside / child.name, deep=True)
 
-    source = grid.path(entry.cap)
-    cap = await target.mkdir(mode=entry.mode, exist_ok=replace)
-    inside, entered = grid.path(cap), {cap.index, *(above.cap.index for above in trail if above.cap)}
-    on_copied(entry.cap, cap)
-    children = [child for child in await source.entries() if deep and not (child.cap and child.cap.index in entered)]
-
-    async def copy_child(child: Entry) -> None:
-        way = [Entry.for_cap("", cap), *trail, child]  # A link may lead into the copy as well as into the source.
-        await copy(way, inside / child.name, terms, deep=True)
-
-    await each([child for child in children if child.kind is not Kind.DIRECTORY], copy_child, FILES_AT_ONCE)
-    await each([child for child in children if child.kind is Kind.DIRECTORY], copy_child, 1)
-    if old:
-        copied = {fold(child.name) for child in children}
-        extra = [there for there in await inside.entries() if fold(there.name) not in copied]
-        await each(extra, lambda there: (inside / there.name).remove(recursive=True))
+        cap = await target.mkdir(mode=trail[-1].mode, exist_ok=self._terms.replace)
+        inside, entered = target.grid.path(cap), {cap.index, *(above.cap.index for above in trail if above.cap)}
+        self._terms.on_copied(source, cap)
+        children = await target.grid.path(source).entries() if deep else []
+        children = [child for child in children if not (child.cap and child.cap.index in entered)]
+        if old:
+            copied = {fold(child.name) for child in children}
+            self._extra += [inside / there.name for there in await inside.entries() if fold(there.name) not in copied]
+        else:
+            self._terms.on_made(cap)
+        await each([child for child in children if child.kind is not Kind.DIRECTORY], add_child, FILES_AT_ONCE)
+        await each([child for child in children if child.kind is Kind.DIRECTORY], add_child, 1)
 
 
 async def _can_edit(target: GridPath, old: Entry, *, conditional: bool) -> bool:
     """A name whose file was deleted by its cap gets a new one, unless the request is about a version of the old."""
     try:
-        if old.kind is not Kind.FILE or await (await target.holder()).has_other_names(old):
+        if await (await target.holder()).has_other_names(old):
             return False
         await (await target.open()).stat()
     except DeletedError:

@@ -1,7 +1,7 @@
 """Cheroot, changed so that a client which connects and says nothing holds up no other."""
 
 import contextlib
-import select
+import selectors
 import socket
 import ssl
 from pathlib import Path
@@ -71,7 +71,13 @@ class _Gateway(wsgi.Gateway_10):
     def get_environ(self) -> Any:
         connection = self.req.conn.socket
         environ = super().get_environ()  # type: ignore[no-untyped-call]
-        return environ | {HAS_HUNG_UP: lambda: bool(select.select([connection], [], [], 0)[0])}
+        return environ | {HAS_HUNG_UP: lambda: _is_readable(connection)}
+
+
+def _is_readable(connection: socket.socket) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection, selectors.EVENT_READ)
+        return bool(selector.select(0))
 
 
 class _Tls(BuiltinSSLAdapter):

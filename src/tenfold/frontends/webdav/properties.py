@@ -2,6 +2,7 @@
 
 from http import HTTPStatus
 from typing import Any
+from wsgiref.types import WSGIEnvironment
 from xml.etree.ElementTree import Element
 
 from wsgidav.xml_tools import etree, string_to_xml
@@ -10,13 +11,17 @@ from tenfold.client.api.usage import Usage
 from tenfold.frontends.webdav.custom import Custom
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.times import parse_date, parse_seconds
+from tenfold.frontends.webdav.uploads import is_rclone
 
 _QUOTA = {"{DAV:}quota-used-bytes": "used_bytes", "{DAV:}quota-available-bytes": "free_bytes"}
+_CHECKSUMS = "{http://owncloud.org/ns}checksums"
 _TIMES = {"{urn:schemas-microsoft-com:}Win32LastModifiedTime": parse_date, "{DAV:}lastmodified": parse_seconds}
 
 
 class Properties:
     """Goes before WsgiDAV's resource class among a class's bases."""
+
+    environ: WSGIEnvironment
 
     @property
     def custom(self) -> Custom:
@@ -34,6 +39,13 @@ class Properties:
 
     def check_writable(self) -> None:
         raise NotImplementedError
+
+    def get_properties(self, mode: str, *, name_list: list[str] | None = None) -> Any:
+        """rclone asks for ownCloud's checksums exactly if it also goes by times. Otherwise it compares only sizes."""
+        asks_for_times = name_list is None or "{DAV:}getlastmodified" in name_list
+        if is_rclone(self.environ) and asks_for_times and _CHECKSUMS not in (name_list or ()):
+            raise failure(HTTPStatus.FORBIDDEN, "set rclone's vendor to owncloud, or it skips edits that keep the size")
+        return super().get_properties(mode, name_list=name_list)  # type: ignore[misc]
 
     def get_property_names(self, *, is_allprop: bool) -> list[str]:
         return [*super().get_property_names(is_allprop=is_allprop), *self.custom]  # type: ignore[misc]
