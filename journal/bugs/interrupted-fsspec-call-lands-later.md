@@ -10,7 +10,8 @@
 
 A second tester found the same through `fsspec.generic` and its `rsync`, which await our coroutines under their own `sync`. Those calls are now cancelled too.
 
-**Still open.** A generic call that is the program's first use of a grid is already waiting when this package is loaded, so nothing of ours sees it end. `rsync` lists the target first, and so is covered. It has an expected failure.
+**The first call.** A generic call that is the program's first use of a grid is already waiting when this package is loaded, so nothing of ours sees it end. It is now refused if it would change something, and works when repeated. `rsync` lists the target first, and so is not affected.
+Having a later save cancel it would not do, since it may still be fetching its source. The test is `test_a_generic_change_that_could_not_be_stopped_is_refused`.
 
 **Cost.** An interrupted call on many files can print that a coroutine was never awaited, since fsspec makes them all beforehand.
 

@@ -9,11 +9,12 @@ streamed results, so an open one means a query under way.
 
 **Cost.** A program that reads into the middle of a Parquet file which has changed since it read the footer gets one `ConflictError`, however long ago that was.
 
-**Still open.** A query can pause for over 2 s between a footer and its rows, while the file changes and another query of the same process reads the new footer.
-Its next calls are then the same as those of the second query's worker on a reused thread, so failing one would fail the other in plain use.
+**A second query.** A query could pause for over 2 s between a footer and its rows, while the file changed and another query of the same process read the new footer.
+Its next calls are then the same as those of the second query's worker on a reused thread. A thread is now held to its unused footer for ever, and fails once.
 
-**Tried in vain.** Holding a thread to its unused footer for ever fails that query. But a thread that has only looked at a schema or counted rows has one too.
-On a real grid, 47 of 120 rounds of a query and such a look then failed, each begun after the file's last save. None fails with the limit.
+That has a price, for which we first turned it down. A thread that has only looked at a schema or counted rows has an unused footer too. On a real grid, 47 of 120 rounds of a query and such a look failed, each begun after the file's last save. A needless error is better than a wrong sum.
+
+**Still open.** If the paused query's rows are then read by a thread other than its footer's, nothing links the two. Failing every reader of a file of which the process has seen two footers would end that, and with it every later query.
 
 **Tests.** `tests/members/test_fsspec_changing_files.py`: `test_a_query_that_pauses_while_the_file_changes_fails`, and
-`test_a_query_that_pauses_while_another_reads_the_new_footer_fails`, which is expected to fail.
+`test_a_query_that_pauses_while_another_reads_the_new_footer_fails`, whose second case is expected to fail.

@@ -4,6 +4,7 @@ import os
 import random
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import fsspec
 import pytest
@@ -140,7 +141,7 @@ def test_parts_that_were_fetched_by_name_do_not_reach_an_open_file(fs, path):  #
 
 
 @pytest.mark.parametrize("release", ["2026.9.0", "2027.2.0", "2031.1.0rc1"])
-def test_an_untested_release_refuses_only_writing_through_a_cache_of_whole_files(fs, cache, path, monkeypatch, release):  # noqa: F811
+def test_an_untested_release_reads_one_version_and_writes_through_a_cache(fs, cache, path, monkeypatch, release):  # noqa: F811
     monkeypatch.setattr(fsspec, "__version__", release)
     plain = fsspec.filesystem("tenfold", skip_instance_cache=True, **fs.storage_options)
     with plain.open(path, "wb") as file:
@@ -149,11 +150,9 @@ def test_an_untested_release_refuses_only_writing_through_a_cache_of_whole_files
         start = file.read(100)
         plain.pipe(path, NEW)
         assert start + file.read() == OLD
-    if cache.protocol in ("simplecache", "filecache"):
-        for mode in ("wb", "ab", "r+b"):
-            with pytest.raises(BadInputError, match="can only read"):
-                cache.open(path, mode)
-    assert plain.cat(path) == NEW
+    with cache.open(path, "ab") as file:
+        file.write(b"end")
+    assert plain.cat(path) == cache.cat(path) == NEW + b"end"
 
 
 def test_a_cached_file_in_append_mode_can_be_emptied_and_written_anew(fs, cache, path):  # noqa: F811
@@ -172,3 +171,45 @@ def test_the_garbage_collector_may_close_a_file_on_the_connections_thread(fs, pa
     file = fs.open(path, cache_type="blockcache")
     fs.grid.thread.run(collect)
     assert file.closed and fs.cat(path) == b"old"
+
+
+def readings(cache, path):  # noqa: F811
+    with cache.open(path) as file, OpenFiles([OpenFile(cache, path)], fs=cache) as (other,):
+        return {file.read(), other.read(), cache.cat(path), cache.cat_file(path), *cache.cat_ranges([path], [0], [9])}
+
+
+@pytest.mark.parametrize("change", ["put", "copy", "mv", "touch", "a colleague's save"])
+def test_a_cache_never_gives_old_content(fs, cache, top, path, tmp_path, change):  # noqa: F811
+    (local := tmp_path / "local").write_bytes(b"new")
+    fs.pipe(source := f"{top}/source", b"new")
+    changes = {
+        "put": lambda: cache.put(str(local), path),
+        "copy": lambda: cache.copy(source, path),
+        "mv": lambda: cache.mv(source, path),
+        "touch": lambda: cache.touch(path),
+        "a colleague's save": lambda: fs.grid.path(path).put(b"new"),
+    }
+    assert readings(cache, path) == {b"old"}
+    changes[change]()
+    assert readings(cache, path) == {b"" if change == "touch" else b"new"}
+
+
+def test_nor_that_of_a_removed_file(cache, path):  # noqa: F811
+    cache.cat(path)
+    cache.rm(path)
+    with pytest.raises(FileNotFoundError):
+        cache.open(path)
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+def test_a_local_copy_is_fetched_once_for_each_version(fs, path, tmp_path, kind):  # noqa: F811
+    def fetch():
+        copy = Path(fsspec.open_local(f"{kind}::tenfold://{path}", **options))
+        return copy.read_bytes(), copy.stat().st_ino, copy.stat().st_mtime_ns
+
+    options = {kind: {"cache_storage": str(tmp_path / "cache")}, "tenfold": fs.storage_options}
+    assert fetch() == fetch() and fetch()[0] == b"old"
+    fs.pipe(path, b"new")
+    assert fetch()[0] == b"new"
+    fsspec.url_to_fs(f"{kind}::tenfold://{path}", **options)[0].pop_from_cache(path)
+    assert not os.listdir(tmp_path / "cache")

@@ -166,7 +166,6 @@ def test_a_query_reads_one_version_or_fails(fs, top, monkeypatch, reader, ending
             fs.grid.path(path).put(table(rows[1], ending))
         plain_open(*arguments)
 
-    monkeypatch.setattr(queries, "_SAME_QUERY_S", 600)
     monkeypatch.setattr(VersionReader, "__init__", change_and_open)
     for earlier in range(3):
         fs.pipe(path, table(rows[0], ending))
@@ -181,7 +180,8 @@ def test_a_query_reads_one_version_or_fails(fs, top, monkeypatch, reader, ending
 @pytest.fixture
 def pause(monkeypatch):
     """Lets a day go by, as far as the checks on queries can tell."""
-    return lambda: monkeypatch.setattr(queries, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 86_400))
+    later = SimpleNamespace(monotonic=lambda: time.monotonic() + 86_400)
+    return lambda: monkeypatch.setattr(queries, "time", later, raising=False)
 
 
 @pytest.mark.parametrize(("reader", "ending"), [("pandas", "parquet"), ("duckdb", "parquet"), ("duckdb", "json")])
@@ -201,3 +201,25 @@ def test_a_query_that_pauses_while_the_file_changes_fails(fs, top, pause, reader
             for _ in range(2):  # The query's other threads must not read on.
                 with pytest.raises(tenfold.ConflictError):
                     second.read(10)
+
+
+ANOTHER_THREAD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names a reader's query")
+
+
+@pytest.mark.parametrize("rows_by", ["the same thread", pytest.param("another thread", marks=ANOTHER_THREAD)])
+def test_a_query_that_pauses_while_another_reads_the_new_footer_fails(fs, top, pause, rows_by):  # noqa: F811
+    """These are pyarrow's steps."""
+
+    def read(offset):
+        with fs.open(path) as file:
+            file.seek(offset % file.size)
+            file.read(100)
+
+    fs.pipe(path := f"{top}/ledger.parquet", table(5, "parquet"))
+    read(-100)
+    fs.grid.path(path).put(table(9, "parquet"))
+    pause()
+    with ThreadPoolExecutor(1) as later, ThreadPoolExecutor(1) as worker:
+        later.submit(read, -100).result()
+        with pytest.raises(tenfold.ConflictError):
+            read(4) if rows_by == "the same thread" else worker.submit(read, 4).result()

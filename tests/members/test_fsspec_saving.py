@@ -7,6 +7,8 @@ import signal
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import fsspec
 import pandas
@@ -249,3 +251,90 @@ def test_a_transaction_within_another_is_refused_and_drops_none_of_its_files(fs,
         with pytest.raises(tenfold.BadInputError, match="already"), own.transaction:
             pass
     assert fs.cat(path) == b"outer"
+
+
+def write_half(system, path, mode="wb"):
+    with suppress(KeyError), system.open(path, mode) as file:
+        file.write(text_for(mode))
+        raise KeyError
+    return file
+
+
+def write_whole(system, path):
+    with system.open(path, "wb") as file:
+        file.write(b"new")
+
+
+def test_a_commit_after_a_close_that_saved_nothing_fails(fs, path):
+    with pytest.raises(tenfold.BadInputError, match="not saved"):
+        write_half(fs, path).commit()
+    assert fs.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_transaction_in_which_a_writers_failure_was_caught_saves_none(fs, path, mode):
+    with pytest.raises(tenfold.BadInputError, match="none was saved"), fs.transaction:
+        write_whole(fs, path)
+        write_half(fs, f"{path}.other", mode)
+    assert (fs.cat(path), fs.exists(f"{path}.other")) == (b"old", False)
+
+
+def test_a_thread_is_told_that_its_file_would_go_with_anothers_transaction(fs, path):
+    with ThreadPoolExecutor(1) as other:
+        with suppress(KeyError), fs.transaction:
+            with pytest.raises(tenfold.BadInputError, match="another thread"):
+                other.submit(write_whole, fs, path).result()
+            raise KeyError
+        other.submit(write_whole, fs, path).result()
+    assert fs.cat(path) == b"new"
+
+
+def test_a_shared_transaction_takes_its_workers_files(fs, path):
+    shared = fsspec.filesystem("tenfold", shared_transaction=True, **fs.storage_options)
+    with ThreadPoolExecutor(1) as worker, shared.transaction:
+        worker.submit(write_whole, shared, path).result()
+        assert fs.cat(path) == b"old"
+    assert fs.cat(path) == b"new"
+
+
+def test_a_second_start_of_a_transaction_drops_none_of_its_files(fs, path):
+    own = fsspec.filesystem("tenfold", skip_instance_cache=True, **fs.storage_options)
+    own.start_transaction()
+    write_whole(own, path)
+    with pytest.raises(tenfold.BadInputError, match="already"):
+        own.start_transaction()
+    own.end_transaction()
+    assert fs.cat(path) == b"new"
+
+
+def test_a_transaction_that_would_take_no_files_is_refused(fs, top):  # noqa: F811
+    inside = fsspec.filesystem("dir", path=top, fs=fs)
+    with pytest.raises(tenfold.BadInputError, match="no transactions"), inside.transaction:
+        write_whole(inside, "new")
+    assert not inside.exists("new")
+
+
+def test_a_generic_change_that_could_not_be_stopped_is_refused(fs, path, shared_grid):
+    program = """
+import sys
+from fsspec.generic import GenericFileSystem
+generic, url = GenericFileSystem("options", {"tenfold": {"home": sys.argv[1]}}), "tenfold://" + sys.argv[2]
+try:
+    generic.pipe_file(url, b"first")
+except ValueError as error:
+    print(error, generic.cat_file(url))
+generic.pipe_file(url, b"second")
+"""
+    printed = subprocess.check_output([sys.executable, "-c", program, shared_grid.home, path], text=True)
+    assert "could not be stopped" in printed and "b'old'" in printed
+    assert fs.cat(path) == b"second"
+
+
+def test_put_keeps_a_symlink_to_a_directory_that_it_does_not_enter(fs, top, tmp_path):  # noqa: F811
+    (tmp_path / "tree/real").mkdir(parents=True)
+    (tmp_path / "tree/real/file").write_bytes(b"text")
+    (tmp_path / "tree/link").symlink_to("real")
+    fs.put(str(tmp_path / "tree"), f"{top}/tree", recursive=True)
+    fs.put(str(tmp_path / "tree/link"), f"{top}/entered", recursive=True)
+    assert fs.info(f"{top}/tree/link").get("destination") == "real"
+    assert fs.cat(f"{top}/entered/file") == b"text"

@@ -16,7 +16,7 @@ from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import BadInputError, NotFoundError
 
-R = TypeVar("R", bound="Reader")
+R = TypeVar("R")
 NEVER_CLOSED = "a tenfold:// file was never closed, so it was not saved"
 
 
@@ -127,8 +127,8 @@ class Editor(Positioned):
 class Replacement(io.BufferedIOBase):
     """Collects a file's whole new content, and hands it to `save` in one piece when it is closed.
 
-    Nothing is saved if it is closed because of an exception, or only by the garbage collector. After a failure, every
-    `commit` raises it again. Without `autocommit`, saving waits for `commit`.
+    Nothing is saved if it is closed because of an exception, or only by the garbage collector. From then on, and after
+    any other failure, every `commit` raises. Without `autocommit`, saving waits for `commit`.
     """
 
     def __init__(self, save: Callable[[IO[bytes]], object], scratch: Path | None, *, autocommit: bool = True) -> None:
@@ -187,15 +187,17 @@ class Replacement(io.BufferedIOBase):
 
     def discard(self) -> None:
         super().close()
+        if not self._content.closed:
+            self._failure = BadInputError("the file's new content has been discarded, and was not saved")
         self._content.close()
 
     def abandon(self, _: object = None) -> None:
         """The program will never close it. A wrapper from `io` that is being collected calls `_dealloc_warn` first."""
         if not self.closed and hasattr(self, "_content"):
+            has_failed = bool(self._failure)
             self.discard()
-            if not self._failure:
-                self._failure = BadInputError(NEVER_CLOSED)
-                warnings.warn(str(self._failure), RuntimeWarning, stacklevel=1)
+            if not has_failed:
+                warnings.warn(NEVER_CLOSED, RuntimeWarning, stacklevel=1)
 
     __del__ = _dealloc_warn = abandon
 

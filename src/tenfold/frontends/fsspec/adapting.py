@@ -18,6 +18,7 @@ from tenfold.frontends.fsspec import release
 from tenfold.frontends.fsspec.caches import adapt_caches, leads_to_grid
 from tenfold.frontends.fsspec.cancelling import adapt_generic
 from tenfold.frontends.fsspec.closing import closed_at_exit, is_ours
+from tenfold.frontends.fsspec.transactions import refuse_transactions_in_front
 from tenfold.frontends.fsspec.writing import Compressing
 from tenfold.frontends.streams import close_after
 
@@ -48,6 +49,7 @@ def adapt_classes() -> None:
     close_through_compressors()
     adapt_caches()
     adapt_generic()
+    refuse_transactions_in_front()
     if release.hides_failed_copies():
         fsspec.generic.copy_file_op = _not_on_grid(fsspec.generic.copy_file_op)
 

@@ -11,6 +11,8 @@ import fsspec.asyn
 from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.generic import GenericFileSystem
 
+from tenfold.errors import BadInputError
+
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 
 
@@ -38,6 +40,8 @@ class _Call:
 
 
 _batch: ContextVar[tuple[asyncio.AbstractEventLoop, _Call] | None] = ContextVar("batch", default=None)
+_is_watched = ContextVar("is_watched", default=False)
+"""Whether the task is cancelled if its blocking caller leaves."""
 
 
 def run_blocking(system: AsyncFileSystem, method: Callable[..., Any], /, *arguments: Any, **options: Any) -> Any:
@@ -46,6 +50,7 @@ def run_blocking(system: AsyncFileSystem, method: Callable[..., Any], /, *argume
 
     async def run(*arguments: Any, **options: Any) -> Any:
         _batch.set(None)  # The caller's thread may have inherited one.
+        _is_watched.set(True)
         with call.joined():
             return await method(*arguments, **options)
 
@@ -55,6 +60,14 @@ def run_blocking(system: AsyncFileSystem, method: Callable[..., Any], /, *argume
         with suppress(RuntimeError):  # The loop is closed.
             loop.call_soon_threadsafe(call.end)
         raise
+
+
+def check_watched() -> None:
+    """A generic call that has loaded this package is already waiting under fsspec's own `sync`."""
+    if not _is_watched.get() and asyncio.get_running_loop() is fsspec.asyn.get_loop():
+        raise BadInputError(
+            'this change could not be stopped if it were interrupted; call fsspec.filesystem("tenfold") first'
+        )
 
 
 def adapt_generic() -> None:

@@ -1,14 +1,18 @@
 """The file objects for reading."""
 
 import io
+import os
 import re
 import threading
+from functools import partial
+from pathlib import Path
 from typing import Any, SupportsIndex
 
 from fsspec.spec import AbstractBufferedFile
 
-from tenfold.client.api.blocking import GridPath
+from tenfold.client.api.blocking import File, GridPath
 from tenfold.errors import ConflictError
+from tenfold.frontends.fsspec.local_copies import open_copy
 from tenfold.frontends.fsspec.queries import Queries
 from tenfold.frontends.streams import Reader, reader_at
 
@@ -62,13 +66,30 @@ class _Raw(Reader):
         return self._snapshot.read(0, READ_BUFFER_BYTES)
 
 
+class _Copy(io.FileIO):
+    """As `_Raw`, from a cache's local copy. It has a `name` and a `fileno`."""
+
+    shown = True
+
+    def __init__(self, place: Path, file: File) -> None:
+        with Reader(file) as version, open_copy(place, version) as copy:
+            super().__init__(os.dup(copy.fileno()))
+            self.name, self.stat, self.size = copy.name, version.stat, version.size
+        self._head = self.read(READ_BUFFER_BYTES)
+        self.seek(0)
+
+    def head(self) -> bytes:
+        return self._head
+
+
 class VersionReader(io.BufferedReader):
     """It can be pickled, as Dask does to send it to a worker. The copy reads the same version, from the same place."""
 
-    raw: _Raw
+    raw: _Raw | _Copy
 
-    def __init__(self, system: Any, path: str, place: GridPath) -> None:
-        super().__init__(reader_at(place, _Raw), READ_BUFFER_BYTES)
+    def __init__(self, system: Any, path: str, place: GridPath, local_copy: Path | None = None) -> None:
+        raw = reader_at(place, partial(_Copy, local_copy)) if local_copy else reader_at(place, _Raw)
+        super().__init__(raw, READ_BUFFER_BYTES)
         self.fs, self.path, self._place = system, path, place
         self._queries: Queries = system.queries
         self.opener: int | None = threading.get_ident()

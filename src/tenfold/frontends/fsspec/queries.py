@@ -5,10 +5,11 @@ reader that depends on an earlier one shows it by its first read:
 
 - A Parquet file's rows can be found only by its footer. A reader that goes straight to them has an earlier one's.
 - DuckDB asks for a JSON file's size through one reader, which it keeps open, and reads that much through others.
+
+A thread that has read a footer only for its schema looks like one whose query has paused. So it too fails, once.
 """
 
 import threading
-import time
 from collections import OrderedDict
 from typing import NamedTuple, Protocol
 from weakref import WeakSet
@@ -19,8 +20,6 @@ _REMEMBERED = 16_384
 _FOOTER_END = b"PAR1"
 _TAIL_BYTES = 8
 """The footer's length, and that mark."""
-_SAME_QUERY_S = 2.0
-"""A thread may have read a footer for its schema alone, so it is not held to that for long."""
 _CHANGED = "the file has changed since this query began to read it; run the query again"
 
 
@@ -49,7 +48,6 @@ class _Footer(NamedTuple):
     content: str
     size: int
     reader: int
-    read_at: float
 
 
 class Queries:
@@ -67,11 +65,11 @@ class Queries:
             self._measured.add(part)
 
     def note_read(self, part: Part, end: int, data: bytes | memoryview) -> None:
-        now, ends_well = time.monotonic(), end == part.size and data[-len(_FOOTER_END) :] == _FOOTER_END
+        ends_well = end == part.size and data[-len(_FOOTER_END) :] == _FOOTER_END
         with self._lock:
             if ends_well or (part.path in self._footers and data and end - len(data) >= part.size - _TAIL_BYTES):
                 self._footers.pop(part.path, None)
-                self._footers[part.path] = footer = _Footer(part.path, part.content, part.size, id(part), now)
+                self._footers[part.path] = footer = _Footer(part.path, part.content, part.size, id(part))
                 if len(self._footers) > _REMEMBERED:
                     self._footers.popitem(last=False)
                 self._unused[threading.get_ident()] = footer
@@ -93,8 +91,7 @@ class Queries:
             if not (own and own.path == part.path and part.size < own.size):
                 return
             del self._unused[thread]
-        if time.monotonic() - own.read_at < _SAME_QUERY_S:
-            raise ConflictError(_CHANGED)
+        raise ConflictError(_CHANGED)
 
     def check_first_read(self, part: Part, start: int, length: int | None) -> None:
         """What has failed one query is forgotten, since the reader may have been no part of any."""
@@ -116,8 +113,5 @@ class Queries:
     def _footers_for(self, part: Part, measured: list[Part]) -> set[str]:
         """The contents whose footers it may be going by. DuckDB keeps an idle reader in the thread that read one."""
         footers = [self._unused.get(one.opener) for one in measured if one.opener and one is not part]
-        own = self._unused.pop(part.opener or 0, None)
-        if own and time.monotonic() - own.read_at < _SAME_QUERY_S:
-            footers.append(own)
-        footers.append(self._footers.get(part.path))
+        footers += [self._unused.pop(part.opener or 0, None), self._footers.get(part.path)]
         return {footer.content for footer in footers if footer and footer.path == part.path}

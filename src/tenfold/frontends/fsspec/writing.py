@@ -1,38 +1,29 @@
 """The file objects for writing. Only a real `close` or `commit` saves, and every failure reaches the program."""
 
 import io
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from typing import IO, Any, Self
-
-from fsspec.transaction import Transaction
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any, Self
 
 from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import Data
 from tenfold.errors import BadInputError
 from tenfold.frontends.fsspec.archives import check_not_for_archive, check_not_for_zipfile
-from tenfold.frontends.fsspec.caches import Hooks
 from tenfold.frontends.streams import Editor, Replacement, close_after
 
 WRITE_BUFFER_BYTES = 64 * 1024
 
 
-def open_stream(
-    place: GridPath, mode: str, autocommit: bool, save: Callable[[Data, str], None], after_save: Hooks
-) -> io.BufferedIOBase:
-    """`save` takes a whole content, and "create" or "overwrite". `after_save` also follows a save that has failed."""
+def open_stream(place: GridPath, mode: str, autocommit: bool, save: Callable[[Data, str], None]) -> io.BufferedIOBase:
+    """`save` takes a whole content, and "create" or "overwrite"."""
     check_not_for_archive()
     mode = "".join(sorted(set(mode) - {"b"}, reverse=True))
     if mode in ("w", "w+", "x", "x+"):
         if mode[0] == "x" and place.find():
             raise EntryExistsError(f"{place} already exists")
-
-        def commit(data: IO[bytes]) -> None:
-            with _followed_by(after_save):
-                save(data, "create" if mode[0] == "x" else "overwrite")
-
-        return _Replacer(commit, place.twin.grid.folder, autocommit=autocommit)
+        how = "create" if mode[0] == "x" else "overwrite"
+        return _Replacer(lambda data: save(data, how), place.twin.grid.folder, autocommit=autocommit)
     if mode not in ("r+", "a", "a+"):
         raise BadInputError(f"{mode!r} is not a mode in which a file can be opened")
     if not autocommit:
@@ -41,18 +32,7 @@ def open_stream(
         with suppress(FileExistsError):
             save(b"", "create")
     editor = Editor(place.open()) if mode == "r+" else _AtTheEnd(place.open(), appending=True)
-    file = (_Appender if mode == "a" else _Updater)(editor, WRITE_BUFFER_BYTES)
-    file.after_save = after_save
-    return file
-
-
-@contextmanager
-def _followed_by(hooks: Hooks) -> Iterator[None]:
-    try:
-        yield
-    finally:
-        for hook in hooks:
-            hook()
+    return (_Appender if mode == "a" else _Updater)(editor, WRITE_BUFFER_BYTES)
 
 
 class _AtTheEnd(Editor):
@@ -80,12 +60,9 @@ class _Replacer(_NotForArchives, Replacement):
 class _Flushing(_NotForArchives):
     """`io`'s buffers do not pass `flush` on, and after a failed write they may have nothing left to offer."""
 
-    after_save: Hooks = ()
-
     def flush(self) -> None:
-        with _followed_by(self.after_save):
-            super().flush()
-            self.raw.flush()  # type: ignore[attr-defined]
+        super().flush()
+        self.raw.flush()  # type: ignore[attr-defined]
 
 
 class _Appender(_Flushing, io.BufferedWriter):
@@ -152,24 +129,3 @@ class Compressing(_NotForArchives):
 class Text(io.TextIOWrapper):
     def __exit__(self, kind: object, failure: BaseException | None, traceback: object) -> None:
         close_after(failure, self.close)
-
-
-class WholeFiles(Transaction):  # type: ignore[misc]
-    _has_started = False
-
-    def start(self) -> None:
-        if self._has_started:  # fsspec would forget the files so far.
-            raise BadInputError("this file system's transaction has already begun")
-        self._has_started = True
-        super().start()
-
-    def complete(self, commit: bool = True) -> None:
-        # A text wrapper or a compressor may still hold the end of a file that has not been closed.
-        unfinished = commit and not all(file.is_whole for file in self.files)
-        try:
-            super().complete(commit and not unfinished)
-        finally:
-            if self.fs:  # After a failed save, fsspec 2026.7 would stay in the transaction, and save no later file.
-                super().complete(False)
-        if unfinished:
-            raise BadInputError("a file of this transaction failed or was not closed, so none was saved")
