@@ -2,12 +2,18 @@
 
 import contextlib
 import itertools
+import os
 import shutil
 
 import pytest
 
 from tenfold.grid import ports
 from tests.live_grid import LiveGrid
+
+
+def pytest_configure():
+    if os.environ.get("CI") and not (os.geteuid() == 0 and os.access("/dev/fuse", os.W_OK)):
+        raise pytest.UsageError("CI needs root and /dev/fuse, or it would skip the audit and the mount's tests")
 
 
 @pytest.fixture

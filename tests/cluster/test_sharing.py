@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 
 import pytest
@@ -28,6 +29,31 @@ async def test_concurrent_appends_are_each_applied_once_and_in_their_own_order(s
     lines = [line.split() for line in (await file.read()).decode().splitlines()]
     for name in range(12):
         assert [int(line[1]) for line in lines if line[0] == str(name)] == list(range(20))
+
+
+async def test_combined_appends_land_once_and_where_their_calls_say_while_servers_die(make_grid):
+    async def append_until_combined(name, mine, wanted):
+        for _ in range(200):
+            line = b"%d %d\n" % (name, next(numbers))
+            landed[line] = await mine.append(line)
+            if combined() >= wanted:
+                return
+
+    def combined():
+        return len(landed) - len({stat.sequence for stat in landed.values()})
+
+    servers, landed, numbers = make_grid(), {}, itertools.count()
+    cap = servers.cli("put", "-").text
+    async with contextlib.AsyncExitStack() as stack:
+        files = await devices(stack, servers, cap, 24)
+        for harm in (lambda: None), (lambda: servers.kill(*servers.holders(cap)[:2])):
+            wanted = combined() + 50
+            appending = [append_until_combined(name, mine, wanted) for name, mine in enumerate(files)]
+            await asyncio.gather(*appending, asyncio.to_thread(harm))
+            assert combined() >= wanted
+        content = await files[0].read()
+    assert len(content) == sum(map(len, landed))
+    assert [line for line, stat in landed.items() if not content.startswith(line, stat.offset)] == []
 
 
 async def test_a_large_append_gets_through_beside_a_busy_writer(client, other):

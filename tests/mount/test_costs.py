@@ -3,6 +3,8 @@
 import os
 import random
 
+from tenfold.client.directory.entry import State
+from tests.live_grid import wait_for
 from tests.mount.mounting import needs_fuse, sh, traffic
 
 pytestmark = needs_fuse
@@ -14,6 +16,7 @@ def test_a_small_change_to_a_large_file_moves_less_than_a_segment(here, root):
     stored = (root / "file").create()
     stored.write(500_000_000, data := random.Random(0).randbytes(8_000_000))
     stored.truncate(10**9)
+    wait_for(lambda: (root / "file").entry().state is State.NAMED)  # Or the mount would finish its creation too.
     with traffic(here.process.pid) as moved:
         sh("head -c 4096 /dev/zero | dd of=file bs=4096 seek=504000000B conv=notrunc,fsync", here.path)
     assert 4096 * 7 / 3 < moved.sent + moved.received < SEGMENT_BYTES
