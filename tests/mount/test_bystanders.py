@@ -128,3 +128,27 @@ def test_the_write_is_refused_if_there_is_no_room_to_keep_the_version(shared_gri
         bystander("map, store 0 O")
         os.fsync(holder.fileno())
     assert stored.read(0, 6) == b"Theirs"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux does not say whose mapping was written to")
+def test_a_bystanders_outdated_write_does_not_overwrite_another_devices_save(here, root, program):
+    stored = (root / "file").create(b"old...")
+    bystander, holder = program(here / "file"), program(here / "file")
+    bystander("map, lock, unlock")
+    stored.replace(b"theirs")
+    holder("lock, map")
+    bystander("store 0 O, exit")
+    assert stored.read() == b"theirs"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any page fault may have been a write to the mapping")
+def test_programs_that_lock_and_are_busy_between_turns_make_no_conflict(here, root, grid, program):
+    stored = (root / "file").create(bytes(1))
+    busy, holder = program(here / "file"), program(here / "file")
+    for one in busy, holder:
+        one("map, lock, unlock")
+    stored.replace(b"\1")
+    holder("lock")
+    busy("fork")
+    holder("count, sync")
+    assert (stored.read(), kept(grid, stored)) == (b"\2", [])

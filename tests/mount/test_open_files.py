@@ -504,17 +504,18 @@ def test_a_file_whose_save_failed_replaces_no_other_even_after_the_kernel_has_fo
 
     async def fail_forget_and_rename():
         nodes = Nodes(grid.twin, await root.twin.cap())
+        files = Files(nodes, Pages(None))
         try:
             folder = await nodes.look_up(nodes.root, "work", 1)
             draft = await nodes.look_up(folder, "draft", 1)
-            draft.incomplete = True
+            files.opened.incomplete.add(draft.cap.index)
             for node in (draft, folder):
                 nodes.tell_kernel(node)
                 nodes.forget(node.id, 1)
             folder = await nodes.look_up(nodes.root, "work", 1)
             for name in ("draft", "good"):
                 await nodes.look_up(folder, name, 1)
-            await Names(nodes, Files(nodes, Pages(None))).rename(folder, "draft", folder, "good", 1, replace=True)
+            await Names(nodes, files).rename(folder, "draft", folder, "good", 1, replace=True)
         finally:
             await nodes.close()
 

@@ -48,13 +48,35 @@ def test_stat_is_current_for_a_program_that_has_just_made_a_lock_file(here, root
         assert (here / "packed").stat().st_size == size
 
 
-def test_an_open_has_the_newest_size_even_while_stat_may_remember_an_older(here, root):
-    stored = (root / "file").create(b"")
-    for size in range(1, 30):
-        assert (here / "file").stat().st_size == size - 1
-        stored.replace(bytes(size))
-        with open(here / "file", "rb") as file:
-            assert os.fstat(file.fileno()).st_size == len(file.read()) == size
+@pytest.mark.parametrize("how", ["written", "written while open", "replaced", "in a new directory"])
+def test_the_size_from_stat_is_that_of_the_content_that_an_open_then_gets(here, root, how):
+    """`git add` and `tarfile` read as much as `stat` says."""
+    (root / "work").mkdir()
+    stored = (root / "work/file").create(b"")
+    for size in range(1, 10):
+        with open(here / "work/file", "rb") if "open" in how else contextlib.nullcontext():
+            (root / "new").mkdir(exist_ok=True)
+            (root / "new/file").put(content := b"%d" % size * size)
+            assert (here / "work/file").stat().st_size == size - 1
+            if "written" in how:
+                stored.replace(content)
+            elif how == "replaced":
+                (root / "new/file").rename(root / "work/file")
+            else:
+                (root / "work").rename(root / f"old {size}")
+                (root / "new").rename(root / "work")
+            assert (here / "work/file").stat().st_size == size
+            with open(here / "work/file", "rb") as file:
+                assert os.fstat(file.fileno()).st_size == len(file.read()) == size
+
+
+@pytest.mark.parametrize(("content", "mode"), [(b"12345", "r+b"), (b"", "a+b")])
+def test_cutting_a_file_to_the_size_that_it_had_fails_after_anothers_save(here, root, content, mode):
+    stored = (root / "file").create(content)
+    with pytest.raises(OSError, match=STALE), open(here / "file", mode) as file:
+        stored.replace(b"their longer text")
+        file.truncate(len(content))
+    assert stored.read() == b"their longer text"
 
 
 @pytest.mark.parametrize("script", ["cp new file", "mv new file", "rm file"])

@@ -10,6 +10,9 @@ lock is granted through them, and no change but an append can be saved.
 The common node moves to the newest version when a program opens or locks the file. The descriptors that were on it are
 then *outdated*: what their programs would write may rest on the older version. They can only append until they lock.
 If a program relies on its version, an open leaves that node behind instead.
+
+The node of a file that programs here lock moves even under a reader that does not, such as `cp`. If that reads past the
+kernel's cache, it is still given its own version. Otherwise it is *torn*, and fails wherever the kernel asks the mount.
 """
 
 import asyncio
@@ -81,7 +84,7 @@ class OpenFile:
         return any(handle.view is view for handle in self.holders)
 
     def keeps_version(self, view: View, *, has_mapping: bool) -> bool:
-        """For a lock's holder, or for a reader. One who reads a file that others lock must lock too, as on a disk."""
+        """For a lock's holder, or for a reader of a file that nobody here locks."""
         handles = self.handles_on(view)
         if any(one.locks for one in handles):
             return self.is_locked(view)
@@ -104,7 +107,9 @@ class OpenFile:
         """A program reads a file again once it has locked it, but not when it only changes a lock that it has."""
         if not any(held.owner == lock.owner for held in self.ranges.locks):
             for one in self.handles_on(handle.view):
-                one.is_outdated &= not one.is_covered_by(lock)
+                if one.is_covered_by(lock):
+                    one.is_outdated = False
+                    one.let_go_of_earlier()
             if bystanders := self.bystanders.get(handle.view):
                 bystanders.note_lock(lock.process)
         handle.read_before = None
@@ -179,6 +184,23 @@ class Handle:
     """It writes only to the end, and past the kernel's cache, so the file may grow under it."""
     unheard: bool = False
     """A save has failed in a `close` that may not have been the program's own."""
+
+    is_uncached: bool = False
+    """It only reads, and past the kernel's cache."""
+    is_overtaken: bool = False
+    """It only reads and has never locked, and its node has moved to other content."""
+    earlier: View | None = None
+    """What it goes on reading then, if it can."""
+
+    @property
+    def is_torn(self) -> bool:
+        """The kernel may cut even an uncached read at the node's size."""
+        return self.is_overtaken and not (self.earlier and self.earlier.size <= self.view.size)
+
+    def let_go_of_earlier(self) -> None:
+        if self.earlier:
+            self.earlier.close()
+        self.is_overtaken, self.earlier = False, None
 
     @property
     def is_changeable(self) -> bool:

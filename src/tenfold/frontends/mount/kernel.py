@@ -56,6 +56,9 @@ class Feature(enum.IntFlag):
 SET_MODE, SET_UID, SET_GID, SET_SIZE, SET_MTIME, SET_HANDLE = 1, 2, 4, 8, 32, 64
 OPEN_DIRECT_IO, OPEN_KEEP_CACHE = 1, 2
 WRITE_FROM_CACHE = 1
+READ_HAS_OWNER = 2
+"""Only a read that goes past the cache has."""
+GETATTR_HAS_HANDLE = 1
 RENAME_NOREPLACE = 1
 NOTIFY_INVALIDATE_INODE, NOTIFY_STORE = 2, 4
 
@@ -76,6 +79,8 @@ ATTRIBUTES = Struct("=QQQqqqIIIIIII4xI4x")
 ENTRY_OUT = Struct("=Q24xII")
 """node, nanoseconds for which the name and the attributes may be cached; the attributes follow"""
 ATTRIBUTES_OUT = Struct("=8xI4x")
+GETATTR_IN = Struct("=I4xQ")
+"""flags, handle"""
 SETATTR_IN = Struct("=I4xQQ16xq12xI4xI4xII4x")
 """which fields are set, handle, size, mtime's seconds and nanoseconds, mode, user, group"""
 MKNOD_IN = Struct("=I12x")

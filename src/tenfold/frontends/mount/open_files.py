@@ -20,6 +20,8 @@ from tenfold.frontends.mount.nodes import Nodes
 
 class OpenFiles:
     def __init__(self, nodes: Nodes) -> None:
+        self.incomplete: set[bytes] = set()
+        """The indexes of the files whose last changes here could not be saved, until they are opened for writing."""
         self._nodes = nodes
         self._grid = nodes.grid
         self._open: dict[bytes, OpenFile] = {}
@@ -54,6 +56,9 @@ class OpenFiles:
 
     def is_open(self, entry: Entry) -> bool:
         return bool(entry.cap and entry.cap.index in self._open)
+
+    def is_incomplete(self, node: Node) -> bool:
+        return bool(node.entry.cap) and self._content_cap(node).index in self.incomplete
 
     def _content_cap(self, node: Node) -> Cap:
         if node.view:

@@ -1,0 +1,19 @@
+# History kept an empty file in place of what `cmd > file` wrote
+
+**Found by** an independent tester of the connectors. After a later append, a restore emptied the file.
+
+**Cause.** A shell closes a copy of the descriptor before the command runs. That saved the empty file as the whole save, and the content followed as an edit in place.
+
+| Option | Verdict |
+|---|---|
+| Do not save at that `close` | `close` could no longer report a failure |
+| Mark each save as whole, and let the next drop it | Holders rely on a whole save being named by its successor |
+| Mark each as whole, and keep all | A loop of commands fills the file's 1,024 versions |
+| Sign one more version when the handle is released | An extra save, after the program has gone |
+| **A flag for a step, which is kept unless the next is one too** | Chosen. Only writers read it: holders keep what a header names, as before |
+
+Only the handle that last emptied or made the file sets it, and only until another device saves. So no step drops another program's version.
+
+**Cost.** A new flag in the header's section on history. A device of 0.6.0 ignores it, so its edit within the hour still drops such a version.
+
+**Tests.** The first two of `mount/test_written_anew.py`.
