@@ -10,7 +10,9 @@ from tests.frozen.test_store_conversion import everything
 from tests.simulation.loop import KilledError
 from tests.store.machine import simulate
 
-pytestmark = pytest.mark.parametrize("frozen", ARCHIVES[1:], indirect=True, ids=lambda release: release.name)
+OLD_CATALOGS = ARCHIVES[1:5]
+"""Releases 0.2.0 to 0.5.0."""
+pytestmark = pytest.mark.parametrize("frozen", OLD_CATALOGS, indirect=True, ids=lambda release: release.name)
 
 
 @pytest.fixture
