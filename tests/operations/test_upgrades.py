@@ -170,3 +170,14 @@ def test_an_upgraded_grid_serves_devices_of_protocol_4_until_its_keeper_shuts_th
             check_shut_out(older, file.cap)
         servers.cli("append", file.cap, "-", stdin=b" and more")
         assert servers.cli("get", file.cap).text == "text and more"
+
+
+def test_an_older_grid_is_told_what_waiting_costs_and_needs_one_switch_for_history(tmp_path):
+    unpack(next(one for one in ARCHIVES if "0.5.0" in one.name), folder := tmp_path / "grid")
+    with LiveGrid(folder) as servers:
+        assert all("every overwrite is final" in servers.cli(verb, code=None).text for verb in ("status", "doctor"))
+        assert "history on" in tenfold("coop", "enable", "protocol-5", "--dir", folder / "cooperative").text
+        servers.cli("publish", folder / "cooperative" / "roster")
+        said = servers.cli("status", code=None).text
+        assert "Feature history: on" in said and "is final" not in said
+        tenfold("coop", "enable", "history", "--dir", folder / "cooperative")

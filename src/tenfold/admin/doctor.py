@@ -24,6 +24,7 @@ from tenfold.admin.groups import (
 )
 from tenfold.admin.overview import STALLED_MS
 from tenfold.admin.suspects import find_suspects
+from tenfold.admin.upgrades import cost_of_waiting
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import KEYS_FILE
@@ -71,6 +72,8 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
         with closing(Census(device.identity)) as census:
             book = device.book()
             yield await _roster(census, book, device)
+            if cost := cost_of_waiting(book.roster.features):
+                yield _note(cost)
             answers = await census.all_statuses(book)
             servers = [server for server in answers if not server.retired]
             statuses = [answers[server] for server in servers]
@@ -128,6 +131,11 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
                     (other for other in others if statuses[other]), key=lambda one: bool(introducers_of(one))
                 )
                 yield await _reachability(census, callers, server, status)
+                if silent := [other for other in others if not (statuses[other] or other.retired)]:
+                    yield _note(
+                        f"this machine cannot reach {_names(silent, NAMED_SERVERS)}. If 'tenfold status' shows them"
+                        " as up from elsewhere, a router or a firewall is in the way"
+                    )
                 if charges := find_suspects({**statuses, server.entry: status}).get(server.entry):
                     yield _problem(f"this server {charges.text}; {charges.advice}")
                 if status.unreached:

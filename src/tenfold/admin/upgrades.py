@@ -1,5 +1,10 @@
 """Whether enough servers have a feature for it to be switched on."""
 
+from collections.abc import Container
+from contextlib import suppress
+
+from msgspec.structs import replace
+
 from tenfold.admin.groups import counted
 from tenfold.admin.overview import Overview
 from tenfold.errors import RefusedError
@@ -11,6 +16,33 @@ from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.features import HISTORY, PROTOCOL_5
 
 NAMED_SERVERS = 10
+
+
+def cost_of_waiting(features_on: Container[str]) -> str:
+    """What members risk until the keeper switches features on, which a grid from release 0.5.0 lacks. Or nothing."""
+    if PROTOCOL_5 not in features_on:
+        return (
+            "no earlier versions are kept, so every overwrite is final, and devices before release 0.6.0 can still lose"
+            f" files; once the members have upgraded, 'tenfold coop enable {PROTOCOL_5}' ends both"
+        )
+    if HISTORY not in features_on:
+        return (
+            "no earlier versions are kept, so every overwrite is final; upgrade the last servers, and run"
+            f" 'tenfold coop enable {HISTORY}'"
+        )
+    return ""
+
+
+def lacks_only_history(features_on: Container[str]) -> bool:
+    return PROTOCOL_5 in features_on and HISTORY not in features_on
+
+
+def can_keep_history(roster: Roster, overview: Overview) -> bool:
+    """Whether enough servers are known to have it, and none to lack it, once older devices are shut out."""
+    with suppress(RefusedError):
+        check_enough_have(HISTORY, replace(roster, features=(PROTOCOL_5,)), overview)
+        return all(HISTORY in server.features or server.state == "down" for server in overview.servers)
+    return False
 
 
 def check_enough_have(feature: str, roster: Roster, overview: Overview) -> None:

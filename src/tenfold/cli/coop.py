@@ -10,10 +10,10 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from tenfold.admin.census import Census
+from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import counted
-from tenfold.admin.overview import Overview, take_overview
-from tenfold.admin.upgrades import check_enough_have
+from tenfold.admin.overview import Overview
+from tenfold.admin.upgrades import can_keep_history, check_enough_have, lacks_only_history
 from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.passphrase import add_passphrase_option, chosen_passphrase
@@ -38,7 +38,9 @@ from tenfold.config.table import Table
 from tenfold.config.text import MAX_LIST_BYTES, parse_address, parse_name, read_text
 from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, RefusedError
+from tenfold.protocol.membership.addresses import Move
 from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.wire.features import HISTORY
 
 
 def add_coop(parser: argparse.ArgumentParser) -> None:
@@ -127,18 +129,29 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
 async def _informed(arguments: argparse.Namespace) -> AsyncIterator[Cooperative]:
     """The cooperative, once it has heard which servers have moved or are closed. With no answer it goes on."""
     if getattr(arguments, "status", None):
-        moves = _read_overview(arguments.status).signed_moves()
+        moves: list[Move] | None = _read_overview(arguments.status).signed_moves()
     else:
         with Cooperative.open(arguments.dir) as cooperative:
             identity, book = cooperative.identity(), cooperative.book
         with closing(Census(identity)) as census:
-            heard = await census.newer_moves(book)
-        if heard is None:
+            moves = await census.newer_moves(book)
+        if moves is None:
             print("No server answered. If some have moved or closed lately, add --status FILE.", file=sys.stderr)
-        moves = heard or []
     with Cooperative.open(arguments.dir) as cooperative:
-        cooperative.learn(moves)
+        cooperative.learn(moves or [])
+        features = (*cooperative.roster.features, getattr(arguments, "feature", ""))
+        is_due = moves is not None and lacks_only_history(features)
+        if is_due and can_keep_history(cooperative.roster, await _overview(arguments, cooperative)):
+            cooperative.due_features.add(HISTORY)
         yield cooperative
+
+
+async def _overview(arguments: argparse.Namespace, cooperative: Cooperative) -> Overview:
+    if getattr(arguments, "status", None):
+        return _read_overview(arguments.status)
+    with closing(Census(cooperative.identity())) as census:
+        servers = listed_servers(cooperative.book)
+        return Overview.of(cooperative.roster.serial, list(zip(servers, await census.statuses(servers), strict=True)))
 
 
 def _read_overview(path: Path) -> Overview:
@@ -418,14 +431,9 @@ async def _refresh(arguments: argparse.Namespace) -> None:
 
 async def _enable(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
-        if arguments.feature in cooperative.roster.features:
+        if arguments.feature in {*cooperative.roster.features} - {HISTORY}:  # That may have come on unasked.
             raise RefusedError(f"{arguments.feature!r} is already on in this folder's roster")
-        if arguments.status:
-            overview = _read_overview(arguments.status)
-        else:
-            with closing(Census(cooperative.identity())) as census:
-                overview = await take_overview(census, cooperative.book.copy())
-        check_enough_have(arguments.feature, cooperative.roster, overview)
+        check_enough_have(arguments.feature, cooperative.roster, await _overview(arguments, cooperative))
         cooperative.enable(arguments.feature)
     say_signed(cooperative)
 

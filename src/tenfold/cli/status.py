@@ -11,6 +11,7 @@ from tenfold.admin.groups import counted, has_no_room, no_room_advice
 from tenfold.admin.overview import Overview, Stocktake, take_stock
 from tenfold.admin.status_page.render import verdict, warnings
 from tenfold.admin.status_page.serve import serve
+from tenfold.admin.upgrades import cost_of_waiting
 from tenfold.cli.options import add_home, checked
 from tenfold.cli.table import print_table
 from tenfold.config.device import load_device
@@ -57,6 +58,8 @@ async def _status(arguments: argparse.Namespace) -> int:
         print(msgspec.json.format(msgspec.json.encode(grid).decode()))
     else:
         _print(grid)
+        if cost := cost_of_waiting(book.roster.features):
+            print(f"Risk:   {cost}")
         _print_readiness(book.roster)
     return UnavailableError.exit_code if verdict(grid)[0] == "bad" else 0
 

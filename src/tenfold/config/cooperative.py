@@ -72,6 +72,8 @@ class Cooperative:
         self.roster_raw = raw
         self.members = Members(members)
         self.book = read_book(path, roster, raw)
+        self.due_features: set[str] = set()
+        """The next roster switches these on, whatever else it is for."""
         self._signer = signer
 
     @classmethod
@@ -113,7 +115,8 @@ class Cooperative:
 
     def refresh(self, own_keys: Mapping[bytes, bytes] = {}) -> None:
         """Signs a roster that only notes the servers' own keys, and which are closed. Every roster does the latter."""
-        if self._with_closed(servers := self._with_own_keys(own_keys)) == self.roster.servers:
+        servers = self._with_own_keys(own_keys)
+        if self._with_closed(servers) == self.roster.servers and self.due_features <= {*self.roster.features}:
             raise RefusedError(f"nothing was changed: roster {self.roster.serial} already has all that servers report")
         self._issue(servers)
 
@@ -331,7 +334,8 @@ class Cooperative:
             raise BadInputError(f"{member.name!r} was revoked; 'tenfold coop reinstate' lets them in again")
 
     def enable(self, feature: str) -> None:
-        self._issue(features=tuple(sorted({*self.roster.features, feature})))
+        self.due_features.add(feature)
+        self._issue()
 
     def catch_up(self, grid: Roster, raw: bytes, *, own_quotas: bool = False) -> list[bytes]:
         """Takes in a roster that was signed from another copy of the folder. Returns the ids that got a new key.
@@ -424,6 +428,7 @@ class Cooperative:
     def _issue(self, servers: Sequence[ServerEntry] = (), shut_out: Sequence[bytes] = (), **changes: Any) -> None:
         again = dict.fromkeys(key for key in shut_out if key in self.roster.barred)
         changes["sections"] = noting_repeats(changes.get("sections", self.roster.sections), again)
+        changes.setdefault("features", tuple(sorted({*self.roster.features, *self.due_features})))
         changes.setdefault("revoked", tuple(dict.fromkeys([*self.roster.revoked, *shut_out])))
         servers = self._with_closed(servers or self.roster.servers)
         roster = self.roster.amended(os.urandom(KEY_BYTES), servers=servers, **changes)
