@@ -232,3 +232,18 @@ def test_limits_that_are_too_low_show_to_the_volunteer_and_the_keeper(make_grid)
     grid.start(0)
     assert re.search(r"needs at least [34]\d\d\S* kB/s.*raise 'bandwidth'", own_status(grid, 0, "--wait").text)
     assert "Traffic will run out on server-0" in grid.cli("status").text
+
+
+@pytest.mark.parametrize("wrong_days", [-400, 40])
+async def test_a_long_run_with_a_wrong_date_does_not_erase_the_count(tmp_path, monkeypatch, wrong_days):
+    async def used_after_a_run(now_s):
+        await (account := TrafficAccount(tmp_path, settings("traffic = 100 GB"), lambda: now_s)).keep()
+        return account.figures().used_bytes // GB
+
+    monkeypatch.setattr("tenfold.server.limits.traffic._KEEP_S", -1)
+    meter.take()
+    meter.stream_bytes += 50 * GB
+    await used_after_a_run(at(2026, 12, 20))
+    await used_after_a_run(at(2026, 12, 20) + wrong_days * 86400)
+    assert await used_after_a_run(at(2026, 12, 21)) >= 50
+    assert await used_after_a_run(at(2027, 1, 1)) == 0

@@ -15,6 +15,7 @@ from datetime import UTC, datetime
 from typing import NamedTuple, Self
 
 import msgspec
+from msgspec.structs import replace
 
 from tenfold.net.cap import LEAST_BYTES_S
 from tenfold.protocol.wire.status_messages import Count
@@ -26,6 +27,7 @@ _MARGIN = 0.01
 """Of the limit, for what the meter misses: repeated segments, the last second, and what a crash forgets."""
 _HEAD_START = 0.25
 _EVERY_DAY = 0.25
+_OTHER_MONTHS = 6
 DAY_S = 86400
 
 
@@ -50,6 +52,17 @@ class Used(msgspec.Struct):
     running_s: float = 0
     datagram_bytes: Count = 0
     stream_bytes: Count = 0
+    others: "tuple[Used, ...]" = ()
+    """The last few months that the clock has shown. It may have been wrong, and return to one."""
+
+    def in_month(self, month: Month, now_s: float) -> "Used":
+        """The count to go on with. Only a later month than the last can begin at zero."""
+        if month.start_s <= self.counted_s < month.end_s:
+            return self
+        known = [one for one in self.others if month.start_s <= one.counted_s <= now_s]
+        count = max([self if known or now_s < self.counted_s else Used(), *known], key=lambda one: one.total_bytes)
+        others = (*(one for one in self.others if one not in known), replace(self, others=()))
+        return replace(count, others=others[-_OTHER_MONTHS:])
 
     @property
     def total_bytes(self) -> int:

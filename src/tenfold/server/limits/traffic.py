@@ -43,7 +43,7 @@ class TrafficAccount:
     def __init__(self, folder: Path, settings: Settings, wall_s: Callable[[], float] = time.time) -> None:
         self._path, self._wall_s = folder / TRAFFIC_FILE, wall_s
         self._limit_bytes, self._first_day = settings.traffic_bytes, settings.renewal_day
-        self._started_at = self._kept_at = system.now()
+        self._kept_at = system.now()
         self._used = Used()
         self._rests_until_s: float | None = None
         try:
@@ -102,10 +102,9 @@ class TrafficAccount:
     def _count(self, now_s: float) -> Month:
         """A machine without a clock of its own starts in the past. Its being set right must not begin a new month."""
         month = Month.around(now_s, self._first_day)
-        if self._used.counted_s < month.start_s:
-            self._used = Used()
+        self._used = self._used.in_month(month, now_s)
         used, (datagram_bytes, stream_bytes) = self._used, meter.take()
-        used.counted_s = now_s if system.now() > self._started_at + _KEEP_S else max(now_s, used.counted_s)
+        used.counted_s = now_s
         if self._rests_until_s:  # Calls in vain must not swell the estimate of what a running server needs.
             datagram_bytes, stream_bytes = 0, datagram_bytes + stream_bytes
         used.datagram_bytes += datagram_bytes
