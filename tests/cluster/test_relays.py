@@ -15,6 +15,7 @@ from tenfold.net.host import Host
 from tenfold.net.tcp import Stream
 from tenfold.net.ways import proved_stream
 from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.placement import COUNCIL_SIZE
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
 from tenfold.server.serving import relay
@@ -94,6 +95,7 @@ async def test_a_member_has_only_so_many_tunnels_and_gets_them_back(unspent):
     with contextlib.ExitStack() as stack:
         opened = [await tunnel(stack) for _ in range(relay.MAX_MEMBER_TUNNELS + 1)]
         assert opened[0] == "open" and opened[-1] is None
+        assert opened.count("open") >= 2 * (COUNCIL_SIZE - 1), "two devices may each reach a council through it"
     with contextlib.ExitStack() as stack:
         async with asyncio.timeout(60):
             while not await tunnel(stack):

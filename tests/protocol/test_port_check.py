@@ -108,3 +108,11 @@ async def test_a_peer_that_fell_behind_as_it_knocked_gives_no_verdict(world):
         await asyncio.sleep(2)
         peer.resume()
         assert (await asking).reason == Reason.BUSY
+
+
+async def test_a_server_that_accepts_every_try_and_answers_too_late_is_not_closed():
+    peers = Peers()
+    peers.port.accepted = lambda: peers.tries
+    for _ in range(2 * FAILURES):
+        await peers.port.check()
+    assert not peers.port.is_closed

@@ -7,6 +7,8 @@ tag, or a lying introducer could aim the caller's requests at a bystander.
 
 Whenever the way in use falls silent, the caller *turns* to the next introducer, and has itself introduced again. That
 one rule deals with introducers that are dead, restarted or lying, and with routers that forget.
+Once all have been silent, the opening also goes straight to the server. Some routers let it in, and the introducers
+may all have moved.
 
 A stream is punched too, by both ends dialling at once. Where that fails, an introducer relays it.
 """
@@ -53,6 +55,7 @@ class IntroducedCall(Call):
         self._is_straight = asyncio.Event()
         self._is_trusting = True
         """Only the first punch is believed at once, since the way back may be shut."""
+        self._turns = 0
         self._challenges: dict[int, Endpoint] = {}
         self._turned_at, self._punch_gap_s = calls.uplink.now(), _PUNCH_GAPS_S[0]
         self._allow_for_detour(caller)
@@ -118,14 +121,23 @@ class IntroducedCall(Call):
         self._challenge(next_door(self._server, self._calls))
 
     def _turn(self) -> None:
+        self._turns += 1
+        is_stranded = not self._epoch and self._turns > len(self._introducers)
+        if is_stranded and self._outside and (send := self._sender(self._outside)):
+            send(self._opening)
         for _ in self._introducers:
             self._introducers.append(self._introducers.pop(0))
             if self._introduce():
                 return
 
     def _introduce(self) -> bool:
-        """False if this machine has no way to that introducer, or none yet."""
-        for endpoint in sorted(names.known(self._introducers[-1].address)):
+        """False if this machine has no way to that introducer, or none yet.
+
+        One that seems to be next door is tried there in every other round, since many homes may share an address.
+        """
+        introducer, rounds = self._introducers[-1], (self._turns - 1) // len(self._introducers)
+        inside = None if rounds % 2 else next_door(introducer, self._calls)
+        for endpoint in [inside] if inside else sorted(names.known(introducer.address)):
             if send := self._aim(endpoint):
                 if self._is_straight.is_set():
                     self._allow_for_detour(self._caller)
@@ -181,7 +193,7 @@ class IntroducedCall(Call):
             with contextlib.suppress(OSError):
                 return await self._straight_stream()
         self._relays = [*self._relays[1:], *self._relays[:1]] or self._introducers[::-1]
-        return await through_introducers(self._relays, self._caller.identity, self._server.key)
+        return await through_introducers(self._relays, self._caller.identity, self._server.key, self._calls)
 
     async def _straight_stream(self) -> Stream:
         """Routers that let no datagram through let no stream through either."""

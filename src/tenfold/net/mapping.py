@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import socket
 import struct
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -39,8 +39,8 @@ class Gateway(NamedTuple):
     """This machine's address towards it."""
 
 
-_Forward = Callable[[int, int], Awaitable[Mapping | None]]
-"""Takes a protocol and the outside port that is wished for. None if it is refused, and OSError if nobody answers."""
+_Forward = Callable[[int, int, int], Awaitable[Mapping | None]]
+"""Takes a protocol, an outside port and a lease, of which 0 deletes. None if refused, and OSError if nobody answers."""
 
 
 def default_router() -> str:
@@ -68,17 +68,18 @@ class Mapper:
                     return mapping
         return None
 
-    async def _by_pcp(self, protocol: int, wished: int) -> Mapping | None:
+    async def _by_pcp(self, protocol: int, wished: int, lease_s: int) -> Mapping | None:
         own, anywhere = _IPV4_MAPPED + socket.inet_aton(self._gateway.own_host), _IPV4_MAPPED + bytes(4)
         about = self._nonce, protocol, self._port
-        request = _PCP_REQUEST.pack(_PCP_VERSION, _PCP_MAP, LEASE_S, own, *about, wished, anywhere)
+        request = _PCP_REQUEST.pack(_PCP_VERSION, _PCP_MAP, lease_s, own, *about, lease_s and wished, anywhere)
         version, kind, error, lease_s, *echoed, port = await self._exchange(request, _PCP_REPLY)
         is_granted = (version, kind, error, *echoed) == (_PCP_VERSION, _PCP_MAP | _REPLY, 0, *about)
         return Mapping("PCP", port, lease_s) if is_granted else None
 
-    async def _by_nat_pmp(self, protocol: int, wished: int) -> Mapping | None:
+    async def _by_nat_pmp(self, protocol: int, wished: int, lease_s: int) -> Mapping | None:
         kind = 1 if protocol == socket.IPPROTO_UDP else 2
-        *head, port, lease_s = await self._exchange(_PMP_REQUEST.pack(kind, self._port, wished, LEASE_S), _PMP_REPLY)
+        request = _PMP_REQUEST.pack(kind, self._port, lease_s and wished, lease_s)
+        *head, port, lease_s = await self._exchange(request, _PMP_REPLY)
         return Mapping("NAT-PMP", port, lease_s) if head == [0, kind | _REPLY, 0, self._port] else None
 
     async def _exchange(self, request: bytes, reply: struct.Struct) -> tuple[Any, ...]:
@@ -96,9 +97,10 @@ class Mapper:
                     return reply.unpack_from(data)
         raise TimeoutError
 
-    async def _by_upnp(self, protocol: int, wished: int) -> Mapping | None:
+    async def _by_upnp(self, protocol: int, wished: int, lease_s: int) -> Mapping | None:
         self._upnp = self._upnp or await self._host.offload(self._discover)
-        return await self._host.offload(partial(self._add_by_upnp, _PROTOCOLS[protocol], wished))
+        change = self._add_by_upnp if lease_s else self._delete_by_upnp
+        return await self._host.offload(partial(change, _PROTOCOLS[protocol], wished))
 
     def _discover(self) -> Any:
         try:
@@ -112,17 +114,30 @@ class Mapper:
         return upnp
 
     def _add_by_upnp(self, protocol: str, wished: int) -> Mapping | None:
+        """It is read back: the library takes any gadget for a router, and any web page for consent."""
         for lease_s in LEASE_S, 0:  # Some routers forward only for good.
             with contextlib.suppress(Exception):
                 self._upnp.addportmapping(wished, protocol, self._gateway.own_host, self._port, "Tenfold", "", lease_s)
-                return Mapping("UPnP", wished, LEASE_S)
+                if self._upnp.getspecificportmapping(wished, protocol)[:2] == (self._gateway.own_host, self._port):
+                    return Mapping("UPnP", wished, LEASE_S)
         return None
 
+    def _delete_by_upnp(self, protocol: str, port: int) -> None:
+        with contextlib.suppress(Exception):
+            self._upnp.deleteportmapping(port, protocol)
 
-async def _for_both(forward: _Forward, ports: Iterable[int]) -> Mapping | None:
+
+async def _for_both(forward: _Forward, ports: Sequence[int]) -> Mapping | None:
+    """Asked again, a router gives the port that it gave before. So one that UDP cannot get is given back."""
+    has_tcp = False
     for wished in ports:
-        if (tcp := await forward(socket.IPPROTO_TCP, wished)) and tcp.port:
-            udp = await forward(socket.IPPROTO_UDP, tcp.port)
+        if (tcp := await forward(socket.IPPROTO_TCP, wished, LEASE_S)) and tcp.port:
+            has_tcp, udp = True, await forward(socket.IPPROTO_UDP, tcp.port, LEASE_S)
             if udp and udp.port == tcp.port:
                 return min(tcp, udp)
+            await forward(socket.IPPROTO_TCP, tcp.port, 0)
+            if udp:
+                await forward(socket.IPPROTO_UDP, udp.port, 0)
+    if has_tcp:  # That alone is better than nothing.
+        await forward(socket.IPPROTO_TCP, ports[0], LEASE_S)
     return None

@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import ipaddress
 import math
+import os
 import socket
 import threading
 from collections.abc import Sequence
@@ -49,7 +50,11 @@ class _Name:
                 return
             self._due_at, self.lookup = math.inf, Future()
             self.lookup.set_running_or_notify_cancel()  # So that a caller who gives up does not cancel it for others.
-        threading.Thread(target=self._settle, args=(self.lookup,), name="tenfold-lookup", daemon=True).start()
+        try:
+            threading.Thread(target=self._settle, args=(self.lookup,), name="tenfold-lookup", daemon=True).start()
+        except RuntimeError as error:  # The process may have no more threads.
+            self.failure, self._due_at = str(error), system.now() + _FIRST_RETRY_S
+            self.lookup.set_result(None)
 
     def _settle(self, lookup: Future[None]) -> None:
         try:
@@ -64,6 +69,17 @@ class _Name:
 
 _names: dict[str, _Name] = {}
 _lock = threading.Lock()
+
+
+def _forget_lookups() -> None:
+    """A forked child has none of the threads that would end them."""
+    global _lock
+    _lock = threading.Lock()
+    _names.clear()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_forget_lookups)
 
 
 def split_address(address: str) -> tuple[str, int]:

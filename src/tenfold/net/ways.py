@@ -27,6 +27,13 @@ def next_door(server: ServerEntry, calls: Calls) -> Endpoint | None:
     return None
 
 
+async def _connect(server: ServerEntry, calls: Calls) -> Stream:
+    connect = partial(tcp.connect, server.address, max(tcp.CONNECT_S + calls.lag.trip_s, calls.lag.most_s()))
+    if inside := next_door(server, calls):
+        return await tcp.first_of([connect, partial(tcp.dial, inside)], _HAIRPIN_S)
+    return await connect()
+
+
 class Direct:
     def __init__(self, server: ServerEntry, known: Acquaintance, calls: Calls) -> None:
         self._server, self._address, self._known, self._calls = server, server.address, known, calls
@@ -35,11 +42,7 @@ class Direct:
         return self._known.endpoint or next(iter(names.known(self._address)), None) or self._look_up()
 
     async def stream(self) -> Stream:
-        wait_s = max(tcp.CONNECT_S + self._calls.lag.trip_s, self._calls.lag.most_s())
-        connect = partial(tcp.connect, self._address, wait_s)
-        if inside := next_door(self._server, self._calls):
-            return await tcp.first_of([connect, partial(tcp.dial, inside)], _HAIRPIN_S)
-        return await connect()
+        return await _connect(self._server, self._calls)
 
     async def _look_up(self) -> Endpoint:
         return (await names.resolve(self._address))[0]
@@ -66,9 +69,12 @@ async def proved_stream(server: ServerEntry, identity: Identity, onward: bytes =
     return await prove(partial(tcp.connect, server.address), server, identity, onward)
 
 
-async def through_introducers(introducers: Sequence[ServerEntry], identity: Identity, closed: bytes) -> Stream:
+async def through_introducers(
+    introducers: Sequence[ServerEntry], identity: Identity, closed: bytes, calls: Calls
+) -> Stream:
     """A stream that one of them relays, if possible the first. Raises OSError."""
-    return await tcp.first_of([partial(proved_stream, one, identity, closed) for one in introducers], _RELAY_GAP_S)
+    ways = [partial(prove, partial(_connect, one, calls), one, identity, closed) for one in introducers]
+    return await tcp.first_of(ways, _RELAY_GAP_S)
 
 
 async def prove(dial: tcp.Dial, server: ServerEntry, identity: Identity, onward: bytes = b"") -> Stream:

@@ -41,15 +41,16 @@ class Access:
     ) -> None:
         self._local, self._identity, self._listener, self._whereabouts = local, identity, listener, whereabouts
         self.port = PortCheck(local, lambda: whereabouts.address, bool(whereabouts.ways.introducers), self._on_verdict)
+        self.port.accepted = lambda: listener.accepted
         self.introducers = Introducers(
             local, Flows(local.key, lambda: local.signer, listener, local.host.wall_us), fellows, self._on_search
         )
-        self._router = (
-            Router(local, listener.bound, lambda: whereabouts.address, self._on_port) if asks_router else None
-        )
+        self._router = Router(local, listener.bound, whereabouts, self._on_port) if asks_router else None
         self._introduced: asyncio.Task[None] | None = None
         self._has_searched = False
         self._home = NO_WAYS if self.port.is_closed else whereabouts.ways
+        if outside := names.numeric(whereabouts.ways.outside):  # It may reach nobody but through its own port.
+            local.host.calls.own_hosts.append(outside.address[0].encode())
         whereabouts.on_new_address = self.port.check_soon
         is_public = not is_loopback(whereabouts.address.rpartition(":")[0])
         local.spawn(self.port.run(is_hasty=is_public or self.port.is_closed))

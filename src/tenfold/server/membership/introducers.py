@@ -19,6 +19,8 @@ from tenfold.server.membership.local import Local
 from tenfold.server.membership.port_check import reach, some_peers
 
 CANDIDATES = 6
+CHECK_S = KEEP_S / 5
+"""Routers would need less, but nobody can call this server until it has noticed that both introducers are gone."""
 SEARCH_S = 1.0, 30.0, 600.0
 """The first gap between searches, and the longest with no introducer and with one."""
 TRIAL_S = 2.0, 1800.0
@@ -115,7 +117,7 @@ class Introducers:
         while True:
             restarted.clear()
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(KEEP_S):
+                async with asyncio.timeout(CHECK_S):
                     await restarted.wait()
             if not (seen := await self._keep(key)):
                 return

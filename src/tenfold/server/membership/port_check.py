@@ -55,6 +55,8 @@ class PortCheck:
         """Of tries in a row in which more peers failed than could be lying, and none got through."""
         self.doubts = 0
         """Of tries in a row in which too few got through."""
+        self.accepted: Callable[[], int] = int
+        """How many connections have come in so far."""
         self._local, self._address, self._on_verdict = local, address, on_verdict
         self._wake = asyncio.Event()
 
@@ -98,5 +100,8 @@ class PortCheck:
         self._on_verdict()
 
     async def _try(self, peers: list[bytes]) -> dict[bytes, bool]:
+        """If a connection came in for each that tried, those that failed have only waited too long for an answer."""
+        before = self.accepted()
         replies = await reach(self._local, peers, Reach(self._address()))
-        return {key: reply.by_tcp for key, reply in replies.items()}
+        have_come = self.accepted() - before >= len(replies) > LIARS
+        return {key: reply.by_tcp for key, reply in replies.items() if reply.by_tcp or not have_come}

@@ -21,7 +21,10 @@ from tenfold.protocol.membership.addresses import introducers_of
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 MAX_TUNNELS = 256
-MAX_MEMBER_TUNNELS = 16
+MAX_MEMBER_TUNNELS = 64
+"""A device that reaches only this server needs one for each of up to 20 councillors."""
+CROWDED_MEMBER_TUNNELS = 16
+"""While over half of all are in use."""
 BYTES_S = 500_000
 MEMBER_BYTES_S = 250_000
 """Both directions count, because both leave by the relay's uplink."""
@@ -54,7 +57,8 @@ class Relay:
     def open(self, member: bytes, is_revoked: Callable[[], bool], onward: bytes, device: Stream, joined: bytes) -> None:
         """Closes the device's stream if the server is not in the roster, or too many are being relayed."""
         server = None if self.introducer and self.introducer.is_mute(onward) else self._find(onward)
-        full = len(self._tunnels) >= MAX_TUNNELS or Counter(self._tunnels.values())[member] >= MAX_MEMBER_TUNNELS
+        most = CROWDED_MEMBER_TUNNELS if 2 * len(self._tunnels) >= MAX_TUNNELS else MAX_MEMBER_TUNNELS
+        full = len(self._tunnels) >= MAX_TUNNELS or Counter(self._tunnels.values())[member] >= most
         if not server or full or self.charge(member, _TUNNEL_COST_BYTES, grace_s=_MOST_BOOKED_S):
             device.close()
             return
@@ -83,7 +87,8 @@ class Relay:
             return await self.introducer.call_back(server.key)
         others = [one for one in introducers_of(server) if one.key != self._identity.key]
         if others and not self._find(caller):
-            return await through_introducers(self._host.random.sample(others, len(others)), self._identity, server.key)
+            others = self._host.random.sample(others, len(others))
+            return await through_introducers(others, self._identity, server.key, self._host.calls)
         if introducers_of(server):
             raise ConnectionRefusedError
         return await proved_stream(server, self._identity)

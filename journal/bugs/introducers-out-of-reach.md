@@ -1,0 +1,15 @@
+# Closed servers were lost with their introducers
+
+**Found by** an independent tester of servers under stress, and the last two by a review of the project's documents and journal.
+
+**How it showed.** The last running introducer could not call the servers that it introduced, and stayed `catching up`. When all three open servers were renumbered, a device never found the seven closed ones again. A closed server whose two introducers died was away for 25 s. Two devices of a member could use up a relay's 16 tunnels.
+
+**Cause.** Callers knew an introducer only by its public address, which many routers do not loop back in, and sent openings nowhere else. A closed server heard from its introducers only every 20 s.
+
+**Fix.** An introducer next door is tried at its inside address in every other round, and a server knows from its last run that it lives at its own address. When all introducers have been silent, the opening also goes straight to the server. Introducers are checked every 4 s. A member gets 64 tunnels while a relay is less than half full.
+
+**What is left.** Behind stricter routers than cones, nothing can reach a server whose introducers have all moved, so the handbook asks for one open server with a name. A server whose introducers both die is still away for up to 10 s.
+
+**Cost.** About 90 bytes a second for a closed server, by reckoning.
+
+**Test.** `tests/net/test_moved_introducers.py`, `tests/cluster/test_relays.py`
