@@ -377,3 +377,14 @@ def test_random_schedules_with_combined_appends_keep_the_promises(first):
         assert not violations, f"python -m tests.simulation --seed {seed} --kind crowds\n{violations[0]}"
         combined += len(combined_versions(world))
     assert combined >= 10
+
+
+@simulated(converges=False)
+async def test_a_name_that_is_not_utf_8_is_counted_in_a_crowd_too(world):
+    async def count(number, file):
+        for turn in range(1, 5):
+            await file.append(line(number, turn), once=f"caf\udce9 {number}:{turn}")
+
+    files = await unrecorded_crowd(world, (await created(world, b"")).cap, 10)
+    await asyncio.gather(*(count(number, file) for number, file in enumerate(files)))
+    assert len(set((await files[0].read()).split())) == 40

@@ -58,3 +58,21 @@ async def test_the_first_save_to_a_revoked_members_file_is_confirmed(world, file
     world.amend(revoked=(owner.identity.signer.key,))
     top, device = await filled(world, 10), world.device()
     assert await device.run(append(device.grid)) == {content + b"paid"}
+
+
+@simulated(converges=False, seeds=range(2))
+async def test_edits_through_a_pointer_keep_their_order_while_room_is_made(world):
+    async def append(grid):
+        root, calls = grid.path(top), []
+        file = await (root / "log").create(b"")
+        await (root / "log").cap()
+        await (root / "new").put(b"")
+        await (root / "new").rename(root / "log")
+        for number in range(150):
+            calls.append(asyncio.create_task(file.append(bytes([number]) * 4096)))
+            await asyncio.sleep(0.002)
+        offsets = [stat.offset for stat in await asyncio.gather(*calls)]
+        assert file.content_cap != file.cap and offsets == sorted(offsets)
+
+    top, device = await filled(world, 10), world.device()
+    await device.run(append(device.grid))

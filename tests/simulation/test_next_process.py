@@ -7,6 +7,7 @@ import pytest
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind, State
+from tenfold.errors import UnavailableError
 from tenfold.protocol.wire.messages import Fetch, Look, Propose
 from tests.simulation.world import simulated
 
@@ -107,3 +108,25 @@ async def test_saves_side_by_side_may_each_make_their_directories(world):
     inner = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "a/b"
     await asyncio.gather(*(device.run(save(number)) for number in range(20)))
     assert len(await device.run(inner.entries())) == 20
+
+
+@pytest.mark.parametrize("call", [lambda file: file.read(), lambda file: file.update(bytes)], ids=["read", "save"])
+@simulated(converges=False)
+async def test_a_running_program_never_goes_below_a_save_by_another_process_of_its_device(world, tmp_path, call):
+    world.history.complete = False
+    maker, program, command = world.device(), start_in(world, tmp_path), start_in(world, tmp_path)
+    cap = (await maker.run(maker.grid.create(b"old"))).cap
+    file = await program.run(program.grid.open(cap))
+    assert await program.run(file.read()) == b"old"
+    await asyncio.sleep(5)
+    backups = [server.clone() for server in world.servers]
+    await command.run(command.grid.file(cap).replace(b"new"))
+    await asyncio.sleep(6)
+    for server, backup in zip(world.servers, backups, strict=True):
+        server.revert(backup)
+    world.calm()
+    await asyncio.sleep(10)
+    with pytest.raises(UnavailableError):
+        await program.run(call(file))
+    await program.close()
+    await command.close()

@@ -198,3 +198,22 @@ async def test_a_read_that_fails_meanwhile_does_not_hide_the_file_from_the_claim
 
     assert isinstance(await outcome(device.run(revive_beside_a_read())), UnavailableError)
     await assert_left_alone(world, file, content)
+
+
+@pytest.mark.parametrize(("once", "line"), [("job:1", b""), (None, b"line")])
+@simulated(converges=False)
+async def test_a_replacement_that_kept_a_rotten_chunk_from_its_cache_sends_it_again(world, once, line):
+    async def save(own):
+        async with asyncio.timeout(60):
+            calls = own.replace(new, once=once), *([own.append(line)] if line else [])
+            last = (await asyncio.gather(*calls))[-1]
+            await own.append(b"!", if_version=last.version)
+
+    world.history.complete = False
+    device, old = world.device(), world.random.randbytes(20 * CHUNK_BYTES)
+    file, new = await device.run(device.grid.create(old)), b"changed" + old[7:]
+    await asyncio.sleep(10)
+    await rot(world, file, world.holders(file), 5)
+    await device.run(save(file))
+    reader = world.device()
+    assert await reader.run(reader.grid.file(file.cap).read()) == new + line + b"!"

@@ -3,13 +3,13 @@
 Any number of threads may share a connection, and it works inside a running loop, such as Jupyter's.
 """
 
-import asyncio
 import atexit
 import functools
 import os
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager, ExitStack, contextmanager
+from contextvars import copy_context
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, overload
 
 from tenfold.base.times import Time
@@ -22,7 +22,6 @@ from tenfold.client.local.source import Data
 from tenfold.client.read import snapshot
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write import draft
-from tenfold.client.write.batcher import working_for
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
@@ -211,15 +210,14 @@ class File(_Twin[file.File]):
     ) -> Iterator[Callable[[A], Awaitable[T]]]:
         """A blocking callback, as one that the loop can await."""
 
-        def call(twin: A, task: asyncio.Task[object] | None) -> T:
-            working_for.set(task)
+        def call(twin: A) -> T:
             try:
                 return function(wrap(self.thread, twin))
             except StopIteration as stop:  # A future cannot hold one.
                 raise RuntimeError("the function raised StopIteration") from stop
 
         with ThreadPoolExecutor(1) as helper:
-            yield lambda twin: self.thread.loop.run_in_executor(helper, call, twin, asyncio.current_task())
+            yield lambda twin: self.thread.loop.run_in_executor(helper, copy_context().run, call, twin)
 
 
 class GridPath(_Twin[path.GridPath]):

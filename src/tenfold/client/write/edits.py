@@ -45,10 +45,11 @@ class Edit(Struct, eq=False):
     """The chunks that it is likely to need."""
     size: int = 0
     """About how many bytes it writes, if that is known."""
-    alone: bool = False
-    """It gets a version of its own."""
-    last: bool = False
-    """Its caller knows the whole content that it leaves, so no later edit shares its version."""
+    batched: bool = False
+    """It may share a version with others that may. Then the draft's base is not the content that it is applied to.
+
+    So it must not judge by the base, stand for it, or replace content that history is to keep.
+    """
     creates: bool = False
     """It may find no file."""
     anew: bool = False

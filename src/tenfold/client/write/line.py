@@ -145,7 +145,7 @@ class Line:
             size, unplaced = sum(edit.size for edit in edits), sum(edit.unplaced_bytes for edit in edits)
             touched.update(*(edit.chunks for edit in edits))
         while self.queue and len(edits) < (1 if self.is_probing else _MAX_BATCH) and may_go(edit := self.queue[0]):
-            if edits and (edit.alone or edits[0].alone or edits[-1].last or size + edit.size > _MAX_BATCH_BYTES):
+            if edits and (not (edit.batched and edits[0].batched) or size + edit.size > _MAX_BATCH_BYTES):
                 break
             chunks = len(touched) + len(edit.chunks) + chunk_count(unplaced + edit.unplaced_bytes)
             if edits and chunks >= MAX_RUN_CHUNKS:  # Appends may straddle one more.

@@ -6,6 +6,7 @@ claim ── turned away ──► post an offer ── a receipt for a version 
                              └── made the combiner, or let down twice, or anything unusual ──► its own turn
 """
 
+import re
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -36,6 +37,8 @@ from tenfold.protocol.wire.messages import Refused
 
 _MOST_MISSES = 12
 _MOST_LETDOWNS = 2
+_SURROGATE = re.compile("[\ud800-\udfff]")
+"""Python makes these of bytes that are not UTF-8. An offer cannot carry them."""
 
 
 class _OwnTurn(Exception):
@@ -58,6 +61,8 @@ class Posting:
     def of(cls, crowd: Crowd, batch: Batch, session: Session) -> "Posting | None":
         lines = [edit.appended for edit in batch.edits if edit.appended]
         if not (len(batch.edits) == len(lines) <= offers.MAX_OFFERED_LINES) or batch.was_refused:
+            return None
+        if any(_SURROGATE.search(line.once or "") for line in lines):
             return None
         is_small = sum(len(line.data) + 4 * len(line.once or "") for line in lines) <= offers.MAX_OFFERED_BYTES
         is_on = PROTOCOL_5 in crowd.finder.peers.groups.roster.features

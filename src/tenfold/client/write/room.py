@@ -18,14 +18,14 @@ class _Behind(Exception):
 
 
 class Room:
-    def __init__(self, finder: Finder, save: Save, calls: asyncio.Lock, make_room: MakeRoom) -> None:
-        """Holding `calls` keeps further edits back."""
-        self._save, self._calls, self._make_room = save, calls, make_room
+    def __init__(self, finder: Finder, save: Save, make_room: MakeRoom) -> None:
+        self._save, self._make_room = save, make_room
         self._finder = finder
         self._turn = self._saved_turn = 0
         self._sent: set[Edit] = set()
         self._making: asyncio.Task[None] | None = None
-        self._made = asyncio.Event()
+        self._waiting: dict[int, asyncio.Event] = {}
+        """By turn, the edits that are kept out of the line while room is made, and until those before them are back."""
         self._rooms_made = 0
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
@@ -40,19 +40,21 @@ class Room:
 
         turn = self._turn = self._turn + 1
         apply, itself, edit.apply = edit.apply, edit.itself, in_order
+        if not itself:
+            await self._wait(turn)
         while True:
             self._sent.add(edit)
             try:
                 saved = await self._save(edit)
             except _Behind:
-                if self._making:
-                    await self._made.wait()
+                await self._wait(turn)
             except (RefusedError, OutcomeUnknownError) as error:
                 refusal = error if isinstance(error, RefusedError) else error.__cause__ if edit.creates else None
                 if not (isinstance(refusal, RefusedError) and refusal.short_bytes):
                     raise
                 said = str(refusal)
-                if not await self._has_room(refusal) or self._saved_turn > turn:  # It must not follow a later edit.
+                # It must not follow a later edit.
+                if not await self._has_room(refusal, turn) or self._saved_turn > turn:
                     if error is not refusal:  # It quotes the refusal, which may have gained advice.
                         error.args = (str(error).replace(said, str(refusal)),)
                     raise
@@ -63,19 +65,33 @@ class Room:
                 self._sent.discard(edit)
             edit.done = asyncio.Future()
 
-    async def _has_room(self, refusal: RefusedError) -> bool:
+    async def _has_room(self, refusal: RefusedError, turn: int) -> bool:
         seen = self._rooms_made
         self._making = self._making or self._finder.peers.groups.spawn(self._make(refusal))
-        await self._made.wait()
+        await self._wait(turn)
         return self._rooms_made != seen
 
     async def _make(self, refusal: RefusedError) -> None:
-        async with self._calls:
-            try:
-                if self._sent:
-                    await asyncio.wait([edit.done for edit in self._sent])
-                self._rooms_made += await self._make_room(refusal)
-            finally:
-                self._making = None
-                self._made.set()  # The refused edits go on before those that wait for `calls`.
-                self._made.clear()
+        try:
+            if self._sent:
+                await asyncio.wait([edit.done for edit in self._sent])
+            self._rooms_made += await self._make_room(refusal)
+        finally:
+            self._making = None
+            self._wake_first()
+
+    async def _wait(self, turn: int) -> None:
+        if not (self._making or self._waiting):
+            return
+        woken = self._waiting[turn] = asyncio.Event()
+        try:
+            while self._making or turn != min(self._waiting):
+                await woken.wait()
+                woken.clear()
+        finally:
+            del self._waiting[turn]
+            self._wake_first()
+
+    def _wake_first(self) -> None:
+        if self._waiting:
+            self._waiting[min(self._waiting)].set()
