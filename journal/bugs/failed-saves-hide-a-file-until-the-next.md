@@ -1,4 +1,4 @@
-# Open: two failed saves and a new holder can hide a file until its next save
+# Two failed saves and a new holder could hide a file until its next save
 
 **Found by** simulated schedule 9301326, one of 2,304 fresh ones. It was not tried on real processes.
 
@@ -22,4 +22,21 @@ The `rival` case fails too, and no fence can mend it. A fence refuses new writes
 
 The attempt was left out. It changes what readers trust, and mends only part of the cases.
 
-**Test.** `tests/simulation/test_open_limits.py`: `test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file`. Its `grandchild` and `rival` cases are expected failures, and `child` passes.
+## The cure
+
+An independent tester of the store showed the `rival` case on real processes, where `repair` exited with 0.
+
+| Change | What it ends |
+|---|---|
+| A reader with the write cap saves an empty change at its timeout, if seven answer and a writer would have a base | Every such case, for that cap |
+| Readers pass a version over if four holders have a rival's that leaves it out | `rival`. Its signature shows that its claim had seven denials. Fences cannot have shown the version, since they would have kept the rival off all but two |
+| No known descendant counts against a fence | `grandchild` |
+| `check` and `repair` ask as a read does when a version is unconfirmed | Their exit code of 0 |
+
+So "only a save can end that" was wrong: no fence can, but the rival's header is a proof in itself.
+
+**Left.** With only the read cap, a file stays unavailable if the version in the way is known to four and held by fewer. It may have been shown, so it cannot be passed over, and holders that have a later one must refuse its shares.
+
+**Cost.** A read with the write cap may save a version, which settles an unknown outcome either way.
+
+**Tests.** `tests/simulation/test_open_limits.py`: `test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file`; `tests/simulation/test_deciding_reads.py`; and the two about a rival's version in `tests/protocol/test_staying_model.py`.

@@ -41,10 +41,17 @@ The first guess was that only repair's exception mattered. But any version that 
 | **It skips all but the saved version and those found to stay, once a holder has found the newer one passed over** | Chosen for appends. Findings come 10 s after a file's last change, so a busy file pays nothing. All ten shares remain |
 | **A write with no base first starts an empty copy of the saved version** | Chosen for replacements. A change to a missing base always did. It waits for nothing, repair fills the copy, and a notice frees it. All ten shares remain |
 
-## Left
+## Three gaps in that
 
-An unsaved version cannot have an empty copy, so failing replacements still wear away one that readers show. That has an `xfail`.
-A new disk that gets a failing replacement before it has even heard of the file has no header to start a copy from, and its share is kept as a spare on another server.
-A repair that cannot get the older versions in three tries goes on without them.
+An unsaved version could have no empty copy. A disk that had not heard of the file had no header to start one from. And repair went on without the older versions after three tries.
+An independent tester of splits showed the second on real processes: after eleven swaps one share was left, while `repair` had exited with 0 down to three.
+
+One rule now closes the first two. A server takes a writer's version only above a copy of its parent, even if it keeps none of that one's chunks. The writer sends the parent's header to those that may lack it, so a saved parent costs no wait.
+Otherwise the write waits for repair, and is refused after 5 s. It goes ahead without the parent only if that does not fit, or repair has heard seven holders and brought nothing more.
+For the third, repair starts an empty copy of the saved version before it goes on.
+
+`model/wearing.py` checks the rule. Its first form let a write in as soon as the parent could not be had, and the model lost the file: a sleeping writer's version barred the newer one that had replaced its parent. So repair comes first.
+
+**Cost.** A whole save over an unfinished one that fewer than seven hold waits until they have fetched it, as an append always did.
 
 **Test:** `tests/simulation/test_undecided.py`.

@@ -4,7 +4,7 @@ Holders differ only in their histories, so a case is a multiset of those. A hist
 
     v  the version arrives, from its writer or by repair     c, C  a rival's claim, and a later one, is granted
     r  the server restarts, which changes the stamp          t     a new tenure begins, after a stand-in's
-    f  it fences the version
+    f  it fences the version                                 w     the rival's version arrives, unless it is fenced out
 """
 
 import functools
@@ -43,6 +43,8 @@ def state_after(slot, history):
     state, event = state_after(slot, history[:-1]), history[-1]
     if event in CLAIMS:
         return accept.with_grant(state, CLAIMS[event], standing(slot, history))
+    if event == "w" and not fences.keeps_out(state, RIVAL):
+        return accept.with_copy(state, Copy(RIVAL, slot, 0))
     if event == "f":
         return fences.put_up(state, UNFINISHED, CLAIMS["C"])
     return accept.with_copy(state, Copy(UNFINISHED, slot, 0)) if event == "v" else state
@@ -146,6 +148,17 @@ def test_eight_holders_decide_by_fences_where_they_are_unsure():
         elif len(heard) == 10:
             assert read(case, overdue=True), case
     assert fenced
+
+
+def test_no_read_goes_below_what_was_shown_once_the_rivals_version_has_arrived():
+    for case in cases("vcC", "cvC", "cvtC", "vcCf", "cvCf", "cvtCf"):
+        if sum(history[0] == "c" for history in case) >= WRITE_QUORUM and read(case, overdue=True) == UNFINISHED:
+            assert read([history + "w" for history in case], overdue=True) == UNFINISHED, case
+
+
+def test_ten_holders_decide_once_they_all_have_the_rivals_version_late():
+    for case in cases("vcCw", "cvCw", "cvtCw"):
+        assert case.count("vcCw") > LIARS or case.count("cvtCw") > LIARS or read(case, overdue=True) == BASE, case
 
 
 def test_the_search_finds_a_dropped_version_behind_seven_fences(monkeypatch):

@@ -1,5 +1,7 @@
 """A holder of the write key that signs and sends whatever a script tells it to, rules or no rules."""
 
+from unittest import mock
+
 from tenfold.format import chunks, tree
 from tenfold.format.chunks import CHUNK_BYTES, SALT_BYTES, chunk_count
 from tenfold.format.deed import make_deed
@@ -41,6 +43,11 @@ class Hand:
 
     async def send(self, draft, server):
         return await self.ask(server, draft.write(self.holders.index(server)))
+
+    async def force(self, draft, server):
+        """The server takes it without its parent, as release 0.6.0 did, or as if repair had given the parent up."""
+        with mock.patch("tenfold.protocol.file.accept.would_bar_parent", return_value=False):
+            return await self.send(draft, server)
 
     def sign(self, base, content, sequence=None, **fields):
         """A version that replaces `base`'s content. To the checker it is an edit whose outcome nobody knows."""

@@ -23,3 +23,19 @@ async def test_saves_resume_after_unconfirmed_versions_have_piled_up_to_the_limi
     await asyncio.sleep(120)
     await file.write(0, b"again")
     assert await file.read(0, 5) == b"again"
+
+
+@simulated(converges=False)
+async def test_a_long_upload_waits_out_an_outage_although_its_first_attempt_was_overtaken(world):
+    file = await world.device(timeout_s=2).create(b"_")
+    await file.append(b"A")
+    await (await world.device().open(file.cap)).append(b"B")
+    file.device.set_line(100, 4)
+    saving = file.replace(content := world.random.randbytes(8 << 20))
+    await asyncio.sleep(30)
+    assert not saving.done()
+    world.isolate(file.device)
+    await asyncio.sleep(80)
+    world.calm()
+    await saving
+    assert await file.read(0, 100) == content[:100]

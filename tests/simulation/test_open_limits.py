@@ -58,12 +58,7 @@ async def test_a_write_that_five_got_after_a_rivals_claim_does_not_hide_its_file
     assert await read_afresh(world, file.cap) is not None
 
 
-UNFENCED = known("no fence counts against a later version that holders have, unless that is the next in line")
-
-
-@pytest.mark.parametrize(
-    "later", ["child", pytest.param("grandchild", marks=UNFENCED), pytest.param("rival", marks=UNFENCED)]
-)
+@pytest.mark.parametrize("later", ["child", "grandchild", "rival"])
 @simulated(converges=False)
 async def test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file(world, later):
     """Three know the first in time and six late, so the emptied one would decide. Seven get the second late."""
@@ -80,7 +75,7 @@ async def test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file(world, 
     second = hand.sign(parent, b"second", 1001, saved=base.version)
     for server in hand.holders:
         await hand.claim(server, 2000)
-        await hand.send(second, server)
+        await hand.force(second, server)
     await empty(world, hand.holders[9])
     starved.release()
     await asyncio.sleep(2 * CALM_S)

@@ -8,6 +8,7 @@ from tenfold.client.api.health import repair
 from tenfold.errors import ConflictError
 from tenfold.protocol.wire.group_messages import AskHistory
 from tenfold.protocol.wire.messages import Fetch, GetHashes, Look, Pin, Write
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
@@ -198,26 +199,26 @@ async def test_repair_keeps_up_the_version_that_readers_show_beneath_one_that_th
     assert all([shown in (copy.header for copy in (await hand.look(server)).copies) for server in emptied])
 
 
-async def swap_disk_under_failing_save(world, hand, server, edit):
-    """The save reaches only the new disk, and does so before repair."""
+async def unsent_write(world, hand, server, edit):
     dying = world.device(timeout_s=3)
     writes = world.hold(Write, sources=[dying])
     await outcome(getattr(await dying.open(hand.cap), edit)(b"!"))
     dying.kill()
     writes.lift()
+    return [write for _, target, write in writes.caught if target is server][-1]
+
+
+async def swap_disk_under_failing_save(world, hand, server, edit):
+    """The save reaches only the new disk, and does so before repair."""
+    write = await unsent_write(world, hand, server, edit)
     unrepaired = world.hold(Look, sources=[server])
     await empty(world, server)
     asyncio.get_running_loop().call_later(0.5, unrepaired.release)
-    await hand.ask(server, [write for _, target, write in writes.caught if target is server][-1])
+    await hand.ask(server, write)
     await asyncio.sleep(40)
 
 
-BARRED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unsaved version cannot have an empty copy")
-
-
-@pytest.mark.parametrize(
-    ("reached", "edit"), [(0, "append"), (4, "append"), (0, "replace"), pytest.param(4, "replace", marks=BARRED)]
-)
+@pytest.mark.parametrize(("reached", "edit"), [(0, "append"), (4, "append"), (0, "replace"), (4, "replace")])
 @simulated(converges=False)
 async def test_so_it_does_although_a_failing_save_gets_to_each_new_disk_first(world, reached, edit):
     file, hand, shown, content = await passed_over_one(world, reached, repeats=2000)
@@ -236,3 +237,34 @@ async def test_a_save_outlasts_ten_new_disks_that_each_got_a_failing_replacement
     for server in hand.holders:
         await swap_disk_under_failing_save(world, hand, server, "replace")
     assert await read_afresh(world, file.cap) == content
+
+
+@simulated()
+async def test_it_does_although_each_is_cut_off_and_has_never_heard_of_the_file(world):
+    file = await world.device().create(content := b"saved" * 2000)
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    for server in hand.holders:
+        write = await unsent_write(world, hand, server, "replace")
+        write.base_header = b""
+        server.wipe()
+        world.network.partition([server], [other for other in world.servers if other is not server])
+        server.start()
+        await asyncio.sleep(1)
+        await hand.ask(server, write)
+        world.network.heal()
+        await asyncio.sleep(40)
+    assert await read_afresh(world, file.cap) == content
+
+
+@simulated()
+async def test_repair_keeps_a_place_for_a_saved_version_that_it_cannot_fetch_for_now(world):
+    file, hand, saved, _ = await passed_over_one(world, 0, repeats=2000)
+    server = hand.holders[0]
+    unsupplied = world.hold(Fetch, Supply, sources=[server], where=lambda request: request.version == saved.id)
+    await empty(world, server)
+    await asyncio.sleep(600)
+    assert (await hand.look(server)).head != saved
+    unsupplied.lift()
+    await asyncio.sleep(600)
+    assert any(copy.header == saved and not copy.missing for copy in (await server.state(file.cap.index)).copies)

@@ -57,6 +57,8 @@ async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> Non
     _print_json(found) if arguments.json else print(found.summary())
     if found.shares < NEEDED_SHARES:
         raise UnavailableError("too few shares are reachable to read the file")
+    if found.undecided:
+        raise UnavailableError("the file cannot be read; with seven of its servers up, any save usually ends that")
 
 
 async def _act(grid: Grid, entry: Entry, action: Action) -> health.Health:
@@ -67,7 +69,7 @@ async def _act(grid: Grid, entry: Entry, action: Action) -> health.Health:
         not entry.counted and (index := trail[-1].successor) and not trail[-1].bygone and len(trail) <= _MOST_POINTERS
     ):
         trail.append(await action(grid.peers, bytes.fromhex(index)))
-    return min(reversed(trail), key=lambda found: min(found.shares, WRITE_QUORUM))
+    return min(reversed(trail), key=lambda found: (found.is_readable, min(found.shares, WRITE_QUORUM)))
 
 
 async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> None:
@@ -94,7 +96,7 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
                 errors.pop(path, None)
                 return None
             row["shares"] = found.shares
-            if found.deleted or found.shares < NEEDED_SHARES:
+            if found.deleted or not found.is_readable:
                 errors.setdefault(path, UnavailableError(found.summary()))
             elif found.bygone:
                 row["error"] = found.summary()
@@ -119,7 +121,7 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
         if found.shares < TOTAL_SHARES and action is not health.check:
             with suppress(TenfoldError):
                 found = await action(grid.peers, part.cap.index)
-        problem = {"error": found.summary()} if found.bygone or found.shares < NEEDED_SHARES else {}
+        problem = {"error": found.summary()} if found.bygone or not found.is_readable else {}
         if problem or found.shares < TOTAL_SHARES:
             unnamed.append({"path": part.label, "shares": found.shares} | problem)
         return not problem

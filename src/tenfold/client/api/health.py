@@ -22,6 +22,7 @@ from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.kept import Lists
 from tenfold.peers.peers import Peers
 from tenfold.peers.possession import WHOLE_CHUNKS, Busy, gaps
+from tenfold.peers.survey import Survey
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
@@ -71,6 +72,12 @@ class Health(msgspec.Struct, frozen=True):
     successor: str | msgspec.UnsetType = msgspec.UNSET
     """If the version is a pointer, the storage index that it leads to."""
     earlier: Earlier | msgspec.UnsetType = msgspec.UNSET
+    undecided: bool = False
+    """Its holders answer, but failed saves have left no version that a read could return."""
+
+    @property
+    def is_readable(self) -> bool:
+        return self.shares >= NEEDED_SHARES and not self.undecided
 
     def summary(self) -> str:
         if not self.version:
@@ -80,6 +87,8 @@ class Health(msgspec.Struct, frozen=True):
             text += f": the file cannot be read or repaired until {NEEDED_SHARES} are within reach"
         elif self.bygone:
             text += ": a later save may have been lost, so it needs its disks back, or 'tenfold revive'"
+        elif self.undecided:
+            text += ": an unfinished save keeps it from being read, until absent servers return or it is saved again"
         elif self.shares < WRITE_QUORUM:
             text += f": a save needs {WRITE_QUORUM} servers"
         if self.damaged:
@@ -127,8 +136,18 @@ class _Inspection:
             groups.view(inquiry.index), inquiry.counted.values()
         )
         health = Health(shares, servers, chosen.sequence, version_text(chosen), chosen.deleted, damaged, bygone)
+        if shares >= NEEDED_SHARES and not bygone and await self._is_undecided():
+            health = msgspec.structs.replace(health, undecided=True)
         successor = pointer.successor(chosen, VerifyCap(chosen.index))
         return msgspec.structs.replace(health, successor=successor.index.hex()) if successor else health
+
+    async def _is_undecided(self) -> bool:
+        heard = self.inquiry.heard
+        if all(header.version == recovery.floor_of(heard) for header in recovery.candidates(heard)):
+            return False
+        survey = Survey(self.peers, self.inquiry.index)
+        survey.look()
+        return not await survey.decide(NO_VERSION) and survey.choice.header is not None
 
     async def _candidates(self) -> list[Header]:
         """The versions that a read could return, newest first.
@@ -245,6 +264,9 @@ async def repair(peers: Peers, index: bytes) -> Health:
         current |= _whole_since(health, first.sequence or 0)
         if tried and health.version != first.version:
             tasks = [task for task in tasks if task not in current]
+        if not tasks and health.undecided and now() - progressed_at < STALL_S:  # The holders may yet decide it.
+            await asyncio.sleep(_PAUSE_S)
+            continue
         if not tasks:
             await _mend_history(inspection)
             return health

@@ -20,7 +20,7 @@ decides is whether each holder knew the version *in time*, before it granted a h
 - A holder that got it late, or has only heard of it from its fellows, has never acknowledged it. So a reader counts
   that as a denial in step 1.
 - A holder that is new in its slot may be unsure which it was. It counts as in time once eight have ruled the rival's
-  write out: see `fences.py`.
+  write out: see `fences.py`. If that write is on four holders already, it proves the seven denials instead.
 
 Of ten holders, either four knew it in time or seven did not, and repair tells the rest of one that four hold. Each
 holder then records its `findings`, and four of those do for a reader. `grants.py` has the records of claims, and
@@ -40,8 +40,8 @@ their word holds only once a poll of the council shows that none was: `needs_pol
 
 import enum
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Sequence
-from functools import partial
+from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence
+from functools import cache, partial
 
 import msgspec
 
@@ -265,6 +265,8 @@ def _choose(
     saved = {floor, *[answer.floor for answer in answers]}
     stands = partial(twins.stands, known=known, witnesses=witnesses, saved=saved, overdue=overdue, own=unconfirmed)
 
+    skipped = cache(partial(_skipped, known, witnesses, floor))
+
     def late(version: Version) -> set[bytes]:
         """Nothing is left below a floor that was forced, so the version with its number has to do."""
         if writing or version.sequence == floor.sequence:
@@ -281,7 +283,9 @@ def _choose(
 
     def is_open(version: Version) -> bool | None:
         is_ruled_out = sum(version.id in witness.unsaved for witness in witnesses) >= READ_QUORUM
-        return False if is_ruled_out and late(version) else stands(version)
+        if (is_ruled_out and late(version)) or (not writing and version in skipped()):
+            return False
+        return stands(version)
 
     # A writer gives up its own attempt only as a last resort, since those that have yet to answer may have shown it.
     least = _least_acceptable(first, witnesses, floor, () if more else refused, denying, is_open)
@@ -306,6 +310,21 @@ def _choose(
 
 def _has_shares(answers: Sequence[Answer], version: Version) -> bool:
     return distinct_shares(sources(answers, version)) >= NEEDED_SHARES
+
+
+def _skipped(known: Mapping[Version, Header], witnesses: Sequence[Answer], floor: Version) -> set[Version]:
+    """The versions between one that four hold and its parent. Its claim had seven denials of each, so none was saved.
+
+    Nor can a read have shown one behind fences, which would have kept that rival off all but two holders.
+    """
+    by_id, twinned = {header.id: header for header in known.values()}, twins.twinned(known.values(), floor)
+    held = Counter(header for witness in witnesses for header in set(witness.own_copies()))
+    gaps = [
+        range(by_id[rival.parent].sequence + 1, rival.sequence - twins.SPAN + 1)
+        for rival, count in held.items()
+        if count >= READ_QUORUM and rival.parent in by_id
+    ]
+    return {one for one, header in known.items() if header not in twinned and any(one.sequence in gap for gap in gaps)}
 
 
 def _least_acceptable(
@@ -365,8 +384,12 @@ def _is_fenced(header: Header, answers: Sequence[Answer]) -> bool:
     """A fence does not count against a rival's version that was there before it."""
     fenced = [answer for answer in answers if answer.fenced == header.id]
     held = (other for answer in fenced for other in {other for other, _ in answer.copies})
+    line = {header.id}
+    for _, other in sorted({version: other for answer in answers for version, other in answer.known.items()}.items()):
+        if other.parent in line:
+            line.add(other.id)
     rivals = Counter(
-        other for other in held if other.sequence >= header.sequence + twins.SPAN and other.parent != header.id
+        other for other in held if other.sequence >= header.sequence + twins.SPAN and other.parent not in line
     )
     return len(fenced) - max(rivals.values(), default=0) >= FENCE_QUORUM
 

@@ -4,12 +4,12 @@ A saved base needs no more than its header: the server starts an empty copy of i
 moment that server then cannot serve the rest of the file. On a busy file, where writes from different devices overtake
 each other, that could be most servers at once. So there it waits, as it does for an unsaved base, which repair fetches.
 
-A write that needs no base also leaves an empty copy of the saved version. Should that write fail, repair can fill the
-copy, but could no longer start one beneath it.
+A write that needs no base waits for the version that it replaces in the same way, by rule 7 of `accept.py`. But it must
+be able to replace one that is rotten or does not fit, so it goes ahead once repair has given that one up.
 """
 
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 
@@ -45,6 +45,8 @@ class Bases:
         self._admit = admit
         self._now = shares.peers.host.now
         self._waiting = 0
+        self._replacing: dict[bytes, list[Header]] = {}
+        """By file, the writes without a base that wait for repair."""
         self._busy_until: OrderedDict[bytes, float] = OrderedDict()
 
     def note_written(self, index: bytes) -> None:
@@ -74,24 +76,50 @@ class Bases:
             shares.needs.put_nowait(Need(index, awaited=True))
             if self._waiting >= MAX_CATCHING_UP:
                 return state
-            self._waiting += 1
-            try:
-                until = min(busy_until, deadline) if busy_until > now else deadline
-                has_room = await shares.changed(index, until - now + 0.01)
-            finally:
-                self._waiting -= 1
+            has_room = await self._changed(index, min(busy_until, deadline) if busy_until > now else deadline)
 
-    async def keep_saved(self, header: Header, share: int) -> FileState:
-        """Before a version that has no base is taken."""
-        with suppress(Refusal):
-            await self._shares.learn(header.index, partial(self._with_empty_saved, header, share))
-        return await self._shares.store.load(header.index)
+    async def get_replaced(self, request: Write | Commit, header: Header) -> FileState:
+        """Before a version that has no base is taken. Raises a refusal while repair may yet bring its parent."""
+        shares, index, deadline = self._shares, header.index, self._now() + CATCH_UP_S
+        (waiting := self._replacing.setdefault(index, [])).append(header)
+        try:
+            while True:
+                with suppress(Refusal):
+                    await shares.learn(index, partial(self.with_empty_saved, (), header, request.share))
+                    await shares.learn(index, partial(self._with_empty_base, request, header))
+                state = await shares.store.load(index)
+                is_given_up = self._replacing.get(index) is not waiting
+                if is_given_up or header.version <= state.floor():
+                    return state
+                if not accept.would_bar_parent(state, header, request.share):
+                    return state
+                shares.needs.put_nowait(Need(index, awaited=True))
+                if self._now() >= deadline or self._waiting >= MAX_CATCHING_UP:
+                    raise Refusal(Reason.UNKNOWN_BASE, "this server has yet to get the version that is replaced")
+                if not await self._changed(index, deadline):
+                    self.give_up(index)
+        finally:
+            waiting.remove(header)
+            if not waiting and self._replacing.get(index) is waiting:
+                del self._replacing[index]
+
+    def give_up(self, index: bytes) -> None:
+        """Repair can get no more of this file."""
+        if self._replacing.pop(index, None):
+            self._shares.wake(index)
+
+    async def _changed(self, index: bytes, until: float) -> bool:
+        self._waiting += 1
+        try:
+            return await self._shares.changed(index, until - self._now() + 0.01)
+        finally:
+            self._waiting -= 1
 
     def _with_empty_base(self, request: Write | Commit, header: Header, state: FileState) -> Step:
         known = state.headers()
         if request.base_header:
             known.append(Header.expect(self._shares.peers.verified(request.base_header, header.index)))
-        base = next((base for base in known if base.id == request.base), None)
+        base = next((base for base in known if base.id == (request.base or header.parent)), None)
         if not base or accept.is_stale(state, header):
             return state
         noticed = accept.with_notice(state, header)
@@ -104,12 +132,14 @@ class Bases:
                 self._admit(state, base, 0, 0)
             except Refusal:
                 return state  # An owner could call any version saved. Repair asks the other holders.
-        self._shares.needs.put_nowait(Need(header.index, awaited=True))
+        self._shares.needs.put_nowait(Need(header.index, awaited=bool(request.base)))
         return begun, _empty(base, request.share)
 
-    def _with_empty_saved(self, header: Header, share: int, state: FileState) -> Step:
+    def with_empty_saved(self, known: Iterable[Header], header: Header, share: int, state: FileState) -> Step:
+        """Keep a place for the saved version, if it is a doubt here or among the `known`, before a later one comes."""
         noticed = accept.with_notice(state, header)
-        saved = next((doubt for doubt in noticed.doubts if doubt.version == noticed.floor() < header.version), None)
+        floor = noticed.floor()
+        saved = next((one for one in (*noticed.doubts, *known) if one.version == floor < header.version), None)
         if not (saved and saved.chunks) or (begun := accept.with_empty_copy(noticed, saved, share)) is noticed:
             return state
         self._shares.check_header(state, saved)

@@ -1,0 +1,73 @@
+"""Failed saves may leave nothing that a read can show. That is reported, and a reader with the write cap ends it."""
+
+import asyncio
+
+from tenfold.client.api import health
+from tenfold.errors import UnavailableError
+from tenfold.protocol.wire.messages import Write
+from tests.simulation.machines import outcome
+from tests.simulation.staying import read_afresh
+from tests.simulation.test_fences import empty
+from tests.simulation.test_follow import following
+from tests.simulation.test_open_limits import known
+from tests.simulation.test_staying import unfinished
+from tests.simulation.world import simulated
+
+
+async def undecided(world):
+    """Four knew a version in time, and one has lost its share. The others took a later one, which is passed over."""
+    file, hand, first, starved = await unfinished(world, 4)
+    second = hand.sign(first.header, b"second")
+    for server in hand.holders:
+        await hand.claim(server, 2000)
+    await empty(world, hand.holders[3])
+    for server in hand.holders:
+        await hand.force(second, server)
+    starved.release()
+    await asyncio.sleep(60)
+    return file
+
+
+@simulated()
+async def test_a_reader_with_the_write_cap_decides_the_file_for_everyone(world):
+    file = await undecided(world)
+    shown = await (await world.device().open(file.cap)).read()
+    assert shown == await read_afresh(world, file.cap) == b"second"
+
+
+@known("three shares are too few to show a version, and six denials too few to pass it over")
+@simulated(converges=False)
+async def test_a_reader_with_the_read_cap_needs_nobody_to_save(world):
+    assert await read_afresh(world, (await undecided(world)).cap)
+
+
+@simulated(converges=False)
+async def test_until_then_reads_name_the_cure_and_repair_reports_it(world):
+    file, device = await undecided(world), world.device()
+    assert "any save ends that" in str(await outcome((await device.open(file.cap.read_cap())).read()))
+    for action in health.check, health.repair:
+        found = await device.run(action(device.grid.peers, file.cap.index))
+        assert found.shares == 10 and not found.is_readable
+    await file.append(b"!")
+    assert (await device.run(health.repair(device.grid.peers, file.cap.index))).is_readable
+
+
+@simulated(converges=False)
+async def test_a_reader_saves_nothing_while_under_seven_holders_answer(world):
+    file = await undecided(world)
+    for server in world.holders(file)[6:]:
+        server.kill()
+    writes = world.hold(Write)
+    assert isinstance(await outcome(file.read()), UnavailableError) and not writes.caught
+
+
+@simulated(converges=False)
+async def test_follow_says_so_if_it_can_give_nothing(world):
+    """Ten acknowledgements without a notice have freed the version before, and six holders cannot show them."""
+    file, hand, _, starved = await unfinished(world, 10)
+    starved.release()
+    await asyncio.sleep(30)
+    for server in hand.holders[6:]:
+        server.kill()
+    async with following(world, file, 0) as part:
+        assert isinstance(await asyncio.wait_for(part(), 30), UnavailableError)
