@@ -6,6 +6,7 @@ from tenfold.format import chunks, tree
 from tenfold.format.chunks import CHUNK_BYTES, SALT_BYTES, chunk_count
 from tenfold.format.deed import make_deed
 from tenfold.format.statements import SESSION_BYTES, Claim, Header
+from tenfold.protocol.file import accept
 from tenfold.protocol.wire.messages import Look, Propose, Write
 from tests.history.record import Call, Outcome
 from tests.history.recorder import state_in
@@ -30,6 +31,15 @@ class Hand:
         self.device = device or world.device()
         self.holders = world.holders(file)
         self.session = world.random.randbytes(SESSION_BYTES)
+        # Servers take its versions without their parents, as release 0.6.0 did, or as once repair has given those up.
+        rule = accept.would_bar_parent
+        world.patches.enter_context(
+            mock.patch.object(
+                accept,
+                "would_bar_parent",
+                lambda state, header, share: header.session != self.session and rule(state, header, share),
+            )
+        )
 
     async def ask(self, server, request):
         return await self.device.run(self.device.grid.peers.ask(server.key, request, 10))
@@ -43,11 +53,6 @@ class Hand:
 
     async def send(self, draft, server):
         return await self.ask(server, draft.write(self.holders.index(server)))
-
-    async def force(self, draft, server):
-        """The server takes it without its parent, as release 0.6.0 did, or as if repair had given the parent up."""
-        with mock.patch("tenfold.protocol.file.accept.would_bar_parent", return_value=False):
-            return await self.send(draft, server)
 
     def sign(self, base, content, sequence=None, **fields):
         """A version that replaces `base`'s content. To the checker it is an edit whose outcome nobody knows."""

@@ -22,7 +22,7 @@ async def undecided(world):
         await hand.claim(server, 2000)
     await empty(world, hand.holders[3])
     for server in hand.holders:
-        await hand.force(second, server)
+        await hand.send(second, server)
     starved.release()
     await asyncio.sleep(60)
     return file

@@ -75,7 +75,7 @@ async def test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file(world, 
     second = hand.sign(parent, b"second", 1001, saved=base.version)
     for server in hand.holders:
         await hand.claim(server, 2000)
-        await hand.force(second, server)
+        await hand.send(second, server)
     await empty(world, hand.holders[9])
     starved.release()
     await asyncio.sleep(2 * CALM_S)

@@ -264,7 +264,7 @@ async def test_repair_keeps_a_place_for_a_saved_version_that_it_cannot_fetch_for
     unsupplied = world.hold(Fetch, Supply, sources=[server], where=lambda request: request.version == saved.id)
     await empty(world, server)
     await asyncio.sleep(600)
-    assert (await hand.look(server)).head != saved
+    assert (await hand.look(server)).head.version > saved.version
     unsupplied.lift()
     await asyncio.sleep(600)
     assert any(copy.header == saved and not copy.missing for copy in (await server.state(file.cap.index)).copies)

@@ -1,0 +1,93 @@
+"""Servers that answer calls, but whose own calls are dropped, do not block their groups."""
+
+import asyncio
+
+import pytest
+
+from tenfold.protocol.membership.succession import GRACE_S
+from tenfold.protocol.wire.group_messages import Beat, Seen
+from tenfold.protocol.wire.messages import Refused
+from tests.simulation.taps import Rule
+from tests.simulation.world import simulated
+
+
+class DroppedCalls(Rule):
+    def __call__(self, end, number, body):
+        return None if end.dialed and end.local in self._sources else body
+
+
+class DroppedReplies(Rule):
+    def __call__(self, end, number, body):
+        return body if end.dialed else super().__call__(end, number, body)
+
+
+def drop_calls(world, servers):
+    return DroppedCalls(world.network, (), servers, None, None)
+
+
+async def stored(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(10)
+    return file, world.holders(file)
+
+
+@pytest.mark.parametrize("stuck", [1, 4])
+@simulated(servers=20, group_bits=0, converges=False)
+async def test_stand_ins_that_cannot_join_are_passed_over(world, stuck):
+    file, holders = await stored(world)
+    nearest = file.device.grid.peers.groups.stand_ins(file.cap.index)[:stuck]
+    drop_calls(world, [server for server in world.servers if server.key in nearest])
+    for server in holders[:4]:
+        server.kill()
+    await world.until(lambda: set(holders[:4]).isdisjoint(world.holders(file)), 30)
+    await file.append(b"A")
+
+
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_they_are_invited_again_if_no_other_is_free(world):
+    file, holders = await stored(world)
+    dropped = drop_calls(world, [server for server in world.servers if server not in holders][:2])
+    for server in holders[:4]:
+        server.kill()
+    await asyncio.sleep(120)
+    dropped.lift()
+    await world.until(lambda: set(holders[:4]).isdisjoint(world.holders(file)))
+
+
+@simulated(servers=20, group_bits=0, converges=False)
+async def test_restarted_holders_that_cannot_rejoin_are_replaced_until_they_can(world):
+    file, holders = await stored(world)
+    dropped = drop_calls(world, holders[:4])
+    for server in holders[:4]:
+        server.kill()
+        server.start()
+        await asyncio.sleep(5)
+    await asyncio.sleep(30)
+    await file.append(b"A")
+    await world.until(lambda: set(holders[:4]).isdisjoint(world.holders(file)), 2 * GRACE_S)
+    dropped.lift()
+    await world.until(lambda: world.holders(file) == holders, 300)
+
+
+@simulated(converges=False)
+async def test_a_grid_recovers_after_every_server_has_taken_itself_for_such_a_one(world):
+    file, holders = await stored(world)
+    unanswered = DroppedReplies(world.network, (Beat, Seen, Refused), None, None, lambda _: True)
+    for server in holders:
+        server.kill()
+        server.start()
+    await asyncio.sleep(60)
+    unanswered.lift()
+    await asyncio.sleep(20)
+    await file.append(b"A")
+
+
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_one_that_cannot_take_its_slot_back_keeps_no_other_from_its_own(world):
+    file, holders = await stored(world)
+    world.isolate(*holders[:2])
+    await world.until(lambda: set(holders[:2]).isdisjoint(world.holders(file)))
+    await file.append(b"A")
+    drop_calls(world, holders[:1])
+    world.network.heal()
+    await world.until(lambda: holders[1] in world.holders(file), 150)
