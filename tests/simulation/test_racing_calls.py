@@ -1,0 +1,130 @@
+"""Every kind of call is started on one file at once. Some order of the calls must explain all that they return."""
+
+import asyncio
+from dataclasses import dataclass
+
+import pytest
+
+from tenfold.errors import ConflictError
+from tests.simulation.machines import outcome
+from tests.simulation.world import simulated
+
+
+async def stamp(draft, mark):
+    """It goes by the base, which must be the content that it is given."""
+    await draft.write(draft.base.size, mark)
+
+
+async def rewrite(draft, mark):
+    await draft.truncate(0)
+    await draft.write(0, mark)
+
+
+async def repeat_base(draft):
+    draft.stand_for_base()
+
+
+async def streamed(file):
+    return b"".join([part async for part in file.stream()])
+
+
+def appended(old, mark):
+    return old + mark
+
+
+def replaced(old, mark):
+    return mark
+
+
+def kept(old, mark):
+    return old
+
+
+FIRST = b"first" * 1000
+KINDS = {
+    # How it is called, given the version at which the round began, and what it makes of the content.
+    "write": (lambda file, mark, _: file.write(0, mark), lambda old, mark: mark + old[len(mark) :]),
+    "append": (lambda file, mark, _: file.append(mark), appended),
+    "once": (lambda file, mark, _: file.append(mark, once=f"{mark.hex()}:1"), appended),
+    "splice": (lambda file, mark, _: file.splice(0, 2, mark), lambda old, mark: mark + old[2:]),
+    "truncate": (lambda file, *_: file.truncate(4500), lambda old, _: old[:4500].ljust(4500, b"\0")),
+    "empty": (lambda file, *_: file.truncate(0), lambda *_: b""),
+    "replace": (lambda file, mark, _: file.replace(mark), replaced),
+    "update": (lambda file, mark, _: file.update(lambda old: old[::-1] + mark), lambda old, mark: old[::-1] + mark),
+    "edit": (lambda file, mark, _: file.edit(lambda draft: stamp(draft, mark)), appended),
+    "commit": (lambda file, mark, _: file.commit(lambda draft: stamp(draft, mark)), appended),
+    "rewrite": (lambda file, mark, _: file.edit(lambda draft: rewrite(draft, mark)), replaced),
+    "append if": (lambda file, mark, version: file.append(mark, if_version=version), appended),
+    "replace if": (lambda file, mark, version: file.replace(mark, if_version=version), replaced),
+    "touch": (lambda file, *_: file.touch(), kept),
+    "repeat": (lambda file, *_: file.edit(repeat_base), kept),
+    "read": (lambda file, *_: file.read(), kept),
+    "stream": (lambda file, *_: streamed(file), kept),
+    "stat": (lambda file, *_: file.stat(), kept),
+}
+WHOLE_SAVES = "empty", "replace", "update", "rewrite", "replace if"
+
+
+@dataclass(eq=False)
+class Call:
+    program: int
+    kind: str
+    mark: bytes
+    start_s: float = 0.0
+    end_s: float = 0.0
+    result: object = None
+
+    @property
+    def is_edit(self):
+        return KINDS[self.kind][1] is not kept
+
+    def precedes(self, other):
+        in_line = self.program == other.program and self.is_edit and other.is_edit
+        return self.end_s < other.start_s or (in_line and self.start_s < other.start_s)
+
+    def after(self, old, has_changed, history):
+        """The content and whether it has changed in this round, or None if the call cannot have come here."""
+        is_refused = isinstance(self.result, ConflictError)
+        if is_refused != (has_changed and self.kind.endswith(" if")):
+            return None
+        if is_refused:
+            return old, has_changed
+        new, result = KINDS[self.kind][1](old, self.mark), self.result
+        if (isinstance(result, bytes) and result != old) or getattr(result, "offset", None) not in (None, len(old)):
+            return None
+        if (self.kind == "stat" and result.size != len(old)) or (self.kind in WHOLE_SAVES and old not in history):
+            return None
+        return new, has_changed or self.is_edit
+
+
+def is_explained(calls, first, last, history):
+    states = {(frozenset(calls), first, False)}
+    for _ in calls:
+        states = {
+            (left - {call}, *after)
+            for left, content, has_changed in states
+            for call in left
+            if not any(other.precedes(call) for other in left) and (after := call.after(content, has_changed, history))
+        }
+    return any(content == last for _, content, _ in states)
+
+
+@pytest.mark.parametrize("programs", [1, 2])
+@simulated(seeds=range(4), converges=False, history=True)
+async def test_some_order_of_the_calls_explains_their_results(world, programs):
+    async def make(call, delay_s, version):
+        await asyncio.sleep(delay_s)
+        call.start_s = world.clock()
+        call.result = await outcome(KINDS[call.kind][0](files[call.program], call.mark, version))
+        call.end_s = world.clock()
+        assert isinstance(call.result, ConflictError) or not isinstance(call.result, BaseException), call
+
+    rng, judge, devices = world.random, world.device(), [world.device() for _ in range(programs)]
+    judged = await judge.run(judge.grid.create(FIRST))
+    files = [await device.run(device.grid.open(judged.cap)) for device in devices]
+    for spread_s in 0, 0.02, 0.2:
+        first, version = await judge.run(judged.read()), (await judge.run(judged.stat())).version
+        calls = [Call(rng.randrange(programs), kind, rng.randbytes(6)) for kind in rng.sample(list(KINDS), len(KINDS))]
+        await asyncio.gather(*(devices[one.program].run(make(one, spread_s * rng.random(), version)) for one in calls))
+        history = {b"", *[await judge.run(revision.read()) for revision in await judge.run(judged.history())]}
+        assert is_explained(calls, first, await judge.run(judged.read()), history), calls
