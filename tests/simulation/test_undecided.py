@@ -259,9 +259,11 @@ async def test_it_does_although_each_is_cut_off_and_has_never_heard_of_the_file(
 
 @simulated()
 async def test_repair_keeps_a_place_for_a_saved_version_that_it_cannot_fetch_for_now(world):
-    file, hand, saved, _ = await passed_over_one(world, 0, repeats=2000)
+    file, hand, saved, _ = await passed_over_one(world, 0, repeats=60_000)
     server = hand.holders[0]
-    unsupplied = world.hold(Fetch, Supply, sources=[server], where=lambda request: request.version == saved.id)
+    unsupplied = world.hold(
+        Fetch, GetHashes, Supply, sources=[server], where=lambda request: request.version == saved.id
+    )
     await empty(world, server)
     await asyncio.sleep(600)
     assert (await hand.look(server)).head.version > saved.version
