@@ -5,13 +5,17 @@ import asyncio
 from msgspec.structs import replace
 
 from model.keepers import FIRST, NAMED, SERVERS, signer
+from tenfold.client.api.health import check
 from tenfold.format.deed import Pass, Role
+from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.enrolment import Enrolment, Inherited, believed, copied
 from tenfold.protocol.membership.keepers import NO_TERM, Succession, first_serial
 from tenfold.protocol.membership.takeover import Estate, first_roster, with_key
+from tenfold.protocol.wire.messages import Refused
+from tenfold.protocol.wire.status_messages import GetStatus
 from tenfold.server.keepers.enrolments import _CELL_BYTES
 from tenfold.server.membership.key_notes import framed
-from tests.keepers.test_simulated import enrol, prepare, publish, spread, take_over
+from tests.keepers.test_simulated import ask, device_of, enrol, prepare, publish, spread, take_over
 from tests.repair.test_leaving import status
 from tests.simulation.world import simulated
 
@@ -88,3 +92,25 @@ def test_a_successor_counts_only_on_the_servers_that_answered():
     keys = list(base.by_key)
     assert not Estate({key: key for key in keys[3:]}).missed_under(base)
     assert Estate({key: key for key in keys[4:]}).missed_under(base) == list(base.servers[:4])
+
+
+@simulated(packets=True, seeds=range(3))
+async def test_a_devices_first_check_after_a_succession_finds_all_shares(world):
+    device, _ = await prepare(world)
+    file, sleeper = await device.create(b"precious"), world.device()
+    await asyncio.sleep(5)
+    await take_over(world, world.roster)
+    await spread(world)
+    await asyncio.sleep(60)
+    assert (await sleeper.run(check(sleeper.grid.peers, file.cap.index))).shares == 10
+
+
+@simulated(packets=True)
+async def test_a_command_that_has_missed_a_succession_is_not_told_that_its_server_holds_nothing(world):
+    await prepare(world)
+    before, volunteer = world.roster, device_of(world, world.servers[0].identity)
+    await take_over(world, before)
+    await spread(world)
+    assert isinstance(await ask(volunteer, before.servers[0], GetStatus()), Refused)
+    told = await volunteer.run(volunteer.census.all_serials(AddressBook(before)))
+    assert all(status.groups and status.roster == world.roster.serial for status in told.values())

@@ -92,7 +92,20 @@ class Census:
 
         The wait goes on while other servers' replies are arriving, or the pieces of a roster.
         """
-        return await self._pacing.run(partial(self._ask, server, request, for_roster=for_roster))
+        reply = await self._pacing.run(partial(self._ask, server, request, for_roster=for_roster))
+        if isinstance(reply, Status) and reply.is_for_guest:
+            return Refused(Reason.BUSY, "the keeper or a server's key has changed; run this again", roster=reply.roster)
+        return reply
+
+    async def _ask_serial(self, server: ServerEntry) -> Message | None:
+        """A status, which may be only a guest's."""
+        return await self._pacing.run(partial(self._ask, server, GetStatus(), for_roster=False))
+
+    async def all_serials(self, book: AddressBook) -> dict[ServerEntry, Status | None]:
+        """As `all_statuses`, for a caller that needs only to know who answers, and with which roster."""
+        replies = await asyncio.gather(*map(self._ask_serial, servers := listed_servers(book)))
+        self._check_names()
+        return {one: reply if isinstance(reply, Status) else None for one, reply in zip(servers, replies, strict=True)}
 
     async def _ask(self, server: ServerEntry, request: Message, *, for_roster: bool) -> Message | None:
         def on_reply(reply: Message | None) -> None:
@@ -211,7 +224,7 @@ class Census:
         """The book's changes of address, or newer ones, from the first few servers to answer. None if none does."""
 
         async def greet(server: ServerEntry) -> None:
-            if isinstance(status := await self.ask(server, GetStatus()), Status):
+            if isinstance(status := await self._ask_serial(server), Status):
                 answering.append(server)
                 terms.append(term_of(status.roster))
 
@@ -287,13 +300,13 @@ class Census:
 
     async def _newest_first(self, servers: Sequence[ServerEntry]) -> dict[ServerEntry, Status]:
         """The servers that answer, by the serials of their rosters."""
-        replies = await self.ask_all(servers, GetStatus())
+        replies = await asyncio.gather(*map(self._ask_serial, servers))
         heard = [(server, reply) for server, reply in zip(servers, replies, strict=True) if isinstance(reply, Status)]
         if sum(isinstance(reply, Refused) and reply.reason == Reason.NOT_ADMITTED for reply in replies) > len(heard):
             if any(isinstance(reply, Refused) and reply.detail == NOT_INHERITED for reply in replies):
                 raise RefusedError(f"{NOT_INHERITED}. This member's id is {self._identity.key.hex()}")
             raise RefusedError("the cooperative has revoked this key; see 'tenfold rekey' if it sent you a new one")
-        if 2 * sum(status.lacks_members and not status.release for _, status in heard) > len(heard):
+        if 2 * sum(status.lacks_members and status.is_for_guest for _, status in heard) > len(heard):
             raise RefusedError(f"the servers {LACK_MEMBERS}")  # They tell this member nothing else.
         return dict(sorted(heard, key=lambda pair: (is_hung(pair[1]), -pair[1].roster)))
 

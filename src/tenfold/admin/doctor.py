@@ -165,7 +165,7 @@ async def _roster(census: Census, book: AddressBook, folder: Device | ServerFold
             f"{error}; check this machine's network, whether roster {book.roster.serial} is too old,"
             " and that the servers run release 0.5.0 or later"
         )
-    if await census.find_rival(book.roster, await census.all_statuses(book)):
+    if await census.find_rival(book.roster, await census.all_serials(book)):
         return _problem(
             "some servers' roster and the one here were signed from different copies of the cooperative's folder;"
             " the cooperative must join the two, as 'tenfold publish' on the roster here explains"

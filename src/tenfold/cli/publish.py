@@ -50,7 +50,7 @@ async def _publish(arguments: argparse.Namespace) -> None:
             book.needs_quotas = True
             await census.exchange_news(book)
             raise _outdated(device, roster, Rival(book.roster.serial, book.file(), is_stray=False))
-        statuses = await census.all_statuses(book)
+        statuses = await census.all_serials(book)
         _check_taken_over(roster, statuses)
         if roster.term > device.roster.term:  # A thief's roster may have hidden the servers from this device.
             keep_roster(device.path, roster, raw)
@@ -140,11 +140,11 @@ async def _spread(
     first = min(lacking, key=lambda server: server.key)
     await census.offer(book, first)
     if not _has((await census.statuses([first]))[0], book):
-        rival = await find_rival(await census.all_statuses(book))
+        rival = await find_rival(await census.all_serials(book))
         if rival and not rival.is_stray:
             return 0, rival
     await _offer_to(Host().random.sample(lacking, min(len(lacking), ENOUGH_FOR_NEWS)), census, book)
-    statuses = await census.all_statuses(book)
+    statuses = await census.all_serials(book)
     return sum(_has(status, book) for status in statuses.values()), await find_rival(statuses)
 
 

@@ -1,11 +1,12 @@
 """Asking who has which shares of a file. Unlike a survey it needs no quorum, and says nothing about freshness."""
 
+import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from tenfold.errors import OverloadedError
+from tenfold.errors import OverloadedError, UnavailableError
 from tenfold.format.deed import Role
 from tenfold.format.statements import Claim, Header, Notice
 from tenfold.peers.fetch import Fetcher
@@ -15,8 +16,12 @@ from tenfold.peers.survey import Survey
 from tenfold.protocol.file import accept, deletion, fences, reading, recovery
 from tenfold.protocol.file.reading import Answer
 from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership.keepers import term_of
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import Look, Report
+from tenfold.protocol.wire.messages import Look, Refused, Report
+
+_NEW_SESSIONS_S = 0.0, 0.2
+"""Pauses before asking again after a succession. A session that ends just then is not dialled again at once."""
 
 
 class Inquiry(Survey):
@@ -28,10 +33,12 @@ class Inquiry(Survey):
 
     async def take(self, servers: Iterable[bytes], enough: Callable[[], object] = bool) -> None:
         """Ask those not asked yet. Once the answers are `enough`, wait only a little for the rest."""
+        term = self.peers.groups.roster.term
         await self._take(servers, enough)
         if self.peers.identity.admission.role != Role.MEMBER:
             return  # No honest server turns another away for overload.
         patience = Patience(self.peers.host, self.peers.timeout_s)
+        await self._follow_new_keeper(term, enough, patience)
         while shed := [key for key, reply in self.replies.items() if is_shed(reply)]:
             if patience.spent():
                 if len(shed) < TOO_MANY_SHED:
@@ -41,6 +48,21 @@ class Inquiry(Survey):
             for key in shed:
                 del self.replies[key]
             await self._take(shed, enough)
+
+    async def _follow_new_keeper(self, term: int, enough: Callable[[], object], patience: Patience) -> None:
+        """Servers turn away a device that has missed a succession. That says nothing of their shares."""
+        groups = self.peers.groups
+        ahead = [key for key, one in self.replies.items() if isinstance(one, Refused) and term_of(one.roster) > term]
+        while len(ahead) > reading.LIARS and groups.roster.term == term:
+            if patience.spent():
+                raise UnavailableError("the cooperative's keeper has changed, and no server has sent the new roster")
+            await patience.pause()
+        for pause_s in _NEW_SESSIONS_S if groups.roster.term != term else ():
+            await asyncio.sleep(pause_s)
+            asked = [key for key in self.replies if key not in self.answers]
+            for key in asked:
+                del self.replies[key]
+            await self._take([*asked, *self.holders.servers], enough)
 
     async def _take(self, servers: Iterable[bytes], enough: Callable[[], object]) -> None:
         started_at = self.peers.host.now()

@@ -191,6 +191,11 @@ class Status(Message):
     """It has yet to get the list of those whom former keepers invited, and turns them away."""
 
     @property
+    def is_for_guest(self) -> bool:
+        """Then it tells of nothing but the server's roster and list of members. See `net/hello.py`."""
+        return not self.release
+
+    @property
     def is_caught_up(self) -> bool:
         return self.ready and not self.lacks_history
 

@@ -73,9 +73,10 @@ class Keepers:
         return News(self._membership.roster.serial) if peer.welcome is Welcome.STRANGER else reply
 
     async def _show_serial(self, peer: Connection, request: GetStatus) -> Status:
+        """It names a group, since `server leave` of release 0.6.0 would take none for all being handed over."""
         roster = self._membership.roster
         blank = Status(False, False, roster.serial, 0, 0, 0, 0, 0, 0, [0] * (TOTAL_SHARES + 1), 0, 0, 0, 0, 0)
-        return replace(blank, roster_mark=roster.mark, lacks_members=self.lacks_members)
+        return replace(blank, groups=1, roster_mark=roster.mark, lacks_members=self.lacks_members)
 
     # ---- Members ----
 
