@@ -1,0 +1,132 @@
+"""What is still wrong with councils, quotas, audits and codes. Each test asserts what should hold."""
+
+import asyncio
+import http.client
+import threading
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from tenfold.admin.census import Census
+from tenfold.admin.status_page.serve import PageServer
+from tenfold.format.refusal import Reason
+from tenfold.net import packets
+from tenfold.net.link import Link
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.features import HISTORY
+from tenfold.protocol.wire.messages import Fetch, Refused
+from tenfold.server.limits.pool import Pool
+from tests.net.routers import PORT, Machine, routed
+from tests.net.test_sessions import ask
+from tests.net.wire import request, wired
+from tests.operations.test_quotas import MEMBER
+from tests.simulation.machines import outcome
+from tests.simulation.test_audits import accused, audit, hurried  # noqa: F401
+from tests.simulation.test_stolen_keys import seizures, view_on
+from tests.simulation.test_usurpers import tell
+from tests.simulation.world import simulated
+from tests.versions.test_keeping import publish
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@open_bug("any four councillors make a certificate")
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_four_councillors_who_hold_nothing_cannot_take_a_group_over(world):
+    holders = world.holders(file := await world.device().create(b"precious"))
+    liars, view = [server for server in world.servers if server not in holders], view_on(holders[0], file)
+    for forged in list(seizures(view, Group(0, 0), liars[0], liars, world.roster.serial))[1:2]:
+        await tell(liars[0], holders[0], Group(0, 0), forged)
+    assert view_on(holders[0], file).servers == view.servers
+
+
+@open_bug("a session's secret is sealed to the server's lasting key")
+@wired()
+async def test_a_servers_key_does_not_open_a_recorded_session(wire):
+    await ask(wire, wire.device()[0])
+    opening, server = wire.recorded[0]
+    assert not packets.unseal_opening(packets.private_key(server.signer), opening)
+
+
+@open_bug("each may take half")
+def test_two_members_leave_room_for_a_third():
+    pool = Pool(100)
+    for member in b"a", b"b":
+        while pool.has_room(member):
+            pool.take(member)
+    assert pool.has_room(b"c")
+
+
+@open_bug("first requests leave before the server has proved its key")
+@routed()
+async def test_a_server_cannot_aim_a_devices_requests_at_a_bystander(internet):
+    device, bystander = Machine(internet, "public"), Machine(internet, "restricted")
+    link = Link(device, device.identity, replace(Machine(internet, "public").entry, address=f"{bystander.ip}:{PORT}"))
+    await device.loop.run(link.ask(request(internet.random, 25_000, 100), 10))
+    assert internet.received[bystander.ip] < 25_000
+
+
+@open_bug("it has no password")
+def test_the_status_page_is_not_shown_to_whoever_reaches_its_port(port):
+    with PageServer(f"127.0.0.1:{port}") as server, mock.patch.object(server, "page", bytes):
+        threading.Thread(target=server.handle_request).start()
+        connection = http.client.HTTPConnection("127.0.0.1", port)
+        connection.request("GET", "/")
+        with connection.getresponse() as response:
+            assert response.status != 200
+
+
+@open_bug("beyond 33 servers each asks a sample, and halves what it finds")
+@simulated(servers=45, group_bits=0, converges=False)
+async def test_a_server_of_a_large_grid_counts_all_that_a_member_stores(world):
+    for server in world.servers:
+        server.server.ledger.usage = lambda member: 1000
+    auditor = world.servers[0]
+    assert await auditor.run(auditor.server.quota._audits.estimate(MEMBER)) >= 0.9 * 45 * 1000 / 10
+
+
+@open_bug("audits ask only for current versions")
+@simulated(history=True, converges=False)
+async def test_a_server_that_gives_no_earlier_version_fails_audits(world, hurried):  # noqa: F811
+    async def fetch(peer, asked):
+        return await server.reads.fetch(peer, asked) if asked.version == current else Refused(Reason.DAMAGED)
+
+    file, server = await world.device().create(world.random.randbytes(50_000)), world.servers[0].server
+    await file.replace(world.random.randbytes(50_000))
+    current = (await world.servers[0].run(server.store.peek(file.cap.index))).head.id
+    server.handle(Fetch, fetch)
+    await asyncio.sleep(30)
+    await audit(world, 50)
+    assert accused(world) == {world.servers[0]}
+
+
+@open_bug("a code has nothing but those addresses")
+@simulated(packets=True, converges=False)
+async def test_a_code_finds_the_grid_although_nobody_is_left_at_its_seven_addresses(world):
+    device, contacts = world.device(), world.roster.servers[:7]
+
+    async def join():
+        return await Census(device.identity, device.host).fetch_roster(contacts, world.roster.cooperative)
+
+    for server in world.servers[:7]:
+        server.kill()
+    assert isinstance(await outcome(device.run(join())), AddressBook)
+
+
+@open_bug("it would have to be sealed again first")
+@simulated(converges=False)
+async def test_a_file_from_before_history_keeps_what_is_overwritten_once_history_is_on(world):
+    async def script(grid):
+        file = await grid.create(b"old")
+        await publish(world, grid, features=(HISTORY,))
+        await file.stat()
+        await asyncio.sleep(5)
+        await file.replace(b"new")
+        return (await file.own_header()).history
+
+    device = world.device()
+    assert await device.run(script(device.grid))
