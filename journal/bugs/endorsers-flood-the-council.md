@@ -21,3 +21,10 @@ The fifth row shows no clear gain, so it is only [a patch](../patches/fewer-comp
 B signs nothing that the asker could not have had by asking when that publication began.
 
 **What is left.** About half of the saves in those 100 s still take over 5 s. Every group replaces its absent holders at once, just as they return, and the chores' minimums of credit then fill such slow processors.
+
+## The model
+
+B changed a safety rule with only an argument. `model/endorsers.py` now searches it with three lying councillors, one of which bids for two slots. With and without reuse, the same views and certificates can be reached.
+
+The search also shows an older limit. Two bare majorities may share only liars, so a liar can get a slot from each half of a split council. It still counts as one witness.
+Demanding three more than a majority cures that in the model. But then 11 to 13 of 21 could replace nobody, and that is how they get back to saving. It stays, as an expected failure in `tests/protocol/test_endorsers_model.py`.

@@ -14,3 +14,5 @@ that has neither, and that holder refuses the lower one. With two such holders, 
 The last row looked for a fault of the product, and found none. The failed run recorded no replies, so this is not proved to be what happened there.
 
 **Change.** The fixture opens its links first, and fails in its own words if the lower twin is ruled out. A stall of a second between its writes can still do that.
+
+**Later change.** No order of the writes avoids the race, since repair spreads whichever twin first reaches three. So if the lower twin is ruled out, the fixture lets the higher reach all ten, and plants a new pair on that.

@@ -30,7 +30,7 @@ def with_content(raw, base, content, **fields):
 def split(shared_grid):
     """`split(count)` gives the lower twin to so many holders, and the higher to the rest."""
 
-    async def plant(count, base, contents):
+    async def plant(count, base, contents, tries=5):
         with raw_member(shared_grid) as raw:
             base = base or await raw.store(raw.build([0]))
             fields = {"sequence": base.header.sequence + 1, "saved": base.header.version, "parent": base.header.id}
@@ -41,8 +41,12 @@ def split(shared_grid):
             await asyncio.gather(*(raw.ask(base.cap, share, Look(0, base.cap.index)) for share in range(10)))
             writes = (raw.ask(base.cap, share, one.write(share)) for share, one in enumerate(sides))
             taken = [getattr(reply, "acknowledged", False) for reply in await asyncio.gather(*writes)]
-            assert sum(taken[:count]) > 3, f"seven holders deny the lower twin, so it is no conflict: {taken}"
-            return SimpleNamespace(cap=base.cap, lower=lower, higher=higher)
+            if sum(taken[:count]) > 3 and (count < 7 or sum(taken[:count]) >= 7):
+                return SimpleNamespace(cap=base.cap, lower=lower, higher=higher)
+            # After a stall, repair has spread the higher twin first. That is no split, so the next is made on it.
+            assert tries, f"repair keeps overtaking the lower twin: {taken}"
+            await asyncio.gather(*(raw.ask(base.cap, share, higher.write(share)) for share in range(10)))
+        return await plant(count, Built(base.cap, higher.header, b"", [], None, []), contents, tries - 1)
 
     return lambda count, base=None, contents=(b"one", b"two"): asyncio.run(plant(count, base, contents))
 

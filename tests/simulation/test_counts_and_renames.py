@@ -348,3 +348,15 @@ async def test_those_do_not_pile_up_or_take_room_from_its_own(world):
         await ledger.pay(f"{name}:1")
     stat = await ledger.till.run((await ledger.open()).stat())
     assert len([*once._entries_in(Header.parse(stat.header).section(Tag.ONCE))]) == once.MAX_NAMES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new file's real first edit would look the same")
+@simulated(converges=False)
+async def test_a_first_edit_is_not_applied_again_after_two_processes_have_rotated_its_file(world):
+    ledger = await Ledger().make(world)
+    await ledger.till.run((await ledger.open()).append(b"line", once="till:1"))
+    await ledger.editor.run((ledger.folder / "ledger").rename(ledger.folder / "ledger.1"))
+    await ledger.till.run(ledger.path.create(b""))
+    with suppress(ConflictError):
+        await ledger.till.run((await ledger.open()).append(b"line", once="till:1"))
+    assert await ledger.till.run((await ledger.open()).read()) == b""

@@ -6,7 +6,7 @@ import pytest
 
 from tenfold.errors import TenfoldError
 from tenfold.protocol.file import accept
-from tenfold.protocol.file.reading import Verdict, choose
+from tenfold.protocol.file.reading import Verdict, choose, is_acknowledged
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.adoption import adopt
 from tenfold.protocol.wire.messages import Announce, Look, Propose, Write
@@ -208,3 +208,40 @@ async def test_what_four_holders_show_stays_although_one_of_them_loses_its_disk(
         server.start()
     await asyncio.sleep(30)
     assert shown in (None, await read_afresh(world, file.cap))
+
+
+@known("nothing on a machine shows a save that both its folders have lost")
+@simulated(servers=13, group_bits=0, converges=False)
+async def test_a_holder_that_has_lost_a_save_unawares_gives_no_old_read_beside_three_that_missed_it(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(10)
+    holders = world.holders(file)
+    before = holders[3].clone()
+    world.isolate(*holders[:3])
+    await file.append(b"A")
+    for server in holders[3:]:
+        server.kill()
+    file.device.kill()
+    holders[3].revert(before)
+    for server in holders[:3]:
+        server.kill()
+    world.calm(dead=holders[4:])
+    await asyncio.sleep(30)
+    assert await read_afresh(world, file.cap) != b"_"
+
+
+@known("the same seven answers could come from three liars, a replaced holder and three that missed a save")
+@simulated(servers=11, group_bits=0, converges=False)
+async def test_seven_holders_save_although_the_rest_of_a_larger_grid_is_down(world):
+    file = await world.device().create(b"_")
+    seven = world.holders(file)[:7]
+    for server in [server for server in world.servers if server not in seven]:
+        server.kill()
+    await assert_saves(world, file.cap)
+
+
+@known("the writer's answers are those of an edit that only two holders took, which must not block its file")
+def test_a_writer_does_not_give_up_a_refused_edit_that_liars_have_shown_to_a_watcher():
+    assert is_acknowledged(answers("12 12 12 12 12 12 12"), V2)
+    base = choose(answers("1 1 1 1 1 12 12"), more=False, overdue=True, writing=True, refused=[V2.id])
+    assert base.header == V2

@@ -444,3 +444,12 @@ async def test_random_changes_while_packets_are_lost_and_servers_restart(world):
         await asyncio.sleep(0.1)
     restarting.cancel()
     assert await (await opened(world, first.cap)).read() == content
+
+
+@simulated(converges=False)
+async def test_an_insertion_may_bring_a_file_to_the_largest_size(world):
+    file = await created(world, b"abc")
+    await file.truncate(1 << 32)
+    await file.splice(1, 1)
+    assert (await file.splice(1, 0, b"Q")).size == 1 << 32
+    assert await file.read(0, 3) == b"aQc"

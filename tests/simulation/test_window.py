@@ -154,3 +154,17 @@ async def test_a_failed_line_narrows_the_window_and_holders_that_vanish_do_not(w
     assert device.grid.peers.window.size == size
     lost.release()
     await asyncio.gather(*saves)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the servers' overload makes a device refuse calls")
+@simulated(servers=0, converges=False)
+async def test_a_process_that_stays_behind_does_not_queue_calls_without_bound(world):
+    behind_s, calls = 0.0, []
+    window = Window(lambda: world.clock() + behind_s, Crowding(world.clock))
+    for _ in range(3000):
+        calls.append(asyncio.create_task(run(window, [Holder() for _ in range(10)], b"", 2, [])))
+        await asyncio.sleep(0.007)
+        behind_s += 0.02
+    waiting = sum(not call.done() for call in calls)
+    await asyncio.gather(*calls, return_exceptions=True)
+    assert waiting < 1500
