@@ -164,6 +164,12 @@ def test_amounts():
     assert [show_size(size) for size in (0, 999, 999_600, 1.5e12)] == ["0 B", "999 B", "1 MB", "1.5 TB"]
 
 
+@pytest.mark.parametrize("text", ["1500,000", "1,5", "1500.000 bytes"])
+def test_bytes_have_no_decimals(text):
+    with pytest.raises(BadInputError, match="whole number"):
+        parse_size(text)
+
+
 def test_a_table_of_members(tmp_path):
     (path := tmp_path / "members.csv").write_text("Name;Mail;Quota (GB)\nZoë;z@example.org;50\nSam;s@example.org;\n")
     assert read_applicants(members_table(path), 10**9) == [

@@ -338,3 +338,9 @@ def test_put_keeps_a_symlink_to_a_directory_that_it_does_not_enter(fs, top, tmp_
     fs.put(str(tmp_path / "tree/link"), f"{top}/entered", recursive=True)
     assert fs.info(f"{top}/tree/link").get("destination") == "real"
     assert fs.cat(f"{top}/entered/file") == b"text"
+
+
+def test_compressed_text_begins_with_its_byte_order_mark(fs, path):
+    with fs.open(path, "wt", encoding="utf-16", compression="gzip") as file:
+        file.write("new")
+    assert gzip.decompress(fs.cat(path)) == "new".encode("utf-16")

@@ -16,6 +16,8 @@ def parse_size(text: str) -> int:
     match = AMOUNT.fullmatch(" ".join(text.split()))
     if not match or match[4] or (match[3] or "").lower().startswith("bit"):
         raise _not_an_amount(text, "a size such as 500 GB or 1.5 TB")
+    if not (match[2] or match[1].isdigit()):
+        raise _not_an_amount(text, "a whole number of bytes")
     return _amount(match)
 
 

@@ -94,6 +94,13 @@ class Compressing(_NotForArchives):
         self._compressor.write(data)
         return memoryview(data).nbytes
 
+    def seekable(self) -> bool:
+        """A text wrapper begins with a byte order mark only if it can tell that it is at the start."""
+        return bool(self._compressor.seekable())
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        return int(self._compressor.seek(offset, whence))
+
     def tell(self) -> int:
         return int(self._compressor.tell())
 
