@@ -85,6 +85,10 @@ class RefusedError(TenfoldError):
     """Of the file whose version was refused."""
 
 
+class ReadOnlyError(RefusedError):
+    """This needs a write cap."""
+
+
 class ConflictError(RefusedError):
     """The file is no longer at the version that a conditional edit named."""
 

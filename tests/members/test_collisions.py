@@ -30,6 +30,26 @@ def test_hard_links_are_parted_only_where_their_sources_differ(cli, root, tmp_pa
     assert contents(root, *sources) == [b"1", sources["b"], b"1"]
 
 
+def test_a_file_stays_with_its_real_name_when_a_link_to_it_gets_another_content(cli, root, tmp_path):
+    file = (root / "report").create(b"old")
+    cli("ln", str(file.cap), f"{root.cap()}/link")
+    for name in "link", "report":
+        (tmp_path / name).write_text(name)
+    cli("cp", "-r", f"{tmp_path}/.", root.cap())
+    assert [*contents(root, "link", "report"), file.read()] == [b"link", b"report", b"report"]
+
+
+def test_a_read_only_link_in_the_target_stops_no_other_file(cli, root, tmp_path):
+    theirs = (root / "theirs").mkdir()
+    (root / "theirs/f").create(b"theirs")
+    cli("ln", str(theirs.read_cap()), f"{root.cap()}/link")
+    (tmp_path / "link").mkdir()
+    for name in "link/f", "new":
+        (tmp_path / name).write_text(name)
+    cli("cp", "-r", f"{tmp_path}/.", root.cap(), code=2)
+    assert contents(root, "link/f", "new") == [b"theirs", b"new"]
+
+
 def test_a_copy_does_not_change_its_source_through_a_hard_link(cli, root):
     for name in ("from/deep/b", "from/a"):
         (root / name).parent.mkdir(parents=True, exist_ok=True)

@@ -175,3 +175,17 @@ async def test_a_preview_names_the_links_that_it_does_not_follow(world, grid):
     for name, source in ("theirs", theirs), ("inner", root / "own"), ("seen", grid.path(theirs.root.read_cap())):
         assert (await (root / name).link(source)).kind is Kind.DIRECTORY
     assert (await rewinding.preview(root, grid.peers.host.wall_us())).links == (root / "theirs",)
+
+
+@on_device()
+async def test_an_unsharing_goes_on_when_the_trees_own_trash_gives_way_to_it(world, grid):
+    await publish(world, grid, quotas={grid.peers.key: 2_000_000})
+    shared = await tree(grid, "shared/f") / "shared"
+    for name in (f"{kind}{number}" for kind in ("live", "old") for number in range(9)):
+        await (shared / name).create(world.random.randbytes(100_000))
+    await asyncio.sleep(30)
+    for number in range(9):
+        await (shared / f"old{number}").remove()
+    before = await texts(shared)
+    await shared.unshare()
+    assert await texts(shared) == before and len(await shared.trash()) < 9

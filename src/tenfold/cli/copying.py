@@ -25,7 +25,14 @@ from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.names import is_location
 from tenfold.client.local.source import WINDOW_BYTES, Progress
-from tenfold.errors import BadInputError, NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.errors import (
+    BadInputError,
+    NotFoundError,
+    OutcomeUnknownError,
+    RefusedError,
+    TenfoldError,
+    UnavailableError,
+)
 
 FILES_AT_ONCE = 64
 LARGE_AT_ONCE = 1
@@ -111,6 +118,11 @@ async def _differ(first: Sourced, second: Sourced) -> bool:
     )
 
 
+def _is_link(target: End) -> bool:
+    """A file stays with its real name rather than with such a one."""
+    return isinstance(target, GridEnd) and target.is_link
+
+
 class Copy:
     """Walks the sources level by level, and then copies the files. A fault in one file does not stop the others."""
 
@@ -128,14 +140,15 @@ class Copy:
         self._small: dict[Directory, list[Step]] = {}
         self._copier = Copier(replace=True)
         self._copied = 0
-        self._changes_grid = False
+        self._target: GridEnd | None = None
+        """Unless it is local."""
         self._failure: TenfoldError | None = None
         self._skipped: list[tuple[End, Exception]] = []
 
     async def run(
         self, sources: list[End], target: End, *, inside: bool, unfinished: UnfinishedCopy | None = None
     ) -> None:
-        self._changes_grid = isinstance(target, GridEnd)
+        self._target = target if isinstance(target, GridEnd) else None
         jobs = []
         for source in sources:
             with self._skipping(source):
@@ -182,7 +195,7 @@ class Copy:
         sources, steps = set(contents), []
         targets = [job.target for job, _ in self._files if isinstance(job.target, GridEnd)]
         shown_now = dict(zip(targets, await each(targets, GridEnd.file_identity, FILES_AT_ONCE), strict=True))
-        for job, item in sorted(self._files, key=lambda file: file[0].source.label):
+        for job, item in sorted(self._files, key=lambda file: (_is_link(file[0].target), file[0].source.label)):
             with self._skipping(job.source):
                 own, target, ends = (job.source, item), job.target, None
                 if (first := slots.setdefault(target.slot, own)) is not own:
@@ -290,11 +303,13 @@ class Copy:
                 raise
             self._skipped.append((source, error))
         except TenfoldError as error:
+            if isinstance(error, RefusedError) and self._target and self._target.may_go_on_after(error):
+                return self._skipped.append((source, error))
             self._failure = error
             if not (self._copied or len(self._levels) > 1):
                 raise
             # Files that shared a save also share its error, so that is not changed.
-            unknown = self._changes_grid and isinstance(error, UnavailableError)
+            unknown = self._target and isinstance(error, UnavailableError)
             told = TenfoldError(f"{shown(source.label)}: {error}; some others were copied, and repeating skips those")
             told.exit_code = OutcomeUnknownError.exit_code if unknown else error.exit_code
             raise told from error

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from typing import ClassVar
 
-from tenfold.errors import BadInputError, RefusedError
+from tenfold.errors import BadInputError, ReadOnlyError, RefusedError
 from tenfold.format.crypto import KEY_BYTES, Signer, storage_index, tagged_hash
 
 _CHECK_BYTES = 3
@@ -42,7 +42,7 @@ class Cap:
         raise RefusedError("this is a verify cap; reading needs a read cap or a write cap")
 
     def write_cap(self) -> "WriteCap":
-        raise RefusedError("this cap is read-only; changing the file needs its write cap")
+        raise ReadOnlyError("this cap is read-only; changing the file needs its write cap")
 
     def __str__(self) -> str:
         prefix = f"tf1{'d' if self.directory else 'f'}{self.letter}-"

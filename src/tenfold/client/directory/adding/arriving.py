@@ -21,9 +21,11 @@ from tenfold.format.crypto import KEY_BYTES, tagged_hash
 
 
 async def put(entry: Entry, rows: Rows, *, replace: bool) -> Entry:
-    """Gives a new entry its name, and discards what had it. Returns the entry that has the name then."""
+    """Gives a new entry its name. A file that had it goes to the trash. Returns the entry that has the name then."""
     if old := await rows.check(entry, replace=replace):
-        entry = await pointers.succeed(rows, old, entry)
+        if entry.is_link_to(old):
+            return old  # A link must not take the place of the file that it leads to.
+        await pointers.displace(rows, old)
     else:
         rows.session.chores.births.note(entry, rows.session.peers.host.wall_us())
     await rows.set(entry.name, entry)

@@ -1,10 +1,11 @@
 """Which names this session has made in the last moments.
 
-Journals, lock files and programs' temporary files are removed by whoever made them, and at once. They skip the trash,
-unless anyone else has saved to them.
-A file that has been renamed, has replaced another, or was given an earlier time may hold older work, and never does.
+Journals, lock files and programs' temporary files are removed by whoever made them, and at once. They skip the trash
+if they are empty, still open, or a database's spent log. The others go there as a precaution: they give way first, and
+come back only by name. A file that anyone else has saved to, has been renamed, has replaced another, or was given an
+earlier time may hold older work, and never passes for a temporary one.
 
-Other devices can go on saving to such a file until it is deleted. So its discarded row has the number of the version
+Other devices can go on saving to a file that skips the trash. So its discarded row has the number of the version
 that its remover saw, and only that version is deleted. A later one goes to the trash after all.
 """
 

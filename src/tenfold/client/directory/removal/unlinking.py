@@ -9,7 +9,7 @@ from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
-from tenfold.client.directory.register import doubt_name
+from tenfold.client.directory.register import doubt_name, has_other_names
 from tenfold.client.directory.removal.births import young_row
 from tenfold.client.directory.removal.closing import remove_directory, stop_closing
 from tenfold.client.directory.renames import pointing
@@ -56,8 +56,10 @@ async def remove(
             await stop_closing(holder.session, entry)
         await rows.set(entry.name, None)
         hold = entry.kind is Kind.FILE and in_use(entry)
-        if not final and (sequence := await _version_not_worth_keeping(holder, entry)) is None:
+        if not final and (sequence := await _version_if_temporary(holder, entry)) is None:
             await trash(rows, entry.but(began_us=began_us), await fingerprint(entry), how)
+        elif not (final or hold) and how is not How.SPENT and await _would_be_lost(holder.session, entry):
+            await rows.trash(entry.but(fingerprint=await fingerprint(entry)), how=How.SPENT, as_precaution=True)
         elif not final and entry.sole_name and entry.kind is Kind.FILE:
             nonce = holder.session.peers.host.random.randbytes(4)
             await rows.renew(young_row(nonce, entry, State.HELD if hold else State.DISCARDED, sequence or 0, how))
@@ -111,8 +113,15 @@ async def _read_tree(session: Session, top: Entry) -> int:
     return UNKNOWN
 
 
-async def _version_not_worth_keeping(holder: Upkeep, entry: Entry) -> int | None:
-    """Its number, or 0 if there is no file. None means that the entry is to go to the trash. See `births.py`.
+async def _would_be_lost(session: Session, entry: Entry) -> bool:
+    """Whether it is the only name of some content."""
+    with suppress(NotFoundError):
+        return not await has_other_names(session, entry) and bool((await session.file(entry.write_cap).stat()).size)
+    return False
+
+
+async def _version_if_temporary(holder: Upkeep, entry: Entry) -> int | None:
+    """Its number, or 0 if there is no file. None means that it is no temporary file. See `births.py`.
 
     A directory may hold older things, however young it is.
     """

@@ -18,7 +18,8 @@ the verdict too.
 A file with another name lives on, and a lost one cannot be saved. The name's first pointer then decides in its place.
 The file that lives on is *fenced*, so that no first `once` count is left behind in it: see `write/first_edit.py`.
 
-A symlink or a link can take over neither caps nor earlier versions. So a file that it replaces goes to the trash.
+A file that hands on neither caps nor earlier versions goes to the trash: one that a symlink, a link or a new file
+replaces, or a rename without `keep_cap`.
 
 The first file to be replaced is listed in the heir's entry, and later ones are deleted. So a name costs one pointer
 however often it is saved. Pointers are deleted when the name is removed. `model/renames.py` checks these rules.
@@ -351,9 +352,8 @@ async def succeed(rows: "Rows", old: Entry, heir: Entry, ticket: Ticket | None =
     """
     if heir.is_link_to(old):
         return old  # A link must not take the place of the file that it leads to.
-    if _is_file(old) and not heir.counted:
-        await make_if_new(rows.session, old)
-        await trash(rows, old, await rows.session.trash.fingerprint(old))
+    if not heir.counted:
+        await displace(rows, old)
         return heir
     succession = None
     if old.names_same(heir):
@@ -363,7 +363,19 @@ async def succeed(rows: "Rows", old: Entry, heir: Entry, ticket: Ticket | None =
             if renaming.has_passed(section := await _fulfil(rows.session, cap, ticket), heir):
                 succession = await turn_pointers(rows.session, old, heir, cap, section)
                 break
-    return await _inherit(rows, old, heir.but(name=old.name) if succession else heir, succession)
+    if succession:
+        return await _inherit(rows, old, heir.but(name=old.name), succession)
+    if old.pointers or not await has_other_names(rows.session, old):
+        await displace(rows, old)
+        return heir
+    return await _inherit(rows, old, heir, None)
+
+
+async def displace(rows: "Rows", old: Entry) -> None:
+    """For an entry whose name goes to something that takes nothing over from it."""
+    if _is_file(old):
+        await make_if_new(rows.session, old)
+        await trash(rows, old, await rows.session.trash.fingerprint(old))
 
 
 async def trash(rows: "Rows", entry: Entry, fingerprint: int, how: How = How.REMOVED) -> None:

@@ -35,7 +35,7 @@ class How(enum.StrEnum):
 
     REMOVED = "r"
     SPENT = "s"
-    """A log that its database seemed to have done with. It is restored only if it is asked for by name."""
+    """A log or temporary file that its program seemed to have done with. It is restored only by name."""
     EMPTIED = "e"
     """A directory from which names may have been removed first, one by one. They come back with it."""
     CLOSED = "c"

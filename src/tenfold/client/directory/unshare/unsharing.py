@@ -36,6 +36,7 @@ from tenfold.client.directory.links import removed_links
 from tenfold.client.directory.links.link_copies import Ending, LinkCopies
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.removal.removing import Removal
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.shortages.overdraft import making
 from tenfold.client.directory.stored.asking import Presence, is_superseded, presence
@@ -65,7 +66,7 @@ from tenfold.errors import (
     UnvouchedError,
 )
 from tenfold.format import pointer
-from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
@@ -91,10 +92,14 @@ async def own_aliases(aliases: Directory, alias: str, cap: WriteCap) -> list[Nam
     entries = await aliases.entries()
     if not any(entry.cap == cap for entry in entries):
         raise ConflictError(f"someone changed or removed {alias}: meanwhile")
+    walk = Walk(session, links=True)
     for other in entries:
-        tree = other.cap if isinstance(other.cap, WriteCap) and other.cap.directory else cap
-        if tree != cap and await way_down(session, tree, cap):
-            raise PathError(f"{alias}: lives under {other.name}:, so unshare it by its path there")
+        if isinstance(other.cap, WriteCap) and other.cap.directory:
+            known = len(walk.items)
+            items = (await walk.through([Place.of(other.cap)])).items[known:]
+            for top in other.cap, *(item.entry.cap for item in items if not item.entry.counted):
+                if top and not isinstance(top, VerifyCap) and await way_down(session, top, cap):
+                    raise PathError(f"{alias}: lives under {other.name}:, so unshare it by its path there")
     return [Name(aliases, entry) for entry in entries if entry.cap == cap]
 
 
@@ -237,6 +242,7 @@ class Unsharing:
         """Returns the counted names in it, if any. `former` are the caps that it has just been moved from."""
         entry = names[0].entry
         if await self._is_dangling(names[0]):
+            await each(names, _end_pointers)
             return []
         recorded = next((name.entry.next_cap for name in names if name.entry.next_cap), None)
         new = (recorded or names[0].holder.new_entry("", entry.kind).write_cap).write_cap()
@@ -251,7 +257,7 @@ class Unsharing:
             for holder, old in names:  # A replaced file may have edits that are kept only as it becomes a pointer.
                 if legacy_marks.is_half_renamed(old):
                     await legacy_renames.turn(holder, old)
-            former = [*former, *names[0].entry.caps]
+            former = [*former, *_caps(names)]
             await self._links.expect(former, new)
             with self._session.trash.sparing(entry.write_cap):
                 times = await (copy := _Copy(self._session, names, new, seal)).take_over()
@@ -260,11 +266,13 @@ class Unsharing:
                 self._refusal = ConflictError(f"the link {shown[0].name!r} has shown a new cap to the old ones")
         except (NoSuchEntryError, DeletedError):
             if not await is_superseded(self._session, entry.but(next_cap=new)):
+                if await self._has_given_way(names):
+                    return []
                 if await presence(self._session.file(new)) is Presence.DELETED:
                     await _call_off_each(names)
                     raise ConflictError(f"the unsharing of {entry.name!r} was called off, so repeat it") from None
                 raise ConflictError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
-            former = [*former, *entry.caps]
+            former = [*former, *_caps(names)]
         except RefusedError as refusal:
             if not refusal.reason:
                 raise
@@ -335,6 +343,15 @@ class Unsharing:
                 return
             await each(list(self._met), meet_again)
         raise ConflictError("someone keeps changing the links in the tree")
+
+    async def _has_given_way(self, names: list[Name]) -> bool:
+        """As trash may, to the copies of other files. One that was only restored meanwhile still has its caps."""
+        await self._session.chores.finished(names[0].holder.cap)
+        for cap in _caps(names):
+            with suppress(DeletedError):
+                await self._session.file(cap).own_header()
+                return False
+        return bool(Label.split(names[0].entry.name))
 
     async def _is_dangling(self, name: Name) -> bool:
         """Whether someone has deleted the file by its cap, and so left no cap that works. A pointer can come back."""
@@ -463,6 +480,23 @@ async def _call_off_each(names: list[Name]) -> None:
         for name in names:
             if name.entry.next_cap:
                 await call_off(name)
+
+
+async def _end_pointers(name: Name) -> None:
+    """Those of a deleted file would lead to the next file that is renamed over it."""
+
+    def ended(now: Entry | None) -> Entry | None:
+        return now.but(pointers=()) if now and now.caps == name.entry.caps else now
+
+    if name.entry.pointers:
+        for cap in name.entry.pointers:
+            await Removal(name.holder.session).delete_file(cap.write_cap(), missing_ok=True)
+        await name.holder.edit(lambda rows: rows.swap(name.entry.name, ended))
+
+
+def _caps(names: list[Name]) -> list[Cap]:
+    """Pointers belong to one name each."""
+    return [cap for name in names for cap in name.entry.caps]
 
 
 def _tokens(names: list[Name]) -> list[int]:

@@ -6,6 +6,7 @@ from typing import Any
 from aiohttp import web
 
 from tenfold.client.directory.errors import EntryExistsError
+from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.trash.listing import Trashed
 from tenfold.frontends.app.rendering import link
 from tenfold.frontends.app.visit import Pages, Visit
@@ -58,6 +59,15 @@ async def contents(visit: Visit) -> web.Response:
     return visit.page("trashed", place=place, **_listed(visit, found))
 
 
+async def _free_name(place: GridPath) -> str:
+    stem, ending = os.path.splitext(place.name)
+    name, number = f"{stem} (from the trash){ending}", 1
+    while await (place.parent / name).find():
+        number += 1
+        name = f"{stem} (from the trash {number}){ending}"
+    return name
+
+
 def _listed(visit: Visit, found: list[Trashed]) -> dict[str, Any]:
     return {"part": visit.part(found[::-1], lambda one: one.path), "latest": {one.path: one for one in found}}
 
@@ -66,13 +76,15 @@ def _listed(visit: Visit, found: list[Trashed]) -> dict[str, Any]:
 async def undelete(visit: Visit) -> web.Response:
     removed_ns = int(text) if (text := visit["removed"][:20]).isdecimal() else 0
     place = visit.place
-    if visit["name"]:
-        await place.restore_as(name := visit.new_name(), removed_ns=removed_ns)
-        return visit.go("files", f"“{place.name}” is back, as “{name}”.", at=place.parent)
     try:
+        if visit["name"]:
+            await place.restore_as(name := visit.new_name(), removed_ns=removed_ns)
+            return visit.go("files", f"“{place.name}” is back, as “{name}”.", at=place.parent)
+        if await place.find():  # A directory would be merged into it.
+            raise EntryExistsError
         await place.restore(removed_ns=removed_ns)
     except EntryExistsError:
-        name = " (from the trash)".join(os.path.splitext(place.name))
+        name = await _free_name(place)
         return visit.page(
             "ask",
             question=f"Put it back as “{name}”?",
