@@ -11,12 +11,13 @@ one file are ordered, so exactly one claim wins. The mark is never changed: a da
 import enum
 
 from tenfold.client.api.file import File
+from tenfold.client.directory.databases import SQLITE_MAGIC
 from tenfold.client.write.draft import Draft
 from tenfold.errors import RefusedError
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 
-MAGIC = b"SQLite format 3\0"
+MAGIC = SQLITE_MAGIC
 START_BYTES = 19
 """So much of a file tells whether it is a database, and in which mode. See https://sqlite.org/fileformat.html."""
 _WAL_MODE = b"\2"

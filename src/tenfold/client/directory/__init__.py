@@ -2,7 +2,8 @@
 
 A call goes from `path.py` (a place on the grid) through `directory.py` (one directory, by name) to `table.py` (its
 file). `entry.py` is what a name leads to, `register.py` counts the names of a file, and `aliases.py` is where a
-member's paths begin. Each package does one job for these:
+member's paths begin. `databases.py` keeps a database and its logs together, by the mounts' `lease.py`.
+Each package does one job for these:
 
 | Package | Job |
 |---|---|

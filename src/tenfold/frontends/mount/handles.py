@@ -21,9 +21,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from tenfold.client.api.file import File
+from tenfold.client.directory.lease import Lease
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.frontends.lease import Lease
 from tenfold.frontends.mount.bystanders import Bystanders
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.ranges import Lock, Ranges

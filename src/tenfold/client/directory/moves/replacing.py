@@ -9,6 +9,7 @@ from contextlib import AbstractAsyncContextManager, aclosing, nullcontext, suppr
 from functools import partial
 from typing import IO
 
+from tenfold.client.directory import databases
 from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
@@ -44,7 +45,10 @@ async def force(
             kept = await _keep(source, target)
         if seen and kept.entry and not (kept.entry.names_same(seen.entry) and kept.sequence in (0, seen.sequence)):
             raise ReplacedError(target.name)
-        return await source.rename(target, kept=kept)
+        if not kept.entry:
+            return await source.rename(target, kept=kept)
+        async with databases.replacing(target.grid, await target.holder(), kept.entry, str(target)):
+            return await source.rename(target, kept=kept)
 
     for _ in range(ATTEMPTS):
         with suppress(NotKeptError):

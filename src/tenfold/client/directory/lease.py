@@ -10,8 +10,8 @@ import contextlib
 from collections.abc import Callable
 
 from tenfold.client.api.file import File
-from tenfold.client.api.grid import Grid
 from tenfold.client.directory.removal.removing import lease_cap
+from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
@@ -48,7 +48,9 @@ def _is_over_quota(error: TenfoldError) -> bool:
 
 
 class Lease:
-    def __init__(self, grid: Grid, guarded: File, awaited: Callable[[], list[bytes]], now: Callable[[], float]) -> None:
+    def __init__(
+        self, grid: Session, guarded: File, awaited: Callable[[], list[bytes]], now: Callable[[], float]
+    ) -> None:
         self.lost = False
         self.rivals: list[bytes] = []
         """While another device has it: that one's token, and the tokens that it waits for."""

@@ -1,0 +1,67 @@
+"""A database and its logs are restored and replaced as one thing."""
+
+import asyncio
+from contextlib import nullcontext
+
+import pytest
+
+from tenfold.client.directory.lease import Lease
+from tenfold.client.directory.moves.replacing import force
+from tenfold.errors import RefusedError
+from tests.versions.helpers import moment, on_device, texts, tree
+
+SQLITE, DUCKDB = b"SQLite format 3\0", b"checksumDUCK\0\0\0\0"
+
+
+@pytest.mark.parametrize(("start", "log"), [(SQLITE, "db-wal"), (DUCKDB, "db.wal"), (b"prose", "db-journal")])
+@pytest.mark.parametrize("path", ["", "db"])
+@pytest.mark.parametrize("is_exact", [False, True])
+@on_device()
+async def test_a_log_comes_back_only_beside_the_version_that_it_belongs_to(world, grid, start, log, path, is_exact):
+    file = await ((root := await tree(grid)) / "db").create(start)
+    if not is_exact:
+        await file.append(b" an edit that is not kept")
+    await (root / log).create(b"commits")
+    await asyncio.sleep(10)
+    then = await moment(grid)
+    await file.append(b" commits")
+    await (root / log).remove()
+    await (root / log).create(b"later")
+    await (root / path).restore_to(then)
+    beside = (b"later" if path else b"commits") if start == b"prose" else b"commits" if is_exact else None
+    assert ((found := await texts(root))["db"], found.get(log)) == (start, beside)
+
+
+@pytest.mark.parametrize("how", ["tree", "file", "cap", "put", "force"])
+@on_device()
+async def test_a_database_that_a_mount_has_locked_is_left_alone(world, grid, how):
+    def change():
+        return {
+            "tree": lambda: root.restore_to(then),
+            "file": lambda: (root / "db").restore_to(then),
+            "cap": lambda: grid.path(file.cap).restore_to(then),
+            "put": lambda: (root / "db").put(SQLITE),
+            "force": lambda: force(root / "backup", root / "db", nullcontext()),
+        }[how]()
+
+    root = await tree(grid)
+    file, _ = [await (root / name).create(SQLITE) for name in ("db", "backup")]
+    then = await moment(grid)
+    await file.append(b"rows")
+    lease = Lease(grid, file, list, asyncio.get_running_loop().time)
+    assert await lease.take()
+    with pytest.raises(RefusedError, match="has the database"):
+        await change()
+    assert await file.read() == SQLITE + b"rows"
+    await lease.give_back()
+    await change()
+    assert await file.read() == SQLITE
+
+
+@on_device()
+async def test_no_other_database_is_put_beside_a_log(world, grid):
+    root = await tree(grid, "db-wal")
+    await (root / "db").create(SQLITE)
+    with pytest.raises(RefusedError, match="has the log 'db-wal'"):
+        await (root / "db").put(SQLITE + b"another")
+    assert (await texts(root))["db"] == SQLITE
