@@ -66,7 +66,7 @@ class Tree:
     async def take_from_trash_if_replaced(self, name, cap, content):
         """The file is whole, and either has its name or is in the trash, once. Only the trash's own table may stay."""
         self.world.now_s += 10**4
-        is_replaced = (await self.names())[name] != content
+        is_replaced = (await self.names()).get(name) != content
         grid = MemoryGrid(self.world)
         root = grid.path(self.top)
         assert [one.path for one in await root.trash()] == [name] * is_replaced
@@ -161,7 +161,7 @@ async def test_a_command_that_is_cut_off_at_any_step_tells_the_truth_and_leaks_n
                 assert await tree.names() == after
         else:
             assert now == (before if error else after)
-        if command == "symlink a/a.txt":
+        if command in ("symlink a/a.txt", "put a/a.txt"):
             await tree.take_from_trash_if_replaced("a/a.txt", tree.files[0], b"a")
         await tree.assert_all_can_be_freed()
         if ended:
@@ -225,6 +225,8 @@ async def test_racing_commands_end_as_if_those_that_succeeded_had_taken_turns(co
         succeeded = frozenset(command for command, (error, _) in zip(commands, results, strict=True) if not error)
         assert await tree.names() in possible[succeeded]
         outcomes.add(str(await tree.names()))
+        if "put a/a.txt" in commands and tree.files[0].index in tree.world.stored:
+            await tree.take_from_trash_if_replaced("a/a.txt", tree.files[0], b"a")
         await tree.assert_all_can_be_freed()
     assert len(outcomes) > 1
 

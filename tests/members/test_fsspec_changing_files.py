@@ -28,6 +28,7 @@ def replace_after_looking(monkeypatch):
                 if any(entry and entry.name == "notes" for entry in found):
                     monkeypatch.undo()
                     await directory.create("notes", b"the new text", replace=True, wait=True)
+                    await directory.session.path(directory.cap).empty_trash()
                 return found
 
             return looked

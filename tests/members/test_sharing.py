@@ -84,10 +84,12 @@ def test_a_file_that_was_moved_aside_hands_its_cap_on_only_within_one_program(ro
         shared.read()
 
 
-def test_a_rename_can_end_the_replaced_files_cap(grid, root):
+def test_a_rename_can_leave_the_cap_with_the_replaced_file(grid, root):
     cap = (root / "note").create(b"old").cap
     (root / "draft").create(b"new")
     (root / "draft").rename(root / "note", keep_cap=False)
+    assert grid.open(cap).read() == b"old"
+    root.empty_trash()
     assert is_gone(grid, cap)
 
 

@@ -8,7 +8,9 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.removal import unlinking
 from tenfold.client.directory.renames.asides import Aside
+from tenfold.client.directory.trash.trashed import How
 from tests.members.household import Household, cut_off
 
 
@@ -34,14 +36,14 @@ async def test_a_young_file_that_another_device_has_saved_goes_to_the_trash(shar
         if appends:
             await minutes.append(b"c")
         for name in "journal", "minutes":
-            await (root / name).remove()
+            await unlinking.remove(grid.directory(root.root), name, how=How.SPENT, wait=True)
         assert [one.path for one in await root.trash()] == ["minutes"]
 
 
 async def test_what_a_colleague_saves_during_the_removal_of_a_young_file_is_kept():
     for steps in itertools.count():
         home = await Household.make(seed=steps)
-        await home.perform(grid := home.session(), "put f mine")
+        await home.perform(grid := home.session(), "put f")
         await grid.chores.finished()
         cap, grid.steps, grid.awake = (await home.entries())["f"].cap, steps, asyncio.Event()
         removal = asyncio.ensure_future(home.run("rm f", grid))

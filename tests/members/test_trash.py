@@ -187,7 +187,7 @@ async def test_a_wrong_clock_does_not_shorten_the_thirty_days(commands, ahead_s)
     await tree.assert_nothing_leaks()
 
 
-async def test_only_what_has_lived_moments_skips_the_trash():
+async def test_only_what_is_empty_and_has_lived_moments_skips_the_trash():
     tree = await Tree.make()
     grid = tree.session()
     root = grid.path(tree.top)
@@ -197,7 +197,7 @@ async def test_only_what_has_lived_moments_skips_the_trash():
     for name in ("lock", "tmp"):
         await (root / name).mkdir()
     for name in ("journal", "tmp/part"):
-        await (root / name).create(b"1")
+        await (root / name).create(b"")
     for name in ("journal", "tmp/part", "tmp", "lock"):
         await (root / name).remove()
     await grid.chores.finished()

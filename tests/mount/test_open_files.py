@@ -290,6 +290,7 @@ def test_a_name_whose_file_is_replaced_as_it_is_looked_up_has_the_new_size(grid,
     async def replace_and_stat(nodes, cap):
         monkeypatch.undo()
         await (root.twin / "doc").create(b"the new text", replace=True)
+        await root.twin.empty_trash()
         return await nodes._stat(cap)
 
     async def size():
@@ -309,6 +310,7 @@ def test_an_open_succeeds_while_its_file_is_being_replaced(grid, root, monkeypat
 
     async def replace():
         await (root.twin / "doc").create(b"new", replace=True)
+        await root.twin.empty_trash()
 
     async def deleted(*arguments):
         monkeypatch.undo()

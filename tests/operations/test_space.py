@@ -40,7 +40,7 @@ async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
         journal = grid.path((await grid.create(directory=True)).cap) / "journal"
         for _ in range(1_000_000 // HEADER_BYTES + 20):
             await journal.create(b"rollback")
-            await journal.remove()
+            await journal.remove(final=True)
     wait_for(lambda: used(member) <= 2 * HEADER_BYTES + 4096 + HOME_BYTES)  # An emptied directory keeps a page.
 
 
