@@ -42,7 +42,7 @@ async def _create(grid: Grid, arguments: argparse.Namespace) -> None:
 
 
 async def _add(grid: Grid, arguments: argparse.Namespace) -> None:
-    await grid.aliases.add(arguments.name, await grid.path(arguments.cap).cap())
+    await grid.aliases.add(arguments.name, await grid.path(arguments.cap).cap(force=True))
 
 
 async def _remove(grid: Grid, arguments: argparse.Namespace) -> None:

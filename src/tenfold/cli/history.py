@@ -19,6 +19,7 @@ def add_history(parser: argparse.ArgumentParser) -> None:
     what.add_argument("--json", action="store_true", help="print a JSON list")
     what.add_argument("--on", action="store_true", help="give history to a file or tree from before release 0.6.0")
     what.add_argument("--forget", action="store_true", help="erase the earlier versions of a file or tree, for good")
+    what.add_argument("--forget-moved", action="store_true", help="erase only those with keys of what was moved out")
     on_grid(parser, _history)
 
 
@@ -26,8 +27,8 @@ async def _history(grid: Grid, arguments: argparse.Namespace) -> None:
     path = grid.path(arguments.path)
     if arguments.on:
         print(f"History is on. {counted(await path.start_history(), 'file')} had to be sealed again.")
-    elif arguments.forget:
-        await path.forget_history()
+    elif arguments.forget or arguments.forget_moved:
+        await path.forget_history(moved=arguments.forget_moved)
     elif arguments.json:
         print(json.dumps(list(map(_fields, revisions := await path.history()))))
         _tell_of_gaps(revisions)

@@ -225,6 +225,7 @@ class GridPath(_Twin[path.GridPath]):
     find = _blocking(path.GridPath.find)
     trail = _blocking(path.GridPath.trail)
     cap = _blocking(path.GridPath.cap)
+    read_cap = _blocking(path.GridPath.read_cap)
     open = _blocking(path.GridPath.open)
     expect_edit = _blocking(path.GridPath.expect_edit)
     entries = _blocking(path.GridPath.entries)

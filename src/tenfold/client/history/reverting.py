@@ -72,6 +72,14 @@ async def reads_same(old: Revision, current: Snapshot | None) -> bool:
     return is_same
 
 
+async def changed_chunks(version: Revision, before: Revision | None) -> AsyncIterator[bytes]:
+    """Those that another version of its file lacks, in runs."""
+    spans = await _differing(version.snapshot, before.snapshot) if before else [(0, version.header.chunks)]
+    for runs in _in_runs(spans):
+        for data in await _fetch(version, runs):
+            yield data
+
+
 async def _differing(old: Snapshot, current: Snapshot) -> list[Span]:
     async def within(first: int) -> list[Span]:
         span = [(first, min(_COMPARED_CHUNKS, old.header.chunks - first))]

@@ -15,10 +15,13 @@ def share_left(source: Sequence[Entry], target: Sequence[Entry], *, from_home: b
 
     That is one whose cap was asked for, or which is reached by a link, a bare cap or an alias other than `home:`.
     """
-    for depth, entry in enumerate(source):
-        if (entry.given or not entry.counted if depth else not from_home) and not is_on(target, entry):
-            return depth
-    return None
+    return next(iter(shares_left(source, target, from_home=from_home)), None)
+
+
+def shares_left(source: Sequence[Entry], target: Sequence[Entry], *, from_home: bool) -> list[int]:
+    """The depths of all of them, the outermost first."""
+    shared = (depth for depth, entry in enumerate(source) if (entry.may_be_shared if depth else not from_home))
+    return [depth for depth in shared if not is_on(target, source[depth])]
 
 
 def still_shared(share: str, moved: str) -> str:

@@ -47,13 +47,15 @@ async def scan(source: Source) -> list[tuple[str, bytes]]:
     """Every item in order. Every page is in use, so long reads find the leaves without following the branches."""
     items: list[tuple[str, bytes]] = []
     for offset in range(0, source.size, SCAN_PAGES * CHUNK_BYTES):
-        raw = await source.read(offset, SCAN_PAGES * CHUNK_BYTES)
-        for start in range(0, len(raw), CHUNK_BYTES):
-            page = Page.parse(raw[start : start + CHUNK_BYTES])
-            if not page.height:
-                items += zip(page.keys, page.values, strict=True)
+        items += items_in(await source.read(offset, SCAN_PAGES * CHUNK_BYTES))
     items.sort()
     return items
+
+
+def items_in(raw: bytes) -> list[tuple[str, bytes]]:
+    """Those of the leaves among some pages."""
+    pages = (Page.parse(raw[start : start + CHUNK_BYTES]) for start in range(0, len(raw), CHUNK_BYTES))
+    return [item for page in pages if not page.height for item in zip(page.keys, page.values, strict=True)]
 
 
 class BTree:

@@ -5,6 +5,7 @@ from aiohttp import web
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.directory.unshare.outward_links import Choice, OutwardLinksError
+from tenfold.client.history.former_keys import FormerKeysError
 from tenfold.errors import BadInputError, DeletedError, UnavailableError
 from tenfold.format.caps import WriteCap, parse_cap
 from tenfold.frontends.app.pages.files import is_own
@@ -37,7 +38,7 @@ async def contents(visit: Visit) -> web.Response:
     walk, walked = Walk(visit.grid, skipping=UnavailableError), visit.device.walked
     shared: list[tuple[GridPath, bool]] = []
     for top in await visit.tops():
-        if isinstance(cap := await top.cap(), WriteCap):
+        if isinstance(cap := (await top.entry()).cap, WriteCap):
             known = len(walk.items)
             items = (await walk.through([Place.of(cap)])).items[known:]
             shared += [
@@ -58,7 +59,12 @@ async def share(visit: Visit) -> web.Response:
     """It gives out only what it can list and take back."""
     if not ((place := visit.place).names and is_own(await place.trail())):
         raise BadInputError("only a folder inside your own files can be shared")
-    cap = await place.cap()
+    if visit["forget"]:
+        await place.forget_history(moved=True)
+    try:
+        cap = await (place.cap() if visit["may"] == "write" else place.read_cap())
+    except FormerKeysError as error:
+        return visit.page("share", place=place, code="", moved=error.paths)
     if not (await place.entry()).given:
         raise UnavailableError("it could not be noted as shared, so no code was made")
     return visit.page("share", place=place, code=str(cap.write_cap() if visit["may"] == "write" else cap.read_cap()))

@@ -1,0 +1,140 @@
+"""The keys that history holds to things which now live elsewhere.
+
+A directory's kept versions have the caps of its former entries, and a move keeps a file's keys. So whoever gets the
+directory's write cap could read and change what was moved out before, for good. A pointer's kept headers likewise lead
+to a hard link that has parted from its name, and those open with the read cap.
+
+Forgetting at each move would let ransomware erase history. So a cap is refused instead, until the member has chosen.
+"""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import HIDDEN, Entry
+from tenfold.client.directory.moves.leaving import shares_left
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.btree import items_in
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.history.reverting import changed_chunks
+from tenfold.errors import NotFoundError, RefusedError, vouched
+from tenfold.format.caps import Cap, VerifyCap, WriteCap
+from tenfold.protocol.wire.features import HISTORY
+
+_AT_ONCE = 8
+_NAMES_SHOWN = 5
+
+
+class Former(NamedTuple):
+    cap: Cap
+    path: str
+    """The one that it had, from the top."""
+    keeper: Cap
+    """The directory or pointer whose history has the cap."""
+
+
+class FormerKeysError(RefusedError):
+    def __init__(self, label: str, found: Sequence[Former]) -> None:
+        self.paths = sorted({one.path for one in found})
+        more = len(self.paths) - _NAMES_SHOWN
+        listed = ", ".join(map(repr, self.paths[:_NAMES_SHOWN])) + f" and {more} more" * (more > 0)
+        super().__init__(
+            f"through its history, {label!r} would also open what was {listed} there and now lives elsewhere; first run"
+            " 'tenfold history --forget-moved' on it, or 'tenfold unshare' on those"
+        )
+
+
+async def check(session: Session, top: Entry, label: str, *, for_writers: bool, within: Entry | None = None) -> None:
+    """Raises if a cap of `top` would open more than what is under it, or under the share that it is to be `within`."""
+    found = await _find(session, top, for_writers=for_writers, links=True)
+    if found and within:
+        found = await _outside(session, found, await _Tree.of(session, within, links=True))
+    if found:
+        raise FormerKeysError(label, found)
+
+
+async def check_arrival(
+    session: Session, source: Sequence[Entry], name: str, target: Sequence[Entry], label: str, *, into_home: bool
+) -> None:
+    """For a move or a link between the directories at the ends of two trails. A share gives out all that enters it."""
+    if HISTORY in session.peers.groups.roster.features and (depths := shares_left(target, source, from_home=into_home)):
+        assert source[-1].cap
+        for entry in filter(None, (await Table(session, source[-1].cap).get_each([name]))[0]):
+            await check(session, entry, label, for_writers=True, within=target[depths[-1]])
+
+
+async def forget(session: Session, top: Entry) -> None:
+    """Erases the history of the directories and pointers that have such keys. Links are not followed."""
+
+    async def forget_in(keeper: Cap) -> None:
+        if keeper.directory:  # The current version must not have them either.
+            await Table(session, keeper).without_moves()
+            await session.chores.finished(keeper)
+        await session.file(keeper).forget_history()
+
+    found = await _find(session, top, for_writers=True, links=False)
+    await each({one.keeper: None for one in found}, forget_in, _AT_ONCE)
+
+
+class _Tree(NamedTuple):
+    """All that a cap is meant to open."""
+
+    entries: list[tuple[str, Entry]]
+    """With their paths. Those in its trashes count too."""
+    hidden: list[Entry]
+
+    @classmethod
+    async def of(cls, session: Session, top: Entry, *, links: bool) -> "_Tree":
+        walk = await Walk(session, links=links).through([Place.of(top.write_cap)] * top.write_cap.directory)
+        entries = [("" if top.write_cap.directory else top.name, top), *((one.path, one.entry) for one in walk.items)]
+        return cls(entries, [edge.entry for edge in walk.hidden if not edge.entry.register])
+
+
+async def _find(session: Session, top: Entry, *, for_writers: bool, links: bool) -> list[Former]:
+    if not (isinstance(top.cap, WriteCap) and HISTORY in session.peers.groups.roster.features):
+        return []
+    tree, keepers = await _Tree.of(session, top, links=links), dict[Cap, str]()
+    for path, entry in tree.entries:
+        if isinstance(entry.cap, WriteCap) and (links or entry.counted or entry is top):
+            may_point = entry.pointers if entry.counted else entry.caps
+            keepers |= dict.fromkeys(entry.caps * for_writers if entry.cap.directory else may_point, path)
+    kept = await each(keepers.items(), partial(_kept_in, session), _AT_ONCE)
+    return await _outside(session, [one for found in kept for one in found], tree)
+
+
+async def _kept_in(session: Session, place: tuple[Cap, str]) -> list[Former]:
+    (keeper, path), found = place, dict[Cap, str]()
+    with suppress(NotFoundError), vouched():
+        past = session.file(keeper).past
+        if not keeper.directory:
+            return [Former(cap, path, keeper) for cap in await past.replaced()]
+        versions = [one for one in await past.own() if one.has_content and not one.is_gone]
+        for version, before in zip(versions, [None, *versions], strict=False):
+            async for pages in changed_chunks(version, before):
+                rows = [Entry.parse(key, raw, keeper) for key, raw in items_in(pages)]
+                for row in *rows, *(row.move.heir for row in rows if row.move and row.move.heir):
+                    found |= dict.fromkeys(row.caps, f"{path}/{row.name.partition(HIDDEN)[0]}".removeprefix("/"))
+    return [Former(cap, name, keeper) for cap, name in found.items() if not isinstance(cap, VerifyCap)]
+
+
+async def _outside(session: Session, formers: list[Former], tree: _Tree) -> list[Former]:
+    """Those that are alive, and that the tree opens less far or not at all."""
+
+    def is_meant(cap: Cap) -> bool:
+        return cap.index in (writable if isinstance(cap, WriteCap) else readable)
+
+    async def lives_outside(cap: Cap) -> bool:
+        with suppress(NotFoundError), vouched():
+            await (file := session.file(cap)).stat()
+            return not is_meant(file.content_cap)
+        return False
+
+    caps = [cap for entry in (*(entry for _, entry in tree.entries), *tree.hidden) for cap in entry.caps]
+    writable = {cap.index for cap in caps if isinstance(cap, WriteCap)}
+    readable = {cap.index for cap in caps if not isinstance(cap, VerifyCap)}
+    others = [one for one in formers if not is_meant(one.cap)]
+    found = await each([one.cap for one in others], lives_outside)
+    return [one for one, is_outside in zip(others, found, strict=True) if is_outside]

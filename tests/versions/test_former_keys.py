@@ -1,0 +1,71 @@
+"""No cap is given out through whose history its holder could open what lives elsewhere."""
+
+import pytest
+
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.stored.btree import scan
+from tenfold.errors import RefusedError
+from tests.versions.helpers import contents, on_device, settled, tree
+from tests.versions.test_by_name import save
+
+
+async def keys_in_history(grid, cap):
+    """What any holder of a directory's write cap can find."""
+    versions = await grid.file(cap).history()
+    return {Entry.parse(key, raw, cap).cap for one in versions for key, raw in await scan(one.snapshot)}
+
+
+@pytest.mark.parametrize("how", ["cap", "move", "link"])
+@on_device()
+async def test_a_tree_that_a_file_has_left_is_shared_only_once_that_is_forgotten(world, grid, how):
+    async def share():
+        target = root / "team/project"
+        await {"cap": project.cap, "move": lambda: project.rename(target), "link": lambda: target.link(project)}[how]()
+
+    root = await tree(grid, "project/deep/wages", "team/f", *(f"project/deep/{number}" for number in range(40)))
+    project, deep, plan = (
+        root / "project",
+        (await (root / "project/deep").entry()).cap,
+        await (root / "project/deep/0").open(),
+    )
+    await (root / "team").cap()
+    await plan.replace(b"later")
+    await (project / "deep/wages").rename(root / "wages")
+    await settled()
+    with pytest.raises(RefusedError, match="'deep/wages' there"):
+        await share()
+    assert (wages := (await (root / "wages").entry()).cap) in await keys_in_history(grid, deep)
+    await project.read_cap()
+    await project.forget_history(moved=True)
+    await share()
+    assert wages not in await keys_in_history(grid, deep) and len(await contents(plan)) == 2
+
+
+@on_device()
+async def test_what_was_saved_removed_or_moved_within_the_tree_stands_in_no_caps_way(world, grid):
+    top = await tree(grid, *(f"top/{name}" for name in ("a", "b", "c", "d/e", "d/f", "g/h"))) / "top"
+    for text in b"1", b"2", b"3":
+        await save(top / "a", text)
+    await (top / "d/twin").link(top / "a")
+    await (top / "b").remove()
+    await (top / "c").remove(final=True)
+    await (top / "d/e").rename(top / "e")
+    await (top / "g").unshare()
+    await (top / "d/f").rename(top.parent / "f")
+    await (top.parent / "f").unshare()
+    assert await top.cap() == (await top.entry()).cap
+
+
+@on_device()
+async def test_a_read_cap_is_refused_while_it_would_lead_to_a_hard_link_that_has_parted(world, grid):
+    note = await tree(grid, "d/note") / "d/note"
+    await save(note, b"2")
+    await (private := note.parent.parent / "private").link(note)
+    await save(note, b"3")
+    await private.put(b"secret")
+    for path in note, note.parent:
+        with pytest.raises(RefusedError, match="'note' there"):
+            await path.read_cap()
+    await note.forget_history(moved=True)
+    assert (await private.entry()).cap not in await grid.file(await note.cap()).past.replaced()
+    assert await contents(private) == [b"2", b"secret"]
