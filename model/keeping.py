@@ -25,7 +25,8 @@ HONEST, LIARS = 7, 3
 RULES = {
     "own-clock": "a version's days are counted by the holder's clock, not from a signed time",
     "ages": "holders tell each other ages, not dates",
-    "four": "a version is adopted only if four holders list it",
+    "four": "a version is adopted only if four holders list it, or if three do and a saved header names it",
+    "lowest-age": "from three it gets the lowest of their ages, and that only if no holder is silent",
     "fourth-age": "it gets the fourth highest of their ages, not the middle one",
     "lapsing": "one that fewer than seven list is not adopted once its days are up by the signed time",
 }
@@ -37,6 +38,7 @@ class State(NamedTuple):
     day: int = 0
     """Since it was really replaced."""
     losses_left: int = 0
+    is_named: bool = False
 
 
 def _adopted_ages(state, writer_ahead, without):
@@ -46,11 +48,13 @@ def _adopted_ages(state, writer_ahead, without):
         for lies in combinations_with_replacement((0, DAYS - 1, DAYS), count):
             for heard in {state.ages[:some] for some in range(HONEST)} | {state.ages[some:] for some in range(HONEST)}:
                 listed = sorted([*heard, *lies])
-                if len(listed) < (1 if without == "four" else LIARS + 1):
+                if len(listed) < (1 if without == "four" else LIARS + 1 - state.is_named):
                     continue
                 if without != "lapsing" and len(listed) < HONEST and signed_age >= DAYS:
                     continue
                 age = listed[len(listed) // 2] if without == "fourth-age" else listed[max(0, len(listed) - LIARS - 1)]
+                if len(listed) <= LIARS and without != "lowest-age":
+                    age *= heard == state.ages
                 yield from {age, age + (without == "ages")}
 
 
@@ -76,7 +80,7 @@ def exhaust_keeping(losses, without=""):
     count = adoptions = 0
     for was_saved in True, False:
         for writer_ahead in 0, -10 * DAYS, 10 * DAYS:
-            start = State((0,) * HONEST * was_saved, losses_left=losses)
+            start = State((0,) * HONEST * was_saved, losses_left=losses, is_named=was_saved)
             visited, queue = {start}, deque([(start, None)])
             while queue:
                 state, path = queue.popleft()

@@ -22,3 +22,12 @@ Each such save makes a new file, and holders cannot tell which files have had on
 | **The same, without counting it** | Chosen. No new refusal. History can pass its allowance for two days: by reasoning, up to three times, for a member who renames over half a quota daily |
 
 Tests: `tests/versions/test_keeping.py`, `test_hidden_gaps.py`, `test_busy_renames.py` and `test_rules.py`.
+
+## Young files
+
+A review of the known bugs pointed out that a burst could take every version of a file under a day old. Its first version now gives way only after all others that may, of any file.
+
+Guarding it outright was weighed and not built: a member could then not save a new file of over half the quota twice in a day. So if the first versions themselves pass the allowance, the oldest of them still go.
+The cost is that first versions can push older, unguarded history out for a day.
+
+Tests: `tests/versions/test_young_files.py`.

@@ -37,3 +37,11 @@ Rot further on still leaves it listed, and is an error when it is read.
 - `repair` read only the shelf for rot, and a version stays in the store for a minute. It now has those put away first, which validates them.
 
 Tests: `tests/versions/test_full_lists.py` and `test_mending.py`.
+
+## Repair from three shares
+
+A review of the known bugs pointed out that readers believed a version on three holders, and repair did not, so one bad sector ended it.
+Repair now shares the readers' rule, `Lists.believed`. It takes the lowest of the three ages, and counts the version as new while any holder is silent; `model/keeping.py` checks that.
+Three liars could list such a version and withhold it. So after three tries it holds up neither `repair` nor readiness, and the next comparison tries again.
+
+Test: `tests/versions/test_mending.py::test_a_version_on_three_holders_gets_ten_shares_again`.

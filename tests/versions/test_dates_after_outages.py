@@ -8,6 +8,7 @@ from tenfold.protocol.file.keeping import DAY_S
 from tenfold.protocol.wire.history_messages import GetKept, KeptVersions, Listed
 from tests.simulation.test_meddling_servers import always
 from tests.versions.helpers import contents, later, moment, on_device, settled
+from tests.versions.test_mending import empty_and_wait, until_up
 
 OUTAGE_S = 900
 
@@ -89,3 +90,113 @@ async def test_three_liars_and_three_that_were_away_do_not_postdate_a_save_unnot
         always(holders[share], GetKept, KeptVersions(listed, grid.peers.host.wall_us() // 10**6))
     revision = await file.revision(at=time)
     assert await revision.read() == b"new" or "disagree" in revision.doubt
+
+
+async def save_with_skew(world, saving, skew_s):
+    world.devices[0].skew_s += skew_s
+    await saving()
+    world.devices[0].skew_s -= skew_s
+
+
+async def read_at(file, time):
+    revision = await file.revision(at=time)
+    return await revision.read(), revision.doubt
+
+
+@on_device()
+async def test_a_backdated_save_before_a_power_cut_costs_no_hour_of_a_quiet_grid(world, grid):
+    file = await grid.create(b"old")
+    await settled()
+    await save_with_skew(world, lambda: file.replace(b"new"), -400 * DAY_S)
+    for server in world.servers:
+        server.kill()
+        for stored in server.drive.files.values():  # Syncing data does not store the time of modification.
+            stored.written_at -= DAY_S / 4
+        server.start()
+    await settled()
+    await empty_and_wait(grid, world.servers[:4])
+    await later(world, 29.9, reviewed=False)
+    assert await contents(file) == [b"old", b"new"]
+    assert all([(await grid.peers.ask(one.key, GetKept(file.cap.index), 5)).versions for one in world.servers])
+
+
+@on_device()
+async def test_repair_does_not_turn_late_holders_dates_into_witnesses(world, grid):
+    file, servers = await grid.create(b"old"), world.servers
+    await settled()
+    for server in servers[7:]:
+        server.kill()
+    await file.replace(b"new")
+    time = await outage(world, grid, [])
+    servers[6].kill()
+    await empty_and_wait(grid, servers[:3])
+    servers[6].start()
+    await until_up(grid, servers)
+    for emptied in servers[3:6], servers[6:7]:
+        await empty_and_wait(grid, emptied)
+    assert (await read_at(file, time))[0] == b"new"
+
+
+@on_device()
+async def test_six_holders_repair_and_date_the_version_before_a_backdated_save(world, grid):
+    file = await grid.create(b"old")
+    time = await moment(grid)
+    await asyncio.sleep(5)
+    await save_with_skew(world, lambda: file.replace(b"new"), -400 * DAY_S)
+    for first in 0, 4:
+        await empty_and_wait(grid, world.servers[first : first + 4])
+    for server in world.servers[:3]:
+        server.kill()
+    always(world.servers[3], GetKept, KeptVersions([], grid.peers.host.wall_us() // 10**6))
+    assert await read_at(file, time) == (b"old", "")
+
+
+@on_device()
+async def test_a_fast_clocks_save_keeps_its_date_when_time_has_caught_up_with_it(world, grid):
+    file = await grid.create(b"old")
+    await save_with_skew(world, lambda: file.replace(b"new"), 3600)
+    await asyncio.sleep(5)
+    time = await moment(grid)
+    await later(world, 1, reviewed=False)
+    assert await read_at(file, time) == (b"new", "")
+
+
+@on_device()
+async def test_a_slow_clocks_later_edit_is_not_given_for_an_earlier_time_without_a_warning(world, grid):
+    file = await grid.create(b"0")
+    await save_with_skew(world, lambda: file.append(b"1"), -DAY_S)
+    await asyncio.sleep(5)
+    time = await moment(grid)
+    await asyncio.sleep(5)
+    await save_with_skew(world, lambda: file.append(b"2"), -DAY_S)
+    text, doubt = await read_at(file, time)
+    assert text == b"01" or "saved later" in doubt
+
+
+@on_device()
+async def test_servers_whose_clocks_have_gone_back_overrule_no_signed_time(world, grid):
+    file = await grid.create(b"old")
+    time = await moment(grid)
+    await file.replace(b"new")
+    await settled()
+    for server in world.servers[:3]:
+        server.kill()
+    for server in world.servers[3:7]:
+        server.skew_s -= 90 * DAY_S
+    assert (await read_at(file, time))[0] == b"old"
+
+
+@pytest.mark.parametrize("is_shelved", [False, True])
+@on_device()
+async def test_a_version_does_not_expire_when_its_holders_clocks_are_set(world, grid, is_shelved):
+    file = await grid.create(b"old")
+    for server in world.servers:
+        server.skew_s -= 90 * DAY_S
+    await file.replace(b"new")
+    await (settled() if is_shelved else asyncio.sleep(1))
+    for server in world.servers:
+        server.skew_s += 90 * DAY_S
+    await settled()
+    assert await contents(file) == [b"old", b"new"]
+    await later(world, 30, reviewed=False)
+    assert await contents(file) == [b"new"]

@@ -11,7 +11,7 @@ from tenfold.format.history import WHOLE, History
 from tenfold.format.sections import Tag
 from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, KeptHeaders, KeptVersions, Listed
 from tenfold.protocol.wire.messages import Fetch, Look, Write
-from tenfold.protocol.wire.status_messages import GetStatus
+from tenfold.protocol.wire.status_messages import GetStatus, HeldUp, Holdup
 from tenfold.server.history.keeper import SETTLE_S
 from tenfold.server.history.lists import KeptList
 from tenfold.server.history.rebuilding import BATCH_VERSIONS, VERSIONS_AT_ONCE
@@ -295,7 +295,8 @@ async def test_a_version_that_cannot_be_had_holds_up_neither_older_ones_nor_the_
     emptied.start()
     await asyncio.sleep(600)
     status = await status_of(grid, emptied)
-    assert (state_of(status), status.repairs_waiting, await shelved(emptied, file)) == ("up", 1, 2)
+    assert (state_of(status), status.repairs_waiting, await shelved(emptied, file)) == ("lacks history", 1, 2)
+    assert status.is_caught_up and status.missed == (HeldUp(Holdup.FEW_SHARES, 1, (file.cap.index,)),)
 
 
 @on_device()
@@ -376,3 +377,20 @@ async def test_repair_finds_rot_in_a_version_that_was_only_just_replaced(world, 
             spoil(server, "pack", 0.5)
         await repair(grid.peers, file.cap.index)
     assert await contents(file) == [text, b"other"]
+
+
+@on_device()
+async def test_a_version_on_three_holders_gets_ten_shares_again(world, grid):
+    async def drop(shares):
+        async with KeptList.changing(shares, file.cap.index) as kept:
+            for entry in kept.entries[:2]:
+                await kept.drop(entry.kept.id)
+
+    file, _ = await edited(world, grid)
+    await settled()
+    await later(world, 20, reviewed=False)
+    await asyncio.gather(*(server.run(drop(server.server.shares)) for server in world.servers[:7]))
+    await repair(grid.peers, file.cap.index)
+    assert [await shelved(server, file) for server in world.servers] == [3] * 10
+    await later(world, 10, reviewed=False)
+    assert len(await file.history()) == 1

@@ -7,6 +7,7 @@ import random
 import pytest
 from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt
 
+from model import handing
 from model.guarding import exhaust_guarding, exhaust_renaming
 from model.keeping import RULES, exhaust_keeping
 from tenfold.format import checksums, chunks
@@ -36,6 +37,24 @@ def test_no_version_ends_early_is_invented_or_stays_for_ever():
 @pytest.mark.parametrize("rule", RULES)
 def test_the_model_fails_without_any_one_rule(rule):
     assert exhaust_keeping(losses=3, without=rule).failure
+
+
+def test_no_hand_over_loses_a_version_or_waits_for_ever():
+    result = handing.exhaust_handing()
+    assert not result.failure and result.saves > 100
+
+
+@pytest.mark.parametrize(
+    ("mistake", "failure"), [("done", "lost"), ("six", "lost"), ("silence", "lost"), ("never", "stuck")]
+)
+def test_the_model_of_a_hand_over_fails_with_any_one_mistake(mistake, failure):
+    assert handing.exhaust_handing(handing.MISTAKES[mistake]).failure == failure
+
+
+def test_three_liars_cannot_make_a_date_pass_for_seen_that_no_honest_holder_saw():
+    for count, lies in itertools.product(range(8), itertools.product((0, 5000, 9000), repeat=3)):
+        date_s = keeping.seen_date_s([*[5000] * count, *lies])
+        assert date_s == 5000 if count > 3 else date_s in (5000, None)
 
 
 def test_whatever_gives_way_a_version_from_before_each_save_stays_for_a_day():

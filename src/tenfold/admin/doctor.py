@@ -8,7 +8,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from tenfold.admin import access, traffic
+from tenfold.admin import access, holdups, traffic
 from tenfold.admin.census import LACK_MEMBERS, Census, NamelessError, listed_servers
 from tenfold.admin.clocks import WrongClocks, show_offset
 from tenfold.admin.groups import (
@@ -222,6 +222,11 @@ def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Fi
         )
     if lacking := sum(status.lacks_history for status in statuses if status):
         yield _note(f"earlier versions have yet to reach {counted(lacking, 'server')}; replace no other disk meanwhile")
+    if missing := sum(bool(status.missed) for status in statuses if status):
+        yield _problem(
+            f"some earlier versions cannot be brought to {counted(missing, 'server')}; start any servers that are down,"
+            " retired ones too, and replace no other disk meanwhile. 'tenfold server status' there says why"
+        )
     ready = [status.ready for status in statuses if status]
     if not all(ready):
         text = f"{ready.count(False)} servers are catching up, and do not count until they have"
@@ -363,6 +368,8 @@ def _running(status: Status, server: ServerFolder) -> Iterator[Finding]:
         yield _note("the server runs and counts, but is still fetching earlier versions of files")
     else:
         yield _note("the server runs, and does not count until it has caught up with its peers")
+    yield from (_note(f"it is still handing over. {holdup}") for holdup in holdups.owed(status))
+    yield from (_problem(f"it lacks history. {holdup}") for holdup in holdups.missed(status))
     if (losses := Losses.of([status])).warning:
         yield _problem(f"on this server, {losses.warning}") if losses.headline else _note(losses.warning)
     if status.lacks_members:

@@ -185,7 +185,9 @@ def state_of(status: Status | None, retired: bool = False) -> str:
         return "left" if status.departing and not status.groups else "leaving"
     if status.failing_disk or status.unreachable:
         return "disk failing" if status.failing_disk else "unreachable"
-    return "up" if status.is_caught_up else "catching up"
+    if not status.is_caught_up:
+        return "catching up"
+    return "lacks history" if status.missed else "up"
 
 
 class Stocktake(NamedTuple):

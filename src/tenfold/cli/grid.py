@@ -76,6 +76,8 @@ async def _status(arguments: argparse.Namespace) -> None:
     for server, status in zip(listing.servers, statuses, strict=False):
         pid = running_pid(layout.server(server.index))
         running = "silent" if not status else "ready" if status.is_caught_up else "catching up"
+        if running == "ready" and status and status.missed:
+            running = "lacks history"
         state = running if pid else "stopped"
         facts = {"running": bool(pid), "state": state, "used_bytes": status.used_bytes if status else None}
         servers.append(msgspec.structs.asdict(server) | {"pid": pid or server.pid} | facts)

@@ -13,7 +13,7 @@ from typing import cast
 
 import msgspec
 
-from tenfold.admin import access, traffic
+from tenfold.admin import access, holdups, traffic
 from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import Losses
 from tenfold.admin.overview import state_of
@@ -152,6 +152,8 @@ async def _status(arguments: argparse.Namespace) -> None:
             ("Scrubbing", f"{show_size(status.scrubbed_bytes)} checked, {status.damage_found:,} damaged"),
         ]
     )
+    for holdup in *holdups.owed(status), *holdups.missed(status):
+        print(f"\n{holdup}.")
     if status.traffic and (shortage := traffic.shortage(status.traffic)):
         print(f"\nIn this grid, {shortage}.")
     if status.traffic and (narrowness := traffic.narrowness(status.traffic, rate)):
@@ -198,10 +200,7 @@ async def _count_staying(server: ServerFolder) -> int:
 
 
 def _progress(status: Status) -> str:
-    text = f"Groups still to hand over: {status.groups}"
-    if status.owed_files:
-        examples = ", ".join(index.hex()[:16] for index in status.owed_examples)
-        text += f". Files that their new holders still lack: {status.owed_files:,}, such as {examples}"
+    text = ". ".join([f"Groups still to hand over: {status.groups}", *holdups.owed(status)])
     if status.councils:
         text += (
             f". In {status.councils}, too few other servers are known to stay; "

@@ -1,6 +1,6 @@
 """What a server says of itself, to `tenfold server status`, the status page and Prometheus."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from functools import cache
 from importlib.metadata import version
 
@@ -22,6 +22,8 @@ from tenfold.protocol.wire.status_messages import (
     GetStatus,
     GroupStatus,
     GroupStatuses,
+    HeldUp,
+    Holdup,
     Leave,
     Reach,
     Reached,
@@ -42,6 +44,13 @@ MAX_KNOCKS = 64
 """Each holds sockets for seconds, and sends datagrams to a place that the caller chooses."""
 
 _version = cache(version)
+
+
+def _by_cause(holdups: Mapping[bytes, Holdup]) -> tuple[HeldUp, ...]:
+    files: dict[Holdup, list[bytes]] = {}
+    for index, cause in sorted(holdups.items()):
+        files.setdefault(cause, []).append(index)
+    return tuple(HeldUp(cause.value, len(some), tuple(some[:MAX_EXAMPLES])) for cause, some in sorted(files.items()))
 
 
 class Reporter:
@@ -120,7 +129,9 @@ class Reporter:
             councils=len(councils),
             owed_files=len(owed_files),
             unreached=tuple(membership.unreached()[:TOTAL_SHARES]),
-            owed_examples=tuple(owed_files[:MAX_EXAMPLES]),
+            owed_examples=tuple(owed_files)[:MAX_EXAMPLES],
+            owed=_by_cause(owed_files),
+            missed=_by_cause(repair.missed),
             audits=audits,
             complaints=complaints,
             traffic=self.traffic(),

@@ -19,7 +19,7 @@ import msgspec
 from tenfold.store import cells
 from tenfold.store.numbering import gap_after
 from tenfold.store.shelf import Place, Shelf
-from tenfold.store.volume import JOB_BYTES, Volume
+from tenfold.store.volume import JOB_BYTES, Volume, unreadable
 
 ANCHOR_BYTES = 4
 _TABLE = re.compile(r"kept-table-(\d{11})-[ab]")
@@ -176,17 +176,22 @@ class Archive:
         if not account.kept_bytes:
             del self.accounts[card.owner]
 
-    async def recount(self, used_by: Callable[[bytes], Awaitable[Mapping[int, int]]]) -> None:
-        """A list that has rotted leaves its blobs counted as live. `used_by` gives what a file uses as it returns."""
-        live, last = Counter[int](), b""
+    async def recount(self, used_by: Callable[[bytes], Awaitable[Mapping[int, int] | None]]) -> None:
+        """A list that has rotted leaves its blobs counted as live.
+
+        `used_by` gives what a file uses as it returns. If it cannot tell for some file, the counts stay as they are.
+        """
+        live, last, is_complete = Counter[int](), b"", True
         try:
             while index := self._next_file(last):
                 used = await used_by(index)
+                is_complete &= used is not None
                 if self._next_file(last) == index:  # Or else one has got a card in between.
                     live.update(used)
                     last, self._census = index, (index, live)
-            self._recounted.update(pack for pack in (*self.live, *live) if self.live[pack] != live[pack])
-            self.live = live
+            if is_complete:
+                self._recounted.update(pack for pack in (*self.live, *live) if self.live[pack] != live[pack])
+                self.live = live
         finally:
             self._census = None
 
@@ -216,7 +221,8 @@ class Archive:
 
     async def _read_table(self, generation: int) -> tuple[list[bytes], Counter[int], int]:
         """Its cards in order, the live bytes of each pack, and its length, as of its last whole `sync`."""
-        mirrors = [await self._volume.read(name, 0, self._volume.size(name)) for name in _mirrors(generation)]
+        reads = [await self._volume.try_read(name, 0, self._volume.size(name)) for name in _mirrors(generation)]
+        mirrors = [data for data, _ in reads]
         at = size = count = 0
         batches, live = [], Counter[int]()
         while body := _frame_at(mirrors, generation, at):
@@ -225,6 +231,9 @@ class Archive:
             if frame.live is not None:
                 dict.update(live, frame.live)
                 size, count = at, len(batches)
+        beyond = [any(block + cells.BLOCK_BYTES > at for block in failed) for data, failed in reads if len(data) > at]
+        if beyond and all(beyond):  # The packs that later frames lead to would pass for dead.
+            raise unreadable(*_mirrors(generation))
         return batches[:count], live, size
 
     async def sync(self) -> None:

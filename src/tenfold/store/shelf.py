@@ -32,6 +32,14 @@ class Place(NamedTuple):
     """With its frame."""
 
 
+class Found(NamedTuple):
+    data: bytes
+    is_sound: bool
+    """Whether all that lies there is what was written."""
+    has_errors: bool
+    """The disk failed to read some of it. That may pass."""
+
+
 def _name(pack: int) -> str:
     return f"kept-{pack:011}"
 
@@ -82,20 +90,20 @@ class Shelf:
     def has(self, place: Place) -> bool:
         return place.offset + place.size <= self.sizes.get(place.pack, 0)
 
-    async def read_text(self, index: bytes, place: Place) -> tuple[bytes | None, bool]:
-        """None if it is beyond mending, or is gone. With whether all of it is sound."""
-        stored, is_sound = await self.read(index, place)
-        return slips.decode(stored, _seed(index, place.pack, place.offset)), is_sound
+    async def read_text(self, index: bytes, place: Place) -> Found:
+        """It is empty if it is beyond mending, or is gone."""
+        found = await self.read(index, place)
+        return found._replace(data=slips.decode(found.data, _seed(index, place.pack, place.offset)) or b"")
 
-    async def read(self, index: bytes, place: Place) -> tuple[bytes, bool]:
-        """Whatever lies there, and whether that is what was written."""
+    async def read(self, index: bytes, place: Place) -> Found:
+        """Whatever lies there."""
         buffer = self._buffers.get(place.pack, b"")
         if buffer and (at := place.offset - self.sizes[place.pack] + len(buffer)) >= 0:
-            blob = bytes(buffer[at : at + place.size])
+            blob, failed = bytes(buffer[at : at + place.size]), list[int]()
         else:
-            blob = await self._stored(place)
+            blob, failed = await self._stored(place)
         data = blob[_FRAME.size :]
-        return data, blob.startswith(_frame(index, data))
+        return Found(data, blob.startswith(_frame(index, data)), bool(failed))
 
     async def are_sound(self, index: bytes, places: Iterable[Place]) -> bool:
         """Blobs that lie near each other take one read."""
@@ -103,27 +111,27 @@ class Shelf:
         while left:
             near = [first := left.pop()]
             if first.offset + first.size > (written := self._written_bytes(first.pack)):
-                if not (await self.read(index, first))[1]:
+                if not (await self.read(index, first)).is_sound:
                     return False
                 continue
             end = min(written, first.offset + JOB_BYTES)
             while left and left[-1].pack == first.pack and left[-1].offset + left[-1].size <= end:
                 near.append(left.pop())
             size = near[-1].offset + near[-1].size - first.offset
-            data = await self._stored(first._replace(size=size))
+            data, _ = await self._stored(first._replace(size=size))
             for place in near:
                 blob = data[place.offset - first.offset :][: place.size]
                 if not blob.startswith(_frame(index, blob[_FRAME.size :])):
                     return False
         return True
 
-    async def _stored(self, place: Place) -> bytes:
+    async def _stored(self, place: Place) -> tuple[bytes, list[int]]:
         """A file's history takes many small reads in a row, each of which would rest after its turn at the disk."""
         volume, where = self._volume, (_name(place.pack), place.offset, place.size)
         if not (data := volume.disk.read_cached(*where)):
-            return await volume.read(*where)
+            return await volume.try_read(*where)
         await volume.breathe(SMALL_STEP + STEPS_PER_TURN * place.size / JOB_BYTES)
-        return data
+        return data, []
 
     def _written_bytes(self, pack: int) -> int:
         return self.sizes.get(pack, 0) - len(self._buffers.get(pack, b""))

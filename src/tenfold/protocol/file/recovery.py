@@ -64,12 +64,14 @@ def fallbacks(answers: Sequence[Answer], header: Header) -> list[Header]:
 
     Beneath a higher claim, each copy that repair makes is late. Unless four knew the version in time, readers will pass
     it over, however many shares it has. They then need an older one, which must not lose a share with each new holder.
+    Nor should the saved version beneath one that has been found to stay, since no notice may ever come for that.
     """
     if header.version <= floor_of(answers) or all(answer.claimed <= header.sequence for answer in answers):
         return []
     holders = [one for one in answers if one.counts and header.version in one.known]
     if sum(header.id not in (*one.late, *one.unheld, *one.unsure) for one in holders) > LIARS or twinned(answers):
-        return []
+        is_found = any(header.id in answer.staying for answer in answers)
+        return [saved] if is_found and (saved := saved_header(answers)) else []
     return [older for older in reversed(candidates(answers)) if older.version < header.version]
 
 

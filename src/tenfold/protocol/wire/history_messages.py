@@ -4,10 +4,11 @@ from typing import Annotated
 
 import msgspec
 
+from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.keeping import MAX_VERSIONS
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Key
-from tenfold.protocol.membership.view import Slot
+from tenfold.protocol.membership.view import MAX_FORMER, Slot
 from tenfold.protocol.wire.message import Message
 
 MAX_HEADERS = 32
@@ -45,6 +46,8 @@ class MendKept(Message):
     index: Key
     verify: bool = False
     """First read those that it has, for rot."""
+    versions: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
+    """Those that a former holder wants to free. It is answered by KeptCustody instead, but not by release 0.6.0."""
 
 
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -55,12 +58,21 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How long ago it was replaced."""
     size: Amount
     """The bytes that keeping it takes there."""
+    is_whole: bool = False
+    """No damage to it is known. Release 0.6.0 does not say."""
+    earlier_s: Amount = 0
+    is_seen: bool = True
+    """As in `keeping.Ending`. The age is the likely one, and may be too high by `earlier_s`."""
 
 
 class KeptVersions(Message):
     versions: Annotated[list[Listed], msgspec.Meta(max_length=MAX_LISTED)]
     now_s: Amount
     """The date there. A device uses it to show when a version was saved, if its writer's clock was wrong."""
+    is_behind: bool = False
+    """It may have yet to fetch some, or is no holder. So its list does not show that a version is gone."""
+    former: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_FORMER)] = ()
+    """If it is behind or lists none, the former holders who may have them."""
 
 
 class KeptHeaders(Message):
@@ -79,5 +91,12 @@ class KeptLacking(Message):
     versions: Amount
 
 
+class KeptCustody(Message):
+    """A verdict on each version that a former holder has named, for the share of the sender's slot."""
+
+    share: Slot
+    verdicts: Annotated[list[Custody], msgspec.Meta(max_length=MAX_LISTED)]
+
+
 HistoryRequest = GetKept | GetKeptHeaders | CompareKept | MendKept
-HistoryReply = KeptVersions | KeptHeaders | KeptDigests | KeptLacking
+HistoryReply = KeptVersions | KeptHeaders | KeptDigests | KeptLacking | KeptCustody

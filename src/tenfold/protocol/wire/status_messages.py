@@ -1,5 +1,6 @@
 """What a server says about itself, and about a member's use of it. Nothing here counts toward a quorum."""
 
+import enum
 from typing import Annotated
 
 import msgspec
@@ -107,6 +108,26 @@ class Traffic(Record, frozen=True):
     """The rate to which large transfers are held so that the limit lasts, if they are."""
 
 
+class Holdup(enum.StrEnum):
+    """Why a share, or its earlier versions, have yet to reach their holder."""
+
+    COPYING = "copying"
+    CURRENT = "current"
+    FEW_SHARES = "few-shares"
+    NO_ROOM = "no-room"
+    SILENT = "silent"
+    SWAPPING = "swapping"
+    UNCONFIRMED = "unconfirmed"
+    UNREADABLE = "unreadable"
+
+
+class HeldUp(Record, frozen=True):
+    cause: Word
+    """A `Holdup`, or one from a later release."""
+    files: Count
+    examples: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_EXAMPLES)]
+
+
 class Status(Message):
     ready: bool
     """It has caught up, and counts toward saves and reads, in all but its `bereft_groups`."""
@@ -189,6 +210,10 @@ class Status(Message):
     """It has yet to get earlier versions from before its start, or from before it took a slot. It votes meanwhile."""
     lacks_members: bool = False
     """It has yet to get the list of those whom former keepers invited, and turns them away."""
+    owed: Annotated[tuple[HeldUp, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
+    """The `owed_files`, by what they wait for."""
+    missed: Annotated[tuple[HeldUp, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
+    """The files whose earlier versions it keeps failing to get."""
 
     @property
     def is_for_guest(self) -> bool:

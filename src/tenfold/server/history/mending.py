@@ -5,12 +5,12 @@ differs is *wanted* until `rebuilding.py` has got its versions, and is tried aga
 
 What the first comparison in a slot finds is the *backlog*: the versions from before this run or this tenure. Until that
 is on its disk the server tells its keeper that it is catching up, so that nobody empties the next disk too soon. It
-votes meanwhile. Only what cannot be had, or has been put off on purpose, is not waited for.
+votes meanwhile. Only what cannot be had, or has been put off on purpose, is not waited for. Its status names
+the files at which it keeps failing, and why.
 """
 
 import asyncio
 import math
-from collections import Counter
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -24,6 +24,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.gathering import FetchError
 from tenfold.protocol.file import keeping
 from tenfold.protocol.file.danger import ROUTINE, SAVABLE
+from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.quorums import WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import features
@@ -32,13 +33,16 @@ from tenfold.protocol.wire.history_messages import (
     DIGEST_BYTES,
     MAX_DIGESTS,
     CompareKept,
+    KeptCustody,
     KeptDigests,
     KeptLacking,
     MendKept,
 )
-from tenfold.protocol.wire.messages import Done, Refused
+from tenfold.protocol.wire.messages import Done
+from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.server.history.custody import Custodian
 from tenfold.server.history.keeper import REVIEW_S, SETTLE_S, Keeper
-from tenfold.server.history.lists import KeptList
+from tenfold.server.history.lists import KeptList, UnreadError
 from tenfold.server.history.rebuilding import Rebuilder, Result, Shortfall
 from tenfold.server.history.space import Space
 from tenfold.server.limits.budget import REQUEST_BYTES, Chore
@@ -53,12 +57,14 @@ COMPARE_S = 5.0, 3600.0
 MAX_WANTED = 1 << 15
 """A later comparison finds the rest."""
 FUTILE_TRIES = 8
-"""Versions that so many tries in a row have not brought, with seven holders answering, hold nobody up any longer."""
+"""A file is reported once so many tries in a row have brought nothing."""
 _BACKLOG_TICK_S = 0.5
-_ANSWER_S = 20.0
+ANSWER_S = 20.0
 _REPORT_S = 5.0
 _FILE_COST = 12
 _MAX_RUNNING = 4 * WORKERS
+_THIN_TRIES = 2
+_HOLDUPS = {Result.EARLY: Holdup.CURRENT, Result.SWAPPING: Holdup.SWAPPING, Result.UNHEARD: Holdup.SILENT}
 
 
 class CurrentShares(Protocol):
@@ -80,8 +86,17 @@ class _Want:
     verify: bool = False
     verified_at: float = -math.inf
     """Whoever asks again must not make it start over."""
+    result: Result | None = None
     futile: int = 0
+    """How many tries in a row have had that result, and brought nothing."""
     shortfall: Shortfall = field(default_factory=Shortfall)
+    givers: dict[bytes, None] = field(default_factory=dict)
+    """The former holders that have offered theirs."""
+
+    @property
+    def is_hopeless(self) -> bool:
+        """Seven holders answer, and it still cannot be had."""
+        return self.result is Result.FAILED and self.futile >= FUTILE_TRIES
 
 
 class Mender:
@@ -102,7 +117,7 @@ class Mender:
         self._running: Tasks[object] = Tasks()
         self._mended: dict[bytes, asyncio.Future[Result]] = {}
         self._unsynced: list[_Want] = []
-        self._failures = Counter[bytes]()
+        self._custodian = Custodian(shares, membership, keeper, self._verify)
         self._wake = asyncio.Event()
         membership.on_change(self._on_change)
         membership.on_roster(lambda _: self._wake.set())
@@ -133,8 +148,22 @@ class Mender:
         seats = {seat.group: seat.slot for seat in self._membership.held() if self._can_catch_up(seat)}
         if not self._surveyed.issuperset(seats.items()) or any(want.is_backlog for want in self._unsynced):
             return True
-        backlog = (index for index, want in self._wanted.items() if want.is_backlog and want.futile < FUTILE_TRIES)
+        backlog = (index for index, want in self._wanted.items() if want.is_backlog and not want.is_hopeless)
         return any(self._membership.seat(index).group in seats for index in backlog)
+
+    def is_behind_with(self, index: bytes) -> bool:
+        seat = self._membership.seat(index)
+        is_surveyed = (seat.group, seat.slot) in self._surveyed
+        return index in self._wanted or not is_surveyed or self.current.is_coming(index)
+
+    def holdups(self) -> dict[bytes, Holdup]:
+        """The files at which it keeps failing."""
+        found = dict.fromkeys(self._keeper.unread & self._wanted.keys(), Holdup.UNREADABLE)
+        for index, want in self._wanted.items():
+            is_lacking = want.shortfall.versions or (want.is_backlog and want.result is not Result.FAILED)
+            if want.result and want.futile >= FUTILE_TRIES and is_lacking:
+                found.setdefault(index, _HOLDUPS.get(want.result, Holdup.FEW_SHARES))
+        return found
 
     def _can_catch_up(self, seat: Seat) -> bool:
         has_quorum = len(self._membership.present(seat.holders)) + 1 >= WRITE_QUORUM
@@ -143,6 +172,7 @@ class Mender:
     async def close(self) -> None:
         await self._comparing.close()
         await self._running.close()
+        await self._custodian.close()
 
     def _on_change(self, group: Group) -> None:
         if group in self._compared:
@@ -181,7 +211,7 @@ class Mender:
             if want and self._membership.seat(index).share in self._store.shares(index):  # Or else nobody is asked.
                 await self._membership.budget.turn(Chore.HISTORY, _FILE_COST, SAVABLE if want.is_backlog else ROUTINE)
             if index in self._wanted:
-                await self._start(index, ())
+                await self._start(index)
 
     # ---- Finding what is missing ----
 
@@ -227,7 +257,7 @@ class Mender:
     async def _compare(self, key: bytes, request: CompareKept, own: Mapping[bytes, int], is_first: bool) -> bool:
         """Whether every file that differs there is now wanted."""
         for _ in range(MAX_WANTED // MAX_DIGESTS * TOTAL_SHARES):
-            if not isinstance(reply := await self._peers.ask(key, request, _ANSWER_S), KeptDigests):
+            if not isinstance(reply := await self._peers.ask(key, request, ANSWER_S), KeptDigests):
                 return False
             differing = (index for index, digest in reply.files if own.get(index, 0) != digest)
             if not all(self.want(index, is_backlog=is_first) for index in differing if request.group.holds(index)):
@@ -246,14 +276,18 @@ class Mender:
         files = (file for file in own.items() if file[0][-1] in differing and file[0] > request.after)
         return KeptDigests(sorted(files)[:MAX_DIGESTS])
 
-    async def scrub(self, index: bytes) -> tuple[int, Mapping[int, int]]:
-        """Reads all that a file has on the shelf. Returns how many bytes those were, and what it uses now."""
-        kept = await KeptList.read(self._shares, index)
-        return await self._scrub(index, await kept.find_sound(), kept.used.total())
+    async def scrub(self, index: bytes) -> tuple[int, Mapping[int, int] | None]:
+        """Reads all that a file has on the shelf. Returns how many bytes those were, and what it uses now if it can."""
+        try:
+            kept = await KeptList.read(self._shares, index)
+            return await self._scrub(index, await kept.find_sound(), kept.used.total())
+        except UnreadError:
+            self._keeper.note_unread(index)
+            return 0, None
 
     async def _verify(self, index: bytes) -> None:
         """Held versions are read by putting them away. Otherwise it waits for the file's list only if there is rot."""
-        if any(ended_s is not None for _, ended_s in self._keeper.held(index)):
+        if self._keeper.unshelved(index):
             async with KeptList.changing(self._shares, index) as kept:
                 await self._keeper.settle(kept)
         kept = await KeptList.read(self._shares, index)
@@ -273,18 +307,7 @@ class Mender:
 
     # ---- For those who wait ----
 
-    async def is_handed_over(self, index: bytes, share: int, holder: bytes) -> bool:
-        """Before a share is freed. Versions that its new holder keeps failing to get do not hold that up for ever."""
-        card = self._archive.card(index)
-        if not ((card and card.share == share) or self._keeper.held(index)):
-            return True
-        reply = await self._peers.ask(holder, MendKept(index), _ANSWER_S)
-        self._failures[index] += isinstance(reply, Refused) and reply.reason != Reason.BUSY
-        if is_done := isinstance(reply, Done) or self._failures[index] >= FUTILE_TRIES:
-            del self._failures[index]
-        return is_done
-
-    async def mend_now(self, peer: Connection, request: MendKept) -> Done | KeptLacking:
+    async def mend_now(self, peer: Connection, request: MendKept) -> Done | KeptLacking | KeptCustody:
         index, sender = request.index, peer.admission.key
         is_crowded = len(self._mended) >= _MAX_RUNNING or len(self._wanted) >= 2 * MAX_WANTED
         if is_crowded and index not in self._mended:
@@ -293,17 +316,28 @@ class Mender:
         want, ended = self._want(index), asyncio.Event()
         want.verify |= request.verify and self._now() > want.verified_at + REVIEW_S
         want.shortfall.is_demanded |= peer.admission.role != Role.SERVER
-        mended = self._start(index, (sender,) * has_sat)
+        want.givers |= dict.fromkeys([sender] * has_sat)
+        mended = self._start(index)
         mended.add_done_callback(lambda _: ended.set())
         await wait(ended, _REPORT_S)
         result = mended.result() if mended.done() else None
+        want.is_backlog |= has_sat and result is not Result.THIN and want.shortfall.versions > 0
+        if result and has_sat and request.versions:
+            excuses = dict.fromkeys(request.versions, await self._excuse(index)) | want.shortfall.declined
+            return await self._custodian.verdicts(index, request.versions, excuses, _REPORT_S) or KeptLacking(0)
         if result is Result.FAILED and want.futile:
             raise Refusal(Reason.INCOMPLETE, "some of its earlier versions could not be fetched")
-        # Two servers that swap their shares must not wait for each other.
-        if not (result is Result.DONE or (result is Result.SWAPPING and peer.admission.role == Role.SERVER)):
+        if result is not Result.DONE:
             return KeptLacking(want.shortfall.versions if result else self._versions_in_hand())
         await self._keeper.sync()
         return Done()
+
+    async def _excuse(self, index: bytes) -> Custody:
+        copies = (await self._store.load(index)).copies
+        share, card = self._membership.seat(index).share, self._archive.card(index)
+        if all(copy.share != share or copy.missing for copy in copies):
+            return Custody.EARLY
+        return Custody.SWAPPING if card and card.share != share else Custody.LACKING
 
     def _versions_in_hand(self) -> int:
         """Of all files, since they share the line and the disk. One that waits behind the others has not stalled."""
@@ -312,15 +346,15 @@ class Mender:
 
     # ---- One try at one file ----
 
-    def _start(self, index: bytes, more_sources: tuple[bytes, ...]) -> asyncio.Future[Result]:
+    def _start(self, index: bytes) -> asyncio.Future[Result]:
         async def mend(want: _Want) -> None:
             result, lacked = Result.FAILED, want.shortfall.versions
             try:
                 with suppress(FetchError, Refusal, DiskFullError, StoreError), self._store.working_for(Urgency.REPAIR):
-                    result = await self._try(index, want, more_sources)
+                    result = await self._try(index, want)
             finally:
-                is_futile = result is Result.FAILED and want.shortfall.versions >= lacked
-                want.futile = want.futile + 1 if is_futile else 0
+                is_futile = result is not Result.DONE and want.shortfall.versions >= lacked
+                want.futile, want.result = (want.futile * (result is want.result) + 1) * is_futile, result
                 self._follow_up(index, want, result)
                 self._mended.pop(index).set_result(result)
 
@@ -329,22 +363,32 @@ class Mender:
             self._running.start(self._mended[index], mend(self._wanted[index]))
         return asyncio.shield(self._mended[index])
 
-    async def _try(self, index: bytes, want: _Want, more_sources: tuple[bytes, ...]) -> Result:
+    async def _try(self, index: bytes, want: _Want) -> Result:
         while True:
             verify, want.verify, want.again = want.verify, False, False
-            if verify:
-                want.shortfall.until, want.verified_at = 0, self._now()
-                await self._verify(index)
-            result = await self._rebuilder.rebuild(index, want.shortfall, more_sources)
+            try:
+                if verify:
+                    want.shortfall.until, want.verified_at = 0, self._now()
+                    await self._verify(index)
+                result = await self._rebuilder.rebuild(index, want.shortfall, list(want.givers))
+            except UnreadError:
+                self._keeper.note_unread(index)
+                raise
+            if (
+                result is want.result is Result.THIN and want.futile >= _THIN_TRIES
+            ):  # The next comparison finds it again.
+                result = Result.DONE
             if not want.verify:
                 return Result.FAILED if result is Result.EARLY and not self.current.is_coming(index) else result
 
     def _follow_up(self, index: bytes, want: _Want, result: Result) -> None:
         now, seat = self._now(), self._membership.seat(index)
         is_absent = seat.share not in self._store.shares(index)
-        is_given_up = is_absent and (want.futile >= FUTILE_TRIES or self.current.is_put_off(seat))
+        is_given_up = is_absent and (want.is_hopeless or self.current.is_put_off(seat))
         if result is Result.DONE or seat.share is None or is_given_up:
             del self._wanted[index]
+            if result is not Result.DONE:
+                self._keeper.unread.discard(index)
         elif not want.again or want.due_at == math.inf:
             want.due_at = now + min(_BACKLOG_TICK_S + (now - want.since) / 4, COMPARE_S[not want.again])
         if result is Result.DONE:

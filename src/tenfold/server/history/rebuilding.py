@@ -1,7 +1,8 @@
 """Getting the earlier versions of one file that this server lacks, with no key.
 
-A holder asks for all lists and adopts what four have, unless that would give way at once. If it is full, lower versions
-of its own then give way, so it ends with the list that it would have had if it had missed nothing.
+A holder asks for all lists and adopts what four have, or three if a saved header names it, unless that would give
+way at once. If it is full, lower versions of its own then give way, so it ends with the list that it would have had if
+it had missed nothing.
 
 It rebuilds only the chunks in which each version differs from the next. Those are found from hashes alone, so many
 versions are fetched at once, each against a next that may itself still be on its way. They are put on the shelf in
@@ -10,9 +11,9 @@ batches, newest first, so an interruption costs only one batch.
 
 import asyncio
 import enum
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 from typing import NamedTuple
 
@@ -28,12 +29,13 @@ from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.peers.kept import KeptFetcher, Lists, Offer
 from tenfold.protocol.file import danger, keeping
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
+from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.keeping import Kept
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.state import Copy
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.lending import borrowed
-from tenfold.server.history.lists import Entry, KeptList, source_of
+from tenfold.server.history.lists import Entry, KeptList, UnreadError, source_of
 from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.history.undo import Source, Tip, Undo, difference, stacked
 from tenfold.server.limits.budget import Chore
@@ -58,6 +60,8 @@ class Result(enum.Enum):
     """Its shelf has another share, which it first has to hand over."""
     UNHEARD = enum.auto()
     """Too few holders answered to tell."""
+    THIN = enum.auto()
+    """It lacks only versions that fewer than four list. Those may all lie."""
     FAILED = enum.auto()
 
 
@@ -70,6 +74,8 @@ class Shortfall:
     """The highest number that was lacking at first. Were later ones waited for, a busy file would never be done."""
     is_demanded: bool = False
     """A member has asked for this very repair."""
+    declined: dict[bytes, Custody] = field(default_factory=dict)
+    """The versions that its last try chose to do without."""
 
 
 class _Adoptee(NamedTuple):
@@ -82,8 +88,14 @@ def _sequence(version: Kept) -> int:
     return version.sequence
 
 
-def _offered(header: Header, offer: Offer) -> Kept:
-    return Kept.of(header, offer.asked_s - (keeping.vouched_age_s(offer.ages_s) or 0))
+def _offered(header: Header, lists: Lists) -> Kept:
+    offer = lists.offers[header.id]
+    listed = offer.by_server.values()
+    least_s = keeping.adopted_age_s([max(0, one.age_s - one.earlier_s) for one in listed], has_all=lists.has_all)
+    seen_s = keeping.seen_date_s([offer.asked_s - one.age_s for one in listed if one.is_seen])
+    likely_s = keeping.adopted_age_s(offer.ages_s, has_all=True) if seen_s is None else offer.asked_s - seen_s
+    earlier_s = max(0, min(likely_s, offer.asked_s) - least_s)
+    return Kept.of(header, offer.asked_s - least_s, earlier_s, seen_s is not None)
 
 
 class Rebuilder:
@@ -92,15 +104,17 @@ class Rebuilder:
         self._peers, self._store, self._budget = shares.peers, shares.store, membership.budget
         self._turns = asyncio.Semaphore(_MAX_FETCHING)
 
-    async def rebuild(self, index: bytes, shortfall: Shortfall, more_sources: Sequence[bytes]) -> Result:
+    async def rebuild(self, index: bytes, shortfall: Shortfall, givers: Collection[bytes]) -> Result:
         seat = self._membership.seat(index)
         share, state = seat.share, await self._store.load(index)
         if share is None or all(copy.share != share or copy.missing for copy in state.copies):
             return Result.EARLY
         lists = Lists(self._peers, index)
-        await lists.ask((*seat.holders, *self._membership.former(index), *more_sources))
-        if not all(offer.is_vouched for offer in lists.offers.values()):
-            await lists.ask(key for key in seat.stand_ins if key not in lists.replies)
+        await lists.ask_all(givers)
+        await lists.gather(state.copies[-1].header, (*seat.holders, *self._membership.former(index)))
+        shortfall.declined.clear()
+        if index in self._keeper.unread:
+            await self._read_again(lists)
         needless = await self._keeper.decide(lists)
         result, tried = Result.DONE, set[bytes]()
         own = await KeptList.read(self._shares, index)
@@ -109,23 +123,66 @@ class Rebuilder:
         # Putting held versions away can show that more are lost.
         while result is Result.DONE and (offers := await self._lacking(lists, own, share, tried)):
             tried.update(offer.id for offer in offers)
-            headers = await self._staying(lists, await lists.headers(offers))
+            headers = await self._staying(lists, await lists.headers(offers), shortfall)
             result = await self._take_all(lists, headers, share, shortfall)
         if result is Result.DONE:
             self._keeper.free(needless)
+        if result in (Result.DONE, Result.FAILED) and (headers := await self._thin(lists, share, tried)):
+            lacked = shortfall.versions * (result is Result.FAILED)
+            found = await self._take_all(lists, await self._staying(lists, headers, shortfall), share, shortfall)
+            shortfall.versions += lacked
+            result = Result.THIN if result is Result.DONE and found is not Result.DONE else result
         return result if lists.has_quorum else Result.UNHEARD
 
-    async def _staying(self, lists: Lists, headers: list[Header]) -> list[Header]:
+    async def _read_again(self, lists: Lists) -> None:
+        """Raises UnreadError unless the disk now reads, or four others have each version. Those are then fetched.
+
+        This server has ceased to list any as whole before it asked, so holders never count on each other for this.
+        """
+        index, offers = lists.index, lists.offers.values()
+        whole = {offer.id for offer in offers if sum(one.is_whole for one in offer.by_server.values()) > LIARS}
+        own = {copy.header.id for copy, _ in self._keeper.unshelved(index)}
+        try:
+            own |= {entry.kept.id for entry in (await KeptList.read(self._shares, index)).entries}
+        except UnreadError:
+            own |= {offer.id for offer in offers if len(offer.by_server) >= NEEDED_SHARES - 1}
+        is_replaceable = lists.has_quorum and bool(own) and own <= whole
+        errors = self._store.read_errors
+        async with KeptList.changing(self._shares, index, is_replaceable=is_replaceable) as kept:
+            await kept.check()
+            await self._keeper.settle(kept)
+        if not is_replaceable and self._store.read_errors > errors and self._keeper.unshelved(index):
+            raise UnreadError
+        self._keeper.unread.discard(index)
+
+    async def _thin(self, lists: Lists, share: int, tried: set[bytes]) -> list[Header]:
+        """The versions that are lacking here and that too few list to vouch for them, if saved headers name them."""
+        thin = {offer.id for offer in lists.offers.values() if not offer.is_vouched} - tried
+        thin -= {copy.header.id for copy, _ in self._keeper.unshelved(lists.index) if copy.share == share}
+        if not (thin and thin - {entry.kept.id for entry in (await KeptList.read(self._shares, lists.index)).entries}):
+            return []
+        state = await self._store.load(lists.index)
+        names = ((header.id, header.history.kept) for header in state.headers() if header.history)
+        floor_id = state.floor().id
+        believed = await lists.believed(name for by, name in names if by == floor_id or floor_id.startswith(name))
+        return [
+            header
+            for header in believed
+            if header.id in thin and len(lists.offers[header.id].by_server) >= NEEDED_SHARES * bool(header.chunks)
+        ]
+
+    async def _staying(self, lists: Lists, headers: list[Header], shortfall: Shortfall) -> list[Header]:
         """Without those that are too many. Their holders are about to drop them, or have missed a higher one."""
         state = await self._store.load(lists.index)
         held, own = self._keeper.held(lists.index), await KeptList.read(self._shares, lists.index)
         if not ((newest := state.newest()) and newest.history):
             return headers
-        known = {header.id: _offered(header, lists.offers[header.id]) for header in headers}
-        known |= {copy.header.id: Kept.of(copy.header, ended_s) for copy, ended_s in held if ended_s is not None}
+        known = {header.id: _offered(header, lists) for header in headers}
+        known |= {copy.header.id: Kept.of(copy.header, *ending) for copy, ending in held if ending}
         known |= {entry.kept.id: entry.kept for entry in own.entries}
         versions = sorted((one for one in known.values() if one.sequence < newest.sequence), key=_sequence)
         surplus = set(keeping.surplus(versions, newest.history.time_us, own.now_s))
+        shortfall.declined |= dict.fromkeys(surplus, Custody.GAVE_WAY)
         return [header for header in headers if header.id not in surplus]
 
     async def _take_all(self, lists: Lists, headers: list[Header], share: int, shortfall: Shortfall) -> Result:
@@ -141,7 +198,7 @@ class Rebuilder:
 
     async def _lacking(self, lists: Lists, own: KeptList, share: int, tried: set[bytes]) -> list[Offer]:
         """A version that has only rotted here needs nobody to vouch for it."""
-        held = [copy for copy, ended_s in self._keeper.held(lists.index) if ended_s is not None]
+        held = [copy for copy, ending in self._keeper.held(lists.index) if ending]
         if own.card != self._store.archive.card(lists.index):
             own = await KeptList.read(self._shares, lists.index)
         await self._store.load(lists.index)  # For its anchor.
@@ -160,8 +217,6 @@ class Rebuilder:
             if not (headers and current and not current.missing and headers[0].sequence < current.header.sequence):
                 current = await self._keeper.settle(kept, share)
             if kept.stored.share != share:
-                if state.final_deletion():
-                    kept.entries.clear()
                 return Result.SWAPPING
             if not current or current.missing:
                 return Result.EARLY
@@ -174,8 +229,9 @@ class Rebuilder:
                         result = Result.EARLY
                 elif entry := kept.find(header.id):
                     rotten.append((entry, self._source(header, offer, share, shortfall)))
-                elif header.sequence >= keeping.erased_below(state) and offer.is_vouched:
-                    adoptees += self._admitted(kept, self._source(header, offer, share, shortfall), offer, adoptees)
+                elif header.sequence >= keeping.erased_below(state):
+                    source = self._source(header, offer, share, shortfall)
+                    adoptees += self._admitted(kept, source, lists, adoptees, shortfall)
             with self._keeper.holding(current):
                 kept.stored.anchor = current.header.id
                 filled = await together((self._fill(kept, *one, shortfall) for one in rotten), VERSIONS_AT_ONCE)
@@ -187,20 +243,27 @@ class Rebuilder:
         shortfall.versions -= len(headers) - len(rotten) - len(adoptees)
         return Result.FAILED if failed else result
 
-    def _admitted(self, kept: KeptList, source: Source, offer: Offer, others: list[_Adoptee]) -> list[_Adoptee]:
+    def _admitted(
+        self, kept: KeptList, source: Source, lists: Lists, others: list[_Adoptee], shortfall: Shortfall
+    ) -> list[_Adoptee]:
         """The version, if it is to be adopted besides those others."""
         header, now_s = source.side.header, kept.now_s
         present: list[Entry | _Adoptee] = [*kept.entries, *others]
-        version = _offered(header, offer)
+        version, offer = _offered(header, lists), lists.offers[header.id]
         versions = sorted([version, *(one.kept for one in present)], key=_sequence)
         at = versions.index(version)
         next_us = versions[at + 1].time_us if versions[at + 1 :] else kept.stored.current_us
-        if version.expires_s <= now_s or keeping.is_lapsing(offer.ages_s, now_s - next_us // 10**6, version.days):
+        ended_s = version.ended_s - version.earlier_s if version.is_seen else max(next_us, version.time_us) // 10**6
+        if version.expires_s <= now_s or keeping.is_lapsing(offer.ages_s, now_s - ended_s, version.days):
             return []
-        size = sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1]
+        size = sorted(listed.size for listed in offer.by_server.values())[-LIARS - 1 :][0]
         added = size + sum(one.size for one in present) - (kept.card.kept_bytes if kept.card else 0)
-        fits = self._space.has_room(header, added, keeping.rank(version, next_us))
-        return [_Adoptee(source, version, size)] if fits or at in kept.guarded(versions) else []
+        rank = keeping.spared(versions, kept.newest, now_s).get(at, keeping.rank(version, next_us))
+        objection = self._space.objection(header, added, rank)
+        if objection is None or at in kept.guarded(versions):
+            return [_Adoptee(source, version, size)]
+        shortfall.declined[header.id] = objection
+        return []
 
     async def _adopt(self, kept: KeptList, adoptees: list[_Adoptee], current: Copy, shortfall: Shortfall) -> int:
         """Returns how many could not be had."""
@@ -233,8 +296,10 @@ class Rebuilder:
             del coming[one.kept.id]
             if isinstance(outcome, Exception):
                 failed += isinstance(outcome, FetchError | Refusal)
+                if isinstance(outcome, NoRoomError):
+                    shortfall.declined[one.kept.id] = Custody.NO_ROOM
             else:
-                await kept.add(one.source.side.header, one.kept.ended_s, *outcome)
+                await kept.add(one.source.side.header, one.kept.ending, *outcome)
                 failed += bool(outcome[1].lost())
         return failed
 
@@ -242,10 +307,12 @@ class Rebuilder:
         """False if it is worth another try."""
         try:
             async with self._turns:
-                undo = await kept.undo(entry)
-                if lost := undo.lost():
+                undo = await kept.salvaged(stored := await kept.undo(entry))
+                if not (lost := undo.lost()):
+                    await kept.amend(entry, undo)
+                else:
                     filled = await self._fetch(kept, source, None, lost)
-                    if (left := filled.lost()) - lost:
+                    if (left := filled.lost()) - lost or (left and kept.has_unread(stored)):
                         return False
                     # That leaves out the holes, and what lies beyond the end.
                     rest = Undo({node: Tip(EMPTY) if tip.is_lost else tip for node, tip in undo.tips.items()})

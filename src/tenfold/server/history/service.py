@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from tenfold.base.tasks import stop
 from tenfold.protocol.wire.history_messages import CompareKept, GetKept, GetKeptHeaders, MendKept
+from tenfold.server.history.giving import Giver
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.mending import Mender
 from tenfold.server.history.serving import KeptReads
@@ -22,7 +23,8 @@ class History:
         space = Space(shares, lambda: membership.roster)
         self.keeper = Keeper(shares, membership, space, lambda index: self.mender.want(index))
         self.mender: Mender = Mender(shares, membership, self.keeper, space)
-        self.reads = KeptReads(shares, self.keeper)
+        self.reads = KeptReads(shares, membership, self.keeper, self.mender.is_behind_with)
+        self.giver = Giver(shares, membership, self.keeper)
         self._archive = shares.store.archive
         self._tasks: list[asyncio.Task[None]] = []
         shares.store.ask_for_room = self.keeper.ask_for_room
@@ -30,6 +32,7 @@ class History:
         connections.handlers[GetKeptHeaders] = self.reads.headers
         connections.handlers[CompareKept] = self.mender.compare
         connections.handlers[MendKept] = self.mender.mend_now
+        membership.on_change(lambda _: space.forget_audits())
         self.keeper.resume()
 
     def start(self) -> None:
@@ -42,7 +45,7 @@ class History:
     async def scrub(self, pay: Pay) -> None:
         size = 0
 
-        async def used_by(index: bytes) -> Mapping[int, int]:
+        async def used_by(index: bytes) -> Mapping[int, int] | None:
             nonlocal size
             await pay(size + FILE_BYTES)
             size, used = await self.mender.scrub(index)

@@ -1,5 +1,6 @@
 """Listing and reading earlier versions, whether they are on the shelf or still held. Records leave only closed."""
 
+from collections.abc import Callable
 from contextlib import suppress
 
 from tenfold.format import chunks
@@ -7,7 +8,8 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import height
 from tenfold.protocol.file import keeping
-from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.keeping import Ending, Kept
+from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.history_messages import (
     MAX_LISTED,
     GetKept,
@@ -17,9 +19,10 @@ from tenfold.protocol.wire.history_messages import (
     Listed,
 )
 from tenfold.protocol.wire.messages import Fetch, GetHashes, Hashes, Records
-from tenfold.server.history.keeper import Held, Keeper
+from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.lists import Entry, KeptList
 from tenfold.server.history.undo import View
+from tenfold.server.membership import Membership
 from tenfold.server.serving.shares import Shares
 from tenfold.store.archive import Card
 
@@ -29,20 +32,32 @@ _CACHED_ITEMS = 8192
 
 
 class KeptReads:
-    def __init__(self, shares: Shares, keeper: Keeper) -> None:
+    """`is_behind` says whether this server may have yet to get some of a file's earlier versions."""
+
+    def __init__(
+        self, shares: Shares, membership: Membership, keeper: Keeper, is_behind: Callable[[bytes], bool]
+    ) -> None:
+        self._membership, self._is_behind = membership, is_behind
         self._shares, self._keeper, self._archive = shares, keeper, shares.store.archive
         self._views: dict[tuple[Card | None, bytes], tuple[KeptList, View]] = {}
 
     async def versions(self, peer: object, request: GetKept) -> KeptVersions:
+        is_behind = self._is_behind(request.index)
         held, kept, entries = await self._all(request.index)
-        now_s, listed = kept.now_s, dict[bytes, Listed]()
-        for copy, ended_s in held:
-            header, age_s = copy.header, max(0, now_s - (ended_s or 0))
-            listed[header.id] = Listed(*header.version, copy.share, age_s, copy.added_chunks * RECORD_BYTES)
+        now_s, listed, whole = kept.now_s, dict[bytes, Listed](), {entry.kept.id for entry in kept.whole()}
+
+        def add(one: Kept, share: int, size: int, is_whole: bool) -> None:
+            age_s = max(0, now_s - one.ended_s) + one.earlier_s
+            is_seen = one.is_seen and one.ended_s <= now_s + keeping.CLOCK_SLACK_S  # Or else this clock has gone back.
+            is_whole &= request.index not in self._keeper.unread
+            listed[one.id] = Listed(one.sequence, one.id, share, age_s, size, is_whole, one.earlier_s, is_seen)
+
+        for copy, ending in held:
+            add(Kept.of(copy.header, *ending), copy.share, copy.added_chunks * RECORD_BYTES, not copy.missing)
         for entry in entries:
-            one = entry.kept
-            listed[one.id] = Listed(one.sequence, one.id, kept.stored.share, max(0, now_s - one.ended_s), entry.size)
-        return KeptVersions(list(listed.values())[-MAX_LISTED:], max(0, now_s))
+            add(entry.kept, kept.stored.share, entry.size, entry.kept.id in whole)
+        former = self._membership.former(request.index) if is_behind or not listed else ()
+        return KeptVersions(list(listed.values())[-MAX_LISTED:], max(0, now_s), is_behind, former)
 
     async def headers(self, peer: object, request: GetKeptHeaders) -> KeptHeaders:
         held, kept, entries = await self._all(request.index)
@@ -99,14 +114,15 @@ class KeptReads:
         lists = {kept for kept, _ in self._views.values()}
         return sum(len(kept.entries) for kept in lists) + sum(view.nodes for _, view in self._views.values())
 
-    def _held(self, index: bytes, state: FileState) -> list[Held]:
+    def _held(self, index: bytes, state: FileState) -> list[tuple[Copy, Ending]]:
         """With those still to be held: a reader can be given their successor before its notice has come here."""
-        erased_below, now_s = keeping.erased_below(state), self._shares.peers.host.wall_us() // 10**6
-        named = keeping.to_keep(state.headers(), state.floor().id)
-        held = self._keeper.held(index) + [Held(copy, now_s) for copy in state.copies if copy.header in named]
-        return [one for one in held if one.ended_s is not None and one.copy.header.sequence >= erased_below]
+        erased_below, now_s = keeping.erased_below(state), max(0, self._shares.peers.host.wall_us() // 10**6)
+        held = [(copy, ending) for copy, ending in self._keeper.held(index) if ending]
+        for copy in keeping.to_hold(state):
+            held.append((copy, keeping.ending(copy.header, state.headers(), now_s, now_s, is_from_writer=False)))
+        return [(copy, ending) for copy, ending in held if copy.header.sequence >= erased_below]
 
-    async def _all(self, index: bytes) -> tuple[list[Held], KeptList, list[Entry]]:
+    async def _all(self, index: bytes) -> tuple[list[tuple[Copy, Ending]], KeptList, list[Entry]]:
         """Holds come first, since one ends only after its version is in the list."""
         state = await self._shares.store.load(index)
         held, kept = self._held(index, state), await KeptList.read(self._shares, index)

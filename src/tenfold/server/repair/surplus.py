@@ -4,34 +4,39 @@ The slot's holder must have that version or a later saved one. It must also have
 chunk that is about to be freed here, because its copy may be incomplete, or have rotted without its knowing.
 Two random chunks are then fetched, against a holder that stores nothing. No proof could keep one from dropping the
 share afterwards, so a liar is simply one of the three that a file can do without.
+An unconfirmed version frees no older one. But once readers return it for good, a leaver does not wait with those.
 
 A server with two shares is still only one disk. So if that holder has another share as well, the same must be true of
 that one, and so on. All these holders then have their own shares and no share that is not covered among them, so the
 copy here adds nothing to the number of different servers that hold different shares.
 
+A share's earlier versions go first, since they lie on it. They are owed whether or not the file has been deleted.
+
 A server that departs may be switched off only when it has no mark left, or none but for copies that nobody can need.
 """
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 
 from tenfold.base.tasks import stop
 from tenfold.base.waiting import together
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.possession import proves
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import accept, recovery
 from tenfold.protocol.file.danger import LAST_SHARE
-from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.file.reading import WRITE_QUORUM, Answer
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.file.summary import Summary, is_deleted
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Verify
+from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.server.compare import table
 from tenfold.server.compare.comparison import Difference
 from tenfold.server.history.service import History
@@ -58,11 +63,16 @@ def _key(mark: Mark) -> bytes:
     return _MARK + bytes([group.bits, share]) + group.prefix.to_bytes(2)
 
 
+def _has_passed(answer: Answer | None, copy: Copy) -> bool:
+    """Whether a holder has a later version than this copy that it does not know to be saved."""
+    return bool(answer and any(one.version > max(answer.floor, copy.header.version) for one, _ in answer.copies))
+
+
 class Surplus:
     """Marks are on disk before the copies that they stand for, so no scan is needed to know where to look."""
 
     def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, reviews: Reviews, history: History) -> None:
-        self._history = history
+        self._giver = history.giver
         self.freed = 0
         self._shares = shares
         self._store = shares.store
@@ -74,7 +84,7 @@ class Surplus:
         self._marks: dict[Mark, tuple[float, float]] = {}
         """Since when each has been surplus, and when to look at it next."""
         self._used: dict[Mark, None] = {}
-        self._needed: dict[Mark, list[bytes]] = {}
+        self._needed: dict[Mark, dict[bytes, Holdup]] = {}
         """While departing: the files whose copies the grid could not do without, at the last sweep of each mark."""
         self._task: asyncio.Task[None] | None = None
         for key, _ in self._store.meta_items(_MARK):
@@ -87,14 +97,18 @@ class Surplus:
         self._restart((group, share))
 
     async def restore_marks(self) -> None:
-        """A fresh store has kept its files and dropped the marks. Call it at a start, before anything is stored."""
-        if not self._store.fresh:
-            return
+        """A fresh store has kept its files and dropped the marks. Call it at a start, before anything is stored.
+
+        Release 0.6.0 also dropped those that stood only for the earlier versions of buried files.
+        """
         bits, found = self._membership.roster.placement.bits, set[Mark]()
-        async for index, _ in table.scan(self._store, Group(0, 0)):
-            found.update((Group.of(index, bits), share) for share in self._store.shares(index))
+        if self._store.fresh:
+            async for index, _ in table.scan(self._store, Group(0, 0)):
+                found.update((Group.of(index, bits), share) for share in self._store.shares(index))
+        for index, shares in (await self._giver.files(Group(0, 0))).items():
+            found.update((Group.of(index, bits), share) for share in shares)
         with suppress(DiskFullError):  # It is better to start, and serve what it has.
-            for group, share in sorted(found):
+            for group, share in sorted(found - self._marks.keys()):
                 self.mark(group, share)
 
     @property
@@ -105,9 +119,9 @@ class Surplus:
         """Those that would lose something with this disk."""
         return {mark[0] for mark in self._marks if self._needed.get(mark, True)}
 
-    def owed_files(self) -> list[bytes]:
+    def owed_files(self) -> dict[bytes, Holdup]:
         """Of the slots that have moved."""
-        return [index for indexes in self._needed.values() for index in indexes]
+        return {index: holdup for holdups in self._needed.values() for index, holdup in holdups.items()}
 
     def reconsider(self, group: Group) -> None:
         for mark in self._marks:
@@ -165,7 +179,7 @@ class Surplus:
 
     async def _sweep_all(self, marks: list[Mark]) -> None:
         for mark in marks:
-            freed, left = self.freed, True
+            freed, left = self.freed + self._giver.freed, True
             self._used.pop(mark, None)
             with suppress(Refusal, StoreError, DiskFullError):
                 left = await self._sweep(mark)
@@ -173,17 +187,17 @@ class Surplus:
                     self._unmark(mark)
             if mark in self._marks:
                 now = self._peers.host.now()
-                since = now if self.freed > freed else self._marks[mark][0]
+                since = now if self.freed + self._giver.freed > freed else self._marks[mark][0]
                 self._marks[mark] = self._marks[mark][0], now + min(RETRY_S[0] + (now - since) / 4, RETRY_S[1])
 
     async def _sweep(self, mark: Mark) -> bool:
         """Whether any copies are left, or may be about to arrive."""
         group, share = mark
         seat = self._membership.seat_of(group)
-        needless: set[bytes] = set()
+        holdups: dict[bytes, Holdup | None] = {}
         if not self._membership.is_absent(seat.holders[share]):
-            await self._free_all(mark, seat.view, needless)
-        left = []
+            await self._free_all(mark, seat.view, holdups)
+        left = await self._with_history(mark)
         async for index, _ in table.scan(self._store, group):
             if share in self._store.shares(index):
                 left.append(index)
@@ -192,10 +206,13 @@ class Surplus:
         jobs = self._jobs.jobs.values()
         arriving = any(job.share == share and job.running and group.holds(job.index) for job in jobs)
         if self._membership.departing and not (arriving or mark in self._used) and mark in self._marks:
-            self._needed[mark] = [index for index in left if index not in needless]
+            self._needed[mark] = {index: why for index in left if (why := holdups.get(index, Holdup.SILENT))}
         if left and seat.slot == NO_SLOT:
             await seat.offer_shares()
         return bool(left) or arriving
+
+    async def _with_history(self, mark: Mark) -> list[bytes]:
+        return [index for index, shares in (await self._giver.files(mark[0])).items() if mark[1] in shares]
 
     async def _is_behind(self, index: bytes, slot: int, share: int) -> bool:
         """Summaries do not tell share numbers apart, so they cannot show that this server lacks its own."""
@@ -205,8 +222,8 @@ class Surplus:
         own, other = state.held(slot), state.held(share)
         return bool(other and (not own or own.version < other.version))
 
-    async def _free_all(self, mark: Mark, view: View, needless: set[bytes]) -> None:
-        """Adds to `needless` the files whose copies stay here, although the grid can do without them."""
+    async def _free_all(self, mark: Mark, view: View, holdups: dict[bytes, Holdup | None]) -> None:
+        """Notes in `holdups` what each file waits for, or None if the grid can do without what stays here."""
         holder = view.servers[mark[1]]
         theirs: dict[bytes, bytes] = {}
 
@@ -215,13 +232,17 @@ class Surplus:
 
         async def free(index: bytes, summary: bytes) -> None:
             await asyncio.sleep(0)
+            if holdup := await self._giver.hand_over(index, mark[1], view):
+                holdups[index] = holdup
+                return
             covered = await self._free(mark, view, index, summary)
-            if self._membership.departing and await self._hand_over(mark, view, index, covered):
-                needless.add(index)
+            if self._membership.departing:
+                holdups[index] = await self._hand_over(mark, view, index, covered)
 
         if await self._reviews.compare(mark[0], [holder], note):
-            heads = [(index, theirs.get(index, own)) async for index, own in table.scan(self._store, mark[0])]
-            await together((free(index, summary) for index, summary in heads), _AT_ONCE)
+            heads = {index: theirs.get(index, own) async for index, own in table.scan(self._store, mark[0])}
+            files = [index for index in heads if mark[1] in self._store.shares(index)] + await self._with_history(mark)
+            await together((free(index, heads.get(index, b"")) for index in dict.fromkeys(files)), _AT_ONCE)
 
     async def _free(self, mark: Mark, view: View, index: bytes, summary: bytes) -> list[Copy]:
         """Returns the copies that are covered."""
@@ -233,17 +254,16 @@ class Surplus:
             await self._peers.ask(view.servers[share], Mend(index, share, awaited=False), LATE_S)
         if not any(copy.header.sequence <= sequence or (summary and copy.missing) for copy in own):
             return []
-        inquiry, covered = Inquiry(self._peers, index), []
+        inquiry, covered, is_bare = Inquiry(self._peers, index), [], share not in self._giver.shares(index)
         for copy in own:
-            if await self._is_covered(inquiry, view, copy):
-                if not await self._history.mender.is_handed_over(index, share, view.servers[share]):
-                    break
+            if await self._is_covered(inquiry, view, copy, inquiry.is_acknowledged):
                 covered.append(copy)
-                await self._drop(mark, view, copy, inquiry)
+                if is_bare:
+                    await self._drop(mark, view, copy, inquiry)
         return covered
 
-    async def _hand_over(self, mark: Mark, view: View, index: bytes, covered: list[Copy]) -> bool:
-        """Whether nobody can need a file's copies here. Seven witnesses deny a version that was never saved."""
+    async def _hand_over(self, mark: Mark, view: View, index: bytes, covered: list[Copy]) -> Holdup | None:
+        """None if nobody can need a file's copies here. Seven witnesses deny a version that was never saved."""
         share, state, inquiry = mark[1], await self._store.peek(index), Inquiry(self._peers, index)
         for copy in () if state.final_deletion() else state.copies:
             if copy.share != share or copy in covered:
@@ -252,9 +272,22 @@ class Surplus:
                 await inquiry.take(view.servers)
                 if await inquiry.is_denied(copy.header, WRITE_QUORUM, False):
                     continue
+            await inquiry.take([holder := view.servers[share]])
+            if (has_passed := _has_passed(inquiry.answers.get(holder), copy)) and await self._is_bygone(
+                inquiry, view, copy
+            ):
+                continue
             await self._hurry_stand_ins(mark, view, inquiry)
-            return False
-        return True
+            return Holdup.UNCONFIRMED if has_passed else Holdup.CURRENT
+        return None
+
+    async def _is_bygone(self, inquiry: Inquiry, view: View, copy: Copy) -> bool:
+        """Whether the holder has read back a later version, which seven witnesses show to stay."""
+        await inquiry.take(view.servers)
+        found = inquiry.findings()
+        return await self._is_covered(
+            inquiry, view, copy, lambda one: found.get(one.id) or inquiry.is_acknowledged(one)
+        )
 
     async def _hurry_stand_ins(self, mark: Mark, view: View, inquiry: Inquiry) -> None:
         """All those on whom `_is_covered` depends. They would otherwise wait for absent servers to return."""
@@ -266,16 +299,18 @@ class Surplus:
             if answer := inquiry.answers.get(holder):
                 shares += sorted({other for _, other in answer.copies}.difference(shares))
 
-    async def _is_covered(self, inquiry: Inquiry, view: View, surplus: Copy) -> bool:
+    async def _is_covered(
+        self, inquiry: Inquiry, view: View, surplus: Copy, is_cover: Callable[[Header], bool]
+    ) -> bool:
         """Whether the slot's holder has this copy, and each other share that it has is covered in the same way."""
         copies, replacements = [surplus], []
         for copy in copies:
             holder = view.servers[copy.share]
             await inquiry.take([holder])
             answer = inquiry.answers.get(holder)
-            if answer and any(header.version > max(answer.floor, copy.header.version) for header, _ in answer.copies):
+            if _has_passed(answer, copy):
                 await inquiry.take(view.servers)  # Its notice may have been lost.
-            replacement = answer and recovery.replacement(copy.header, copy.share, answer, inquiry.is_acknowledged)
+            replacement = answer and recovery.replacement(copy.header, copy.share, answer, is_cover)
             if not (answer and replacement) or view.servers.count(holder) > 1:
                 return False
             replacements.append((holder, copy, replacement))

@@ -1,0 +1,30 @@
+# Former holders freed earlier versions that nobody had fetched
+
+**Found** by independent testers of the store, on real processes, and by reading the code. It showed in five ways, with no disk lost:
+
+| Plot | What 0.6.0 took for proof |
+|---|---|
+| Eight slots move, and the empty new holders answer first | Seven empty lists |
+| Former holders return three at a time | That fewer than four list a version |
+| A sound share is off for a minute | Eight failed tries |
+| A name is saved by renaming | That the file is deleted |
+| The deleted file is in a grave | Nothing: the sweep never saw it |
+
+**Cause.** Freeing was tied to the end of a wait, and history moved only along with the current version.
+
+**Fix.** `protocol/file/handing.py` is the one rule. The giver names its versions, and the slot's holder gives a verdict on each after reading it back and syncing.
+Hand-overs go by the shelf's cards and the holds, before and apart from the current version. The giver asks the holders for erasures while it waits.
+The count of failures, `Done` for a swap, and the two places that cleared a deleted file's list are gone. A server that has changed slots keeps new versions held until its shelf is free.
+A holder of 0.6.0 gives no verdicts, so its list is checked against its digest. `leave`, `server status` and `doctor` name each wait, and a server that has given up on a version shows as `lacks history`.
+
+| Choice | Why |
+|---|---|
+| Giving way to the owner's allowance on the successor is proof | Some member's allowance is always full, so no `leave` would end otherwise |
+| A full disk there is none | The version may fit later |
+| Under three shares on all that ever sat in the group end the wait, and free nothing | Holders stop cutting at different versions, so such leftovers are common |
+
+**Cost.** A successor reads a file's history back once. Four or more servers that have swapped slots in a ring wait until the versions expire, and say so.
+So does a leaver with a version that exactly three have and no header names.
+
+**Tests:** `tests/versions/test_handing_over.py`, and `model/handing.py` through `test_rules.py`.
+`test_a_version_that_cannot_be_had_holds_up_neither_older_ones_nor_the_keeper` asserted the plain `up`, and now asserts `lacks history`.

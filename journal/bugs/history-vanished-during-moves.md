@@ -1,0 +1,11 @@
+# While a group moved, kept versions were said not to exist
+
+**Found** by an independent tester: with ten holders replaced by ten on slow lines, `get --at` exited 2 until the copying ended.
+
+**Cause.** Devices asked only the holders, and took seven empty lists for the truth.
+
+**Fix.** A holder says when it is behind with a file, and names the former holders. `Lists.gather`, which devices and repair share, asks those and the stand-ins unless four holders have caught up and agree.
+
+**Cost.** In that case a listing takes a second round, of up to three seconds if a server is silent.
+
+**Test:** `tests/versions/test_handing_over.py::test_earlier_versions_are_read_from_former_holders_until_they_have_moved`.

@@ -1,0 +1,18 @@
+# One unconfirmed save kept `leave` from returning
+
+**Found** by an independent tester, from the stall in [the check of 0.6.0](../checking-0-6.md). Four of ten servers were killed under some appends. Later `leave` waited for ever, and up to five others stayed `catching up`.
+
+**Cause.** New holders fetched only the unconfirmed version, which covers no copy of the saved one. History waited for that cover, so servers that had changed slots never emptied their shelves.
+
+| Attempt | Result |
+|---|---|
+| Free the saved version once a later one is found to stay | The checker reported "a move thinned a chunk" |
+| Let repair put the saved version beneath the later one | Given up: it is what the checker calls "sequence lowered" |
+| **New holders fetch the saved version first. Where that is too late, a version that stays ends the wait and frees nothing** | Chosen |
+
+History is now handed over apart from the current version.
+
+**Cost.** A move copies both versions. A leaver whose successor already had the later one takes its share of the saved version away; if that is a kept version, the successor has it on its shelf.
+No model covers a finding through later moves. The second test replaces all ten holders.
+
+**Tests:** the two `test_an_unconfirmed_save_…` in `tests/versions/test_handing_over.py`.

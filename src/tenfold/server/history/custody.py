@@ -1,0 +1,75 @@
+"""A holder's part in taking earlier versions over: its verdict on each one that a former holder names."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
+
+from tenfold.base.tasks import Tasks
+from tenfold.format.refusal import Refusal
+from tenfold.protocol.file.handing import Custody
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.history_messages import KeptCustody
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
+from tenfold.server.history.keeper import Keeper
+from tenfold.server.history.lists import KeptList
+from tenfold.server.membership import Membership
+from tenfold.server.serving.shares import Shares
+from tenfold.store.store import DiskFullError, StoreError, Urgency
+
+_MAX_UNCOLLECTED = 1024
+
+
+class Custodian:
+    """`verify` reads a file's shelf, and notes what has rotted."""
+
+    def __init__(
+        self, shares: Shares, membership: Membership, keeper: Keeper, verify: Callable[[bytes], Awaitable[None]]
+    ) -> None:
+        self._shares, self._store, self._membership, self._keeper = shares, shares.store, membership, keeper
+        self._verify = verify
+        self._reading: Tasks[bytes] = Tasks()
+        self._read_back: dict[bytes, set[tuple[bytes, int]]] = {}
+        """By file, the versions and shares that were sound. Reading may outlast a request, so the next gets them."""
+
+    async def close(self) -> None:
+        await self._reading.close()
+
+    async def verdicts(
+        self, index: bytes, versions: Sequence[bytes], excuses: Mapping[bytes, Custody], within_s: float
+    ) -> KeptCustody | None:
+        """None if it cannot tell yet. `excuses` has the verdict on each version in case it is not here."""
+        if index not in self._read_back:
+            self._reading.start(index, self._read(index))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._reading.wait(index), within_s)
+        if (sound := self._read_back.pop(index, None)) is None:
+            return None
+        state = await self._store.load(index)
+        sound &= await self._whole(index)
+        # Whoever is changing the list may be freeing it, for a holder that has had this slot in between.
+        if (slot := self._membership.seat(index).slot) == NO_SLOT or self._store.archive.is_changing(index):
+            return None
+        here = {copy.header.id: Custody.CURRENT for copy in state.copies if copy.share == slot}
+        here |= {version: Custody.WHOLE for version, share in sound if share == slot}
+        return KeptCustody(slot, [here.get(version, excuses[version]) for version in versions])
+
+    async def _read(self, index: bytes) -> None:
+        sound = set[tuple[bytes, int]]()
+        with suppress(Refusal, DiskFullError, StoreError), self._store.working_for(Urgency.REPAIR):
+            whole = await self._whole(index)
+            await self._verify(index)
+            for copy in await self._keeper.off_shelf(index):
+                for first in range(0, copy.header.chunks * (not copy.missing), MAX_RUN_CHUNKS):
+                    await self._shares.records(copy, first, min(MAX_RUN_CHUNKS, copy.header.chunks - first))
+            await self._store.durable(index)
+            await self._keeper.sync()
+            sound = whole
+        self._read_back[index] = sound
+        if len(self._read_back) > _MAX_UNCOLLECTED:
+            del self._read_back[next(iter(self._read_back))]
+
+    async def _whole(self, index: bytes) -> set[tuple[bytes, int]]:
+        held = {(copy.header.id, copy.share) for copy in await self._keeper.off_shelf(index) if not copy.missing}
+        kept = await KeptList.read(self._shares, index)
+        shelved = {(entry.kept.id, kept.stored.share) for entry in kept.whole()}
+        return set() if index in self._keeper.unread else held | shelved

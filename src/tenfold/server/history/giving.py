@@ -1,0 +1,160 @@
+"""A former holder's part in handing earlier versions over. `protocol/file/handing.py` has the rule."""
+
+from collections.abc import Container
+
+from tenfold.format.refusal import Refusal
+from tenfold.peers.inquiry import Inquiry
+from tenfold.peers.kept import Lists
+from tenfold.peers.timing import LATE_S
+from tenfold.protocol.file import handing, keeping, recovery
+from tenfold.protocol.file.handing import Custody, Fate, Spread
+from tenfold.protocol.membership.placement import BUCKET_BITS, Group
+from tenfold.protocol.membership.view import View
+from tenfold.protocol.wire.history_messages import (
+    BINS,
+    DIGEST_BYTES,
+    MAX_LISTED,
+    CompareKept,
+    GetKept,
+    KeptCustody,
+    KeptDigests,
+    KeptLacking,
+    KeptVersions,
+    MendKept,
+)
+from tenfold.protocol.wire.messages import Done
+from tenfold.protocol.wire.repair_messages import Mend
+from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.server.history.keeper import Keeper
+from tenfold.server.history.lists import KeptList, digest_of
+from tenfold.server.history.mending import ANSWER_S
+from tenfold.server.membership import Membership
+from tenfold.server.serving.shares import Shares
+
+_HOLDUPS = {
+    Custody.CURRENT: Holdup.CURRENT,
+    Custody.EARLY: Holdup.CURRENT,
+    Custody.LACKING: Holdup.FEW_SHARES,
+    Custody.NO_ROOM: Holdup.NO_ROOM,
+    Custody.SWAPPING: Holdup.SWAPPING,
+}
+
+
+class _MovedError(Exception):
+    """The slot has moved again. Its last holder may be freeing its share on the strength of the one here."""
+
+
+class Giver:
+    def __init__(self, shares: Shares, membership: Membership, keeper: Keeper) -> None:
+        self.freed = 0
+        """How many versions."""
+        self._shares, self._membership, self._keeper = shares, membership, keeper
+        self._peers, self._store, self._archive = shares.peers, shares.store, shares.store.archive
+
+    async def files(self, group: Group) -> dict[bytes, set[int]]:
+        """Those with earlier versions here, even if they are deleted, each with the share numbers of those."""
+        found = {card.file: {card.share} async for card in self._archive.cards(group.lo, group.hi)}
+        return found | {index: self.shares(index) for index in filter(group.holds, self._store.superseded())}
+
+    def shares(self, index: bytes) -> set[int]:
+        held = {copy.share for copy, _ in self._keeper.unshelved(index)}
+        return held | {card.share} if (card := self._archive.card(index)) else held
+
+    async def hand_over(self, index: bytes, share: int, view: View) -> Holdup | None:
+        """Frees what it can of a file's earlier versions. Returns what the others wait for, if anybody needs them."""
+        try:
+            return await self._hand_over(index, share, view)
+        except Refusal:
+            return Holdup.UNREADABLE
+        except _MovedError:
+            return Holdup.COPYING
+
+    async def _hand_over(self, index: bytes, share: int, view: View) -> Holdup | None:
+        if not (own := await self._versions(index, share)):
+            return None
+        holder, erased_below = view.servers[share], 0
+        verdicts = await self._ask(holder, index, share, list(own)[:MAX_LISTED])
+        fates = {} if isinstance(verdicts, Holdup) else await self._fates(index, view, verdicts)
+        if any(fates.get(version) is not Fate.FREED for version in own):
+            await (inquiry := Inquiry(self._peers, index)).take(
+                [holder] if verdicts is Holdup.COPYING else view.servers
+            )
+            erased_below = keeping.erased_by(saved) if (saved := recovery.saved_header(inquiry.heard)) else 0
+        freed = {version for version in own if fates.get(version) is Fate.FREED or own[version] < erased_below}
+        if freed and share in self.shares(index):
+            await self._free(index, share, view, freed)
+        left = await self._versions(index, share)
+        if not (owed := [one for one in left if one not in freed and fates.get(one) is not Fate.LEFT_OVER]):
+            return None
+        if isinstance(verdicts, Holdup):
+            return verdicts
+        if verdicts.get(owed[0]) is Custody.EARLY and (self._membership.departing or self._has_other_slot(index)):
+            await self._peers.ask(holder, Mend(index, share, awaited=False), LATE_S)  # A stand-in would put it off.
+        return _HOLDUPS[verdicts[owed[0]]] if owed[0] in verdicts else Holdup.COPYING
+
+    def _has_other_slot(self, index: bytes) -> bool:
+        return self._peers.key in self._membership.seat(index).holders
+
+    async def _versions(self, index: bytes, share: int) -> dict[bytes, int]:
+        """By id, their sequence numbers."""
+        copies = await self._keeper.off_shelf(index)
+        found = {copy.header.id: copy.header.sequence for copy in copies if copy.share == share}
+        if (card := self._archive.card(index)) and card.share == share:
+            kept = await KeptList.read(self._shares, index)
+            found |= {entry.kept.id: entry.kept.sequence for entry in kept.entries if kept.stored.share == share}
+        return found
+
+    async def _ask(self, holder: bytes, index: bytes, share: int, own: list[bytes]) -> dict[bytes, Custody] | Holdup:
+        reply = await self._peers.ask(holder, MendKept(index, versions=tuple(own)), ANSWER_S)
+        if isinstance(reply, KeptCustody) and reply.share == share:
+            return dict(zip(own, reply.verdicts, strict=False))
+        if isinstance(reply, Done):
+            whole = await self._whole_on_older_release(holder, index, share)
+            return {version: Custody.WHOLE if version in whole else Custody.LACKING for version in own}
+        return Holdup.COPYING if isinstance(reply, KeptLacking | KeptCustody) else Holdup.SILENT
+
+    async def _whole_on_older_release(self, holder: bytes, index: bytes, share: int) -> set[bytes]:
+        """Release 0.6.0 gives no verdicts, and lists damaged versions too. But its digest covers only whole ones."""
+        compare = CompareKept(Group.of(index, BUCKET_BITS), bytes(BINS * DIGEST_BYTES))
+        requests = MendKept(index, verify=True), GetKept(index), compare
+        _, listed, digests = [await self._peers.ask(holder, request, ANSWER_S) for request in requests]
+        if not (isinstance(listed, KeptVersions) and isinstance(digests, KeptDigests)):
+            return set()
+        versions = {one.id for one in listed.versions if one.share == share}
+        return versions if dict(digests.files).get(index) == digest_of(versions) else set()
+
+    async def _fates(self, index: bytes, view: View, verdicts: dict[bytes, Custody]) -> dict[bytes, Fate]:
+        current = {copy.header.id for copy in (await self._store.peek(index)).copies}
+        has_other_slot, spreads = self._has_other_slot(index), dict[bytes, Spread]()
+        if {Custody.LACKING, Custody.NO_ROOM, Custody.SWAPPING}.intersection(verdicts.values()):
+            roster, group, lists = (
+                self._membership.roster,
+                self._membership.seat(index).group,
+                Lists(self._peers, index),
+            )
+            others = [key for key in roster.by_key if key not in roster.barred and roster.has_sat(key, group)]
+            await lists.ask_all(others)
+            silent = len(set(others) - {*lists.clocks_s, self._peers.key})
+            for version in verdicts:
+                listers = offer.by_server if (offer := lists.offers.get(version)) else {}
+                seated = sum(one.is_whole and view.servers[one.share] == key for key, one in listers.items())
+                spreads[version] = Spread(seated, len(listers) + 1, silent)
+        return {
+            one: handing.fate(custody, spreads.get(one), is_current=one in current, has_other_slot=has_other_slot)
+            for one, custody in verdicts.items()
+        }
+
+    async def _free(self, index: bytes, share: int, view: View, freed: Container[bytes]) -> None:
+        async with KeptList.changing(self._shares, index) as kept:
+            seat = self._membership.seat(index)
+            if seat.view.holders != view.holders or seat.share == share:
+                raise _MovedError
+            shelved = [entry.kept.id for entry in kept.entries if kept.stored.share == share and entry.kept.id in freed]
+            for version in shelved:
+                await kept.drop(version)
+            held = [
+                copy for copy, _ in self._keeper.unshelved(index) if copy.share == share and copy.header.id in freed
+            ]
+            await self._keeper.settle(kept, needless=held)
+        self.freed += len(shelved) + len(held)
+        self._keeper.sync_soon()

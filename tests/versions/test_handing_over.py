@@ -1,0 +1,196 @@
+"""A former holder frees an earlier version only on proof, and says what it waits for until then."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from tenfold.admin import holdups
+from tenfold.protocol.file.keeping import DAYS
+from tenfold.protocol.wire.history_messages import GetKept, MendKept
+from tenfold.protocol.wire.messages import Done, Fetch
+from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.store import cleaner
+from tests.repair.scripts import offers
+from tests.repair.test_leaving import has_left, leave, publish, status, until_left
+from tests.simulation.test_meddling_servers import always
+from tests.versions.helpers import contents, kept_bytes, later, on_device, settled, shelved
+from tests.versions.test_mending import edited, spoil, until_up
+
+
+async def replace_all(world, file):
+    """Returns the old servers, once the new ones hold every slot."""
+    old = [server for server in world.servers if server.server]
+    await world.add_servers(10, wait=False)
+    world.retire(*old)
+    await publish(world)
+    await world.until(lambda: not set(old) & set(world.holders(file)), 600)
+    return old
+
+
+def slow_history(world):
+    return world.hold(Fetch, sources=world.servers, where=lambda fetch: fetch.kept)
+
+
+async def see_off(servers):
+    for server in servers:
+        await until_left(server, 300)
+        server.bury()
+
+
+def read_anew(world, cap, name=""):
+    device = world.device()
+    return device.run(contents(device.grid.path(cap) / name if name else device.grid.file(cap)))
+
+
+async def causes(server):
+    return [held_up.cause for held_up in (await status(server)).owed]
+
+
+@on_device(group_bits=0)
+async def test_former_holders_that_return_three_at_a_time_keep_what_nobody_has_fetched(world, grid):
+    file, texts = await edited(world, grid)
+    await settled()
+    copying = slow_history(world)
+    old = await replace_all(world, file)
+    for server in old:
+        server.kill()
+    copying.lift()
+    await asyncio.sleep(120)
+    for first in range(0, 10, 3):
+        for server in old[first : first + 3]:
+            server.start()
+        await asyncio.sleep(60)
+    await see_off(old)
+    assert await read_anew(world, file.cap) == texts
+
+
+@pytest.mark.parametrize("is_buried", [False, True])
+@on_device(group_bits=0)
+async def test_leavers_wait_for_the_versions_of_a_name_that_was_saved_by_renaming(world, grid, is_buried):
+    if is_buried:
+        world.patches.enter_context(mock.patch.object(cleaner, "DEAD_ROW_BYTES", 0))
+    root, texts = grid.path((directory := await grid.create(directory=True)).cap), [b"0", b"1", b"2", b"3"]
+    for text in texts:
+        await (root / "tmp").create(text)
+        await (root / "tmp").rename(root / "f")
+    await settled()
+    await settled()
+    assert all(bool(server.server.store._parts.graves.plots) == is_buried for server in world.servers)
+    copying = world.hold(Fetch, where=lambda fetch: fetch.kept and fetch.index != directory.cap.index)
+    old = await replace_all(world, directory)
+    await asyncio.sleep(120)
+    assert not any([await has_left(server) for server in old])
+    copying.lift()
+    await world.until(lambda: not any(map(kept_bytes, old)), 600)
+    await see_off(old)
+    assert await read_anew(world, root.root, "f") == texts
+
+
+async def leaver_with_one_of_the_last_shares(world, grid):
+    """Three holders have one version sound. The first is off, and the second has been leaving for two minutes."""
+    file, texts = await edited(world, grid)
+    await settled()
+    off, leaver, _, *rotten = world.holders(file)
+    off.kill()
+    for server in rotten:
+        spoil(server, "kept-0", 0.1)
+    await leave(leaver)
+    await asyncio.sleep(120)
+    return file, texts, off, leaver
+
+
+@on_device(servers=12, group_bits=0)
+async def test_a_leaver_names_a_version_that_its_successor_cannot_get_and_keeps_it(world, grid):
+    file, texts, off, leaver = await leaver_with_one_of_the_last_shares(world, grid)
+    assert not await has_left(leaver)
+    [text] = holdups.owed(await status(leaver))
+    assert "too few shares" in text and file.cap.index.hex()[:16] in text
+    off.start()
+    await see_off([leaver])
+    assert await read_anew(world, file.cap) == texts
+
+
+@pytest.mark.parametrize("end", ["forgotten", "deleted", "expired"])
+@on_device(servers=12, group_bits=0)
+async def test_such_a_wait_ends_when_the_version_does(world, grid, end):
+    file, _, _, leaver = await leaver_with_one_of_the_last_shares(world, grid)
+    assert kept_bytes(leaver)
+    await (
+        later(world, DAYS, reviewed=False)
+        if end == "expired"
+        else file.delete()
+        if end == "deleted"
+        else file.forget_history()
+    )
+    await until_left(leaver, 600)
+    assert not kept_bytes(leaver)
+
+
+@on_device(servers=11, group_bits=0)
+async def test_a_successors_bare_word_that_it_is_done_frees_nothing(world, grid):
+    file, _ = await edited(world, grid)
+    await settled()
+    leaver, [successor] = world.holders(file)[0], set(world.servers) - set(world.holders(file))
+    world.hold(GetKept, sources=[successor])
+    always(successor, MendKept, Done())
+    await leave(leaver)
+    await asyncio.sleep(300)
+    assert (await shelved(leaver, file), await causes(leaver)) == (3, [Holdup.FEW_SHARES])
+
+
+@on_device(servers=11, group_bits=0)
+async def test_a_successor_that_gives_no_verdicts_takes_over_by_its_list_and_its_digest(world, grid):
+    file, _ = await edited(world, grid)
+    await settled()
+    leaver, [successor] = world.holders(file)[0], set(world.servers) - set(world.holders(file))
+    mender = successor.server.history.mender
+    successor.server.handle(MendKept, lambda peer, asked: mender.mend_now(peer, MendKept(asked.index, asked.verify)))
+    await leave(leaver)
+    await until_left(leaver, 120)
+    assert (await shelved(leaver, file), await shelved(successor, file)) == (0, 3)
+
+
+async def with_unconfirmed_appends(world, grid):
+    files = [await grid.create(b"first") for _ in range(4)]
+    for file in files:
+        await file.replace(b"second")
+    for server in world.servers[:4]:
+        server.kill()
+    outcomes = await asyncio.gather(*(file.append(b"!") for file in files), return_exceptions=True)
+    assert all(isinstance(outcome, Exception) for outcome in outcomes)
+    for server in world.servers[:4]:
+        server.start()
+    await settled()
+    return files
+
+
+@on_device(group_bits=3)
+async def test_an_unconfirmed_save_holds_up_neither_a_leaver_nor_those_who_change_slots(world, grid):
+    await with_unconfirmed_appends(world, grid)
+    await world.add_servers(1)
+    await settled()
+    await leave(leaver := world.servers[9])
+    await until_left(leaver, 300)
+    await until_up(world.devices[0].grid, world.servers[:9])
+
+
+@on_device(group_bits=0)
+async def test_an_unconfirmed_save_and_what_it_replaced_outlast_all_their_holders(world, grid):
+    files = await with_unconfirmed_appends(world, grid)
+    before = [await read_anew(world, file.cap) for file in files]
+    assert before == [[b"first", b"second", b"second!"]] * len(files)
+    saved = [(await world.servers[0].state(file.cap.index)).floor() for file in files]
+    await see_off(await replace_all(world, files[0]))
+    assert [len(await offers(world, *one)) for one in zip(files, saved, strict=True)] == [10] * len(files)
+    assert [await read_anew(world, file.cap) for file in files] == before
+
+
+@on_device(group_bits=0)
+async def test_earlier_versions_are_read_from_former_holders_until_they_have_moved(world, grid):
+    file, texts = await edited(world, grid)
+    await settled()
+    slow_history(world)
+    await replace_all(world, file)
+    await settled()
+    assert await read_anew(world, file.cap) == texts
