@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 from tenfold.grid import ports
@@ -67,3 +68,22 @@ def test_memory_is_the_lowest_limit_of_the_groups_that_the_process_is_in(tmp_pat
     assert memory_bytes(tmp_path) == memory_bytes(tmp_path / "nowhere") > 1 << 28
     (own.parent / "memory.max").write_text(f"{1 << 28}\n")
     assert memory_bytes(tmp_path) == 1 << 28
+
+
+BROKEN_SERVER = """
+import sys
+from pathlib import Path
+from unittest import mock
+from tenfold.server.run import run_server
+with mock.patch(f"tenfold.server.{sys.argv[1]}.run", side_effect=ZeroDivisionError):
+    run_server(Path(sys.argv[2]))
+"""
+
+
+def test_a_server_whose_background_work_dies_logs_that_and_ends(make_grid):
+    grid = make_grid()
+    grid.command("down")
+    for loop in "repair.scrub.Scrubber", "history.keeper.Keeper", "history.mending.Mender", "audit.auditor.Auditor":
+        command = [sys.executable, "-c", BROKEN_SERVER, loop, grid.settings_folder(0)]
+        ended = subprocess.run(command, capture_output=True, text=True, timeout=120)
+        assert ended.returncode == 1 and "ZeroDivisionError" in ended.stderr and "start it again" in ended.stderr

@@ -1,11 +1,33 @@
 """Background work that ends with its owner."""
 
 import asyncio
+import logging
 from collections.abc import Coroutine, Generator, Iterable
 from contextvars import Context
 from typing import Any, Generic, TypeVar
 
 K = TypeVar("K")
+
+log = logging.getLogger(__name__)
+
+
+class Supervisor:
+    """Watches loops that their owner cannot do without."""
+
+    def __init__(self) -> None:
+        self.failed = asyncio.Event()
+        """Set once one has raised."""
+
+    def start(self, *loops: Coroutine[Any, Any, None]) -> list[asyncio.Task[None]]:
+        tasks = list(map(asyncio.create_task, loops))
+        for task in tasks:
+            task.add_done_callback(self._ended)
+        return tasks
+
+    def _ended(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled() and (error := task.exception()):
+            log.error("background work has stopped", exc_info=error)
+            self.failed.set()
 
 
 class Tasks(Generic[K]):

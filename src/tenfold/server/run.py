@@ -140,8 +140,10 @@ async def _serve(
         on_listening()
         failure, stopped = asyncio.create_task(store.failed()), asyncio.create_task(stop.wait())
         spent = asyncio.create_task(traffic.until_spent(server.slow_to))
-        await asyncio.wait((failure, stopped, spent), return_when=asyncio.FIRST_COMPLETED)
+        died = asyncio.create_task(server.supervisor.failed.wait())
+        await asyncio.wait((failure, stopped, spent, died), return_when=asyncio.FIRST_COMPLETED)
         stopped.cancel()
+        died.cancel()
         if not spent.cancel():
             spent.result()
         if not failure.cancel():
@@ -149,6 +151,8 @@ async def _serve(
                 # Its disk may be gone, and reopening would fill the one underneath.
                 raise StoreError(f"the data folder {settings.data} has been removed or replaced")
             raise failure.result()
+        if server.supervisor.failed.is_set():
+            raise TenfoldError("the server's background work has stopped, as its log shows; start it again")
     return not stop.is_set()
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import math
 
-from tenfold.base.tasks import stop
+from tenfold.base.tasks import Supervisor, stop
 from tenfold.peers.peers import Peers
 from tenfold.protocol.wire.status_messages import Complaint, Conduct, GetStatus, Status
 from tenfold.server.audit.auditor import Auditor
@@ -28,8 +28,8 @@ class Audits:
         self._findings: tuple[int, tuple[Complaint, ...]] = 0, ()
         self._reviewed_at = -math.inf
 
-    def start(self) -> None:
-        self._tasks = [asyncio.create_task(work) for work in (self.auditor.run(), self._run())]
+    def start(self, supervisor: Supervisor) -> None:
+        self._tasks = supervisor.start(self.auditor.run(), self._run())
 
     async def close(self) -> None:
         await stop(self._tasks)

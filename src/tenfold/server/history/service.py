@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
 
-from tenfold.base.tasks import stop
+from tenfold.base.tasks import Supervisor, stop
 from tenfold.protocol.wire.history_messages import CompareKept, GetKept, GetKeptHeaders, MendKept
 from tenfold.server.history.giving import Giver
 from tenfold.server.history.keeper import Keeper
@@ -35,8 +35,8 @@ class History:
         membership.on_change(lambda _: space.forget_audits())
         self.keeper.resume()
 
-    def start(self) -> None:
-        self._tasks = [asyncio.create_task(work) for work in (self.keeper.run(), self.mender.run())]
+    def start(self, supervisor: Supervisor) -> None:
+        self._tasks = supervisor.start(self.keeper.run(), self.mender.run())
 
     async def close(self) -> None:
         await stop(self._tasks)
