@@ -1,11 +1,13 @@
-"""A replaced version takes its room twice while it is put on the shelf. That must not cost any."""
+"""Putting a version on the shelf needs room, and so does taking it off. Neither may cost a version, or stay undone."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tenfold.protocol.wire.history_messages import GetKept
-from tests.versions.helpers import contents, on_device, settled
+from tenfold.store import volume
+from tests.versions.helpers import contents, later, on_device, settled
 
 DISK_BYTES = 12 << 20
 
@@ -55,3 +57,44 @@ async def test_and_it_is_erased_with_the_others(world, grid):
     await file.forget_history()
     await asyncio.sleep(10)
     assert not small.server.store.holds(file.cap.index)
+
+
+def stored_bytes(server):
+    return sum(len(file.data) for name, file in server.drive.files.items() if name.startswith(("pack", "kept")))
+
+
+async def keep_full(server, seconds):
+    for _ in range(10 * seconds):
+        server.drive.fill()
+        await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("last", [b"", bytes(range(256)) * 8000], ids=["emptied", "large"])
+@on_device()
+async def test_a_file_with_earlier_versions_is_freed_on_a_disk_that_another_program_has_filled(world, grid, last):
+    file, full = await grid.create(world.random.randbytes(2 << 20)), world.servers[0]
+    await later(world, 2, reviewed=False)
+    await file.replace(last)
+    await settled()
+    await (await grid.create(world.random.randbytes(100_000))).replace(b"other")
+    await asyncio.sleep(10)
+    await keep_full(full, 70)
+    assert stored_bytes(full) > 700_000
+    await file.delete()
+    await asyncio.sleep(90)
+    assert stored_bytes(full) < 300_000
+
+
+@on_device()
+async def test_so_is_one_that_was_uploaded_just_before_the_disk_filled(world, grid):
+    world.patches.enter_context(mock.patch.object(volume, "MIN_BALLAST_BYTES", 16 << 10))
+    (full := world.servers[0]).kill()
+    full.start()
+    await asyncio.sleep(30)
+    file = await grid.create(world.random.randbytes(16 << 20))
+    await asyncio.sleep(1.5)
+    await keep_full(full, 1)
+    await asyncio.sleep(10)
+    await file.delete()
+    await asyncio.sleep(90)
+    assert stored_bytes(full) < 300_000

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 
 from tenfold.store import cells
+from tenfold.store.errors import DiskFullError
 from tenfold.store.numbering import gap_after
 from tenfold.store.shelf import Place, Shelf
 from tenfold.store.volume import JOB_BYTES, Volume, unreadable
@@ -95,6 +96,7 @@ class Archive:
         """By pack, the bytes that cards lead to."""
         self._volume = volume
         self._cards: dict[int, bytearray] = {}
+        self._card_count = 0
         self._generations = sorted({int(match[1]) for match in map(_TABLE.fullmatch, names) if match})
         self._table_bytes = 0
         self._is_begun = False
@@ -109,6 +111,12 @@ class Archive:
     @property
     def size(self) -> int:
         return self.shelf.size + 2 * self._table_bytes
+
+    @property
+    def owed_bytes(self) -> int:
+        """About the most room that the next `sync` needs."""
+        table_bytes = _stored_bytes(self._card_count * _CARD.size + 16 * len(self.live)) + cells.BLOCK_BYTES
+        return self.shelf.buffered_bytes + 3 * table_bytes if self.shelf.size else 0
 
     @property
     def is_short(self) -> bool:
@@ -169,6 +177,7 @@ class Archive:
             cards += packed
 
     def _count(self, card: Card, sign: int) -> None:
+        self._card_count += sign
         account = self.accounts.setdefault(card.owner, Account())
         account.quota_bytes = max(account.quota_bytes, card.quota_bytes)
         account.kept_bytes += sign * card.kept_bytes
@@ -237,7 +246,10 @@ class Archive:
         return batches[:count], live, size
 
     async def sync(self) -> None:
-        """Makes every `put` so far durable, and removes the packs that are dead. Raises DiskFullError."""
+        """Makes every `put` so far durable, and removes the packs that are dead. Raises DiskFullError.
+
+        On a full disk it takes ballast, if the dead packs give more back and a checkpoint would still find some.
+        """
         shelf = self.shelf
         async with self._writing:
             if shelf.filling in shelf.sizes and self.live[shelf.filling] <= 0:
@@ -245,9 +257,13 @@ class Archive:
             in_use = min([shelf.filling, *(pack for pack, _ in self._at_work.values())])
             dead = [pack for pack in shelf.sizes if pack < in_use and self.live[pack] <= 0]
             changed, self._changed, recounted, self._recounted = self._changed, {}, self._recounted, set()
+            for pack in dead:
+                shelf.discard_unwritten(pack)
+            dead_bytes = sum(map(shelf.sizes.__getitem__, dead))
+            to_free = self.owed_bytes < min(dead_bytes, self._volume.ballast_bytes * 3 // 4)
             try:
                 if changed or recounted:
-                    await self._write(changed.values(), recounted)
+                    await self._write(changed.values(), recounted, to_free)
             except BaseException:
                 self._changed, self._is_begun = changed | self._changed, False
                 self._recounted |= recounted
@@ -256,22 +272,28 @@ class Archive:
                 await shelf.remove(pack)
                 del self.live[pack]
 
-    async def _write(self, cards: Iterable[bytes | bytearray], packs: Iterable[int]) -> None:
+    async def _write(self, cards: Iterable[bytes | bytearray], packs: Iterable[int], to_free: bool) -> None:
         volume, at = self._volume, self._table_bytes
-        if not self._is_begun or at > 3 * sum(map(len, self._cards.values())) + 16 * len(self.live) + _SLACK_BYTES:
+        write = volume.try_write_to_free if to_free else volume.try_write
+        if not self._is_begun or at > 3 * self._card_count * _CARD.size + 16 * len(self.live) + _SLACK_BYTES:
             last = max(self._generations, default=0)
             self._generations.append(last + 1 + (0 if self._is_begun else gap_after(last, volume.disk)))
             cards, packs, at = self._cards.values(), self.live, 0
         names, is_new = _mirrors(self._generations[-1]), not at
         packed, live = b"".join(cards), {pack: self.live[pack] for pack in packs}
-        await self.shelf.flush(sync=True)
+        await self.shelf.flush(sync=True, to_free=to_free)
         step = _FRAME_BYTES // _CARD.size * _CARD.size
         for start in range(0, len(packed) + 1, step):
             frame = _Frame(packed[start : start + step], live if start + step > len(packed) else None)
             body = msgspec.msgpack.encode(frame)
             stored = cells.encode(_tag(self._generations[-1], at), body, spares=_spares(len(body)))
-            for name in names:
-                await volume.try_write(partial(volume.disk.write, name, at, stored))
+            try:
+                for name in names:
+                    await write(partial(volume.disk.write, name, at, stored))
+            except DiskFullError:
+                for name in names * is_new:  # Or else each try would take what little room had come free.
+                    await volume.try_write(partial(volume.remove, name))
+                raise
             at += len(stored)
         for synced in (*names, *[None] * is_new):
             await volume.try_write(partial(volume.sync, synced))

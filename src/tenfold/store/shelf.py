@@ -1,7 +1,7 @@
 """The packs that hold earlier versions: append-only files of *blobs*, each of which belongs to one file.
 
 They are apart from the store's own packs, so that no row, checkpoint or start grows with history. Nothing here is
-needed for a save. So a write that finds no room fails, and never takes the ballast.
+needed for a save. So a write that finds no room fails, and takes the ballast only if that frees more.
 
 Rot in records costs those records. Whatever leads to records is a *text*, and is stored with spares.
 """
@@ -136,14 +136,15 @@ class Shelf:
     def _written_bytes(self, pack: int) -> int:
         return self.sizes.get(pack, 0) - len(self._buffers.get(pack, b""))
 
-    async def flush(self, *, sync: bool) -> None:
+    async def flush(self, *, sync: bool, to_free: bool = False) -> None:
         """Writes what has been appended so far. Raises DiskFullError, and can then be repeated."""
         volume = self._volume
+        write = volume.try_write_to_free if to_free else volume.try_write
         for pack, left in [(pack, len(buffer)) for pack, buffer in self._buffers.items()]:
             buffer, self._unsynced[pack] = self._buffers[pack], None
             while left:
                 part = bytes(buffer[: min(left, JOB_BYTES)])
-                await volume.try_write(partial(self._write, _name(pack), self.sizes[pack] - len(buffer), part))
+                await write(partial(self._write, _name(pack), self.sizes[pack] - len(buffer), part))
                 del buffer[: len(part)]
                 left -= len(part)
             if not buffer:
@@ -167,6 +168,12 @@ class Shelf:
                 seen.add(index)
                 yield index
             at += _FRAME.size + length
+
+    def discard_unwritten(self, pack: int) -> None:
+        """Of a pack that is dead."""
+        size = len(self._buffers.pop(pack, b""))
+        self.sizes[pack] -= size
+        self.size -= size
 
     async def remove(self, pack: int) -> None:
         await self._volume.try_write(partial(self._volume.remove, _name(pack)))

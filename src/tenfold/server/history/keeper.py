@@ -322,7 +322,8 @@ class Keeper:
                 continue
             owners[await self._settle_file(index)] = None
             if self._store.free_bytes < 2 * reserved_bytes(self._store):  # The next file may need what this one held.
-                await self.sync()
+                with suppress(DiskFullError):
+                    await self.sync()
             await asyncio.sleep(0)
         if is_review := self._host.now() >= self._reviewed_at + REVIEW_S:
             self._reviewed_at = self._host.now()
@@ -335,7 +336,8 @@ class Keeper:
         for index, needed_bytes in self._stuck.items():
             if is_review or free_bytes > needed_bytes:
                 self._queue(index)
-        await self.sync()
+        with suppress(DiskFullError):
+            await self.sync()
         await self._space.make_room(owners)
         await self._relieve()
 
@@ -390,8 +392,16 @@ class Keeper:
         self._wake.set()
 
     async def sync(self) -> None:
+        """A file that has no card needs nothing of the archive, so its holds end even if that finds no room."""
         settled = list(self._settled)
-        await self._archive.sync()
+        try:
+            await self._archive.sync()
+        except DiskFullError:
+            self._let_go([key for key in settled if not self._archive.card(key[0])])
+            raise
+        self._let_go(settled)
+
+    def _let_go(self, settled: list[tuple[bytes, bytes]]) -> None:
         if ended := [key for key in settled if key in self._settled]:
             self._store.let_go(ended)
         for key in ended:

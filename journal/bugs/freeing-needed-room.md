@@ -1,0 +1,12 @@
+# On a full disk, deleting a file could free nothing
+
+**Found** by an independent tester of the store, who let another program fill some servers' disks. `rm --final` exited 0, and no room came back.
+
+| When | Cause | Fix |
+|---|---|---|
+| The file had earlier versions | Dead packs go only after the table is written, which never took ballast. The anchor's hold waited for that too | A sync takes ballast if its dead packs give more back, and the ballast covers a whole table. A file without a card ends its holds without a sync. A table that does not fit is removed again |
+| Just after a large upload to a young server | The ballast went by live bytes, which count an upload only after the checkpoint that needs the room | While files are unwritten, it goes by the packs' size |
+
+**Cost.** A server with many files with history holds three tables' worth of ballast. The ballast follows an upload by about a second, so a disk that fills within that second, on a nearly empty store, can still lack room for the maps.
+
+**Tests:** the last two of `tests/versions/test_small_disks.py`.
