@@ -97,6 +97,7 @@ async def test_a_member_keeps_only_so_much_superseded_data_pinned(world):
         await asyncio.sleep(0.1)
         pins.append(Pin(file.cap.index, (await hand.look(server)).head.id))
         await hand.ask(server, pins[-1])
+    await reader.ask(server, pins[-1])
     await file.truncate(0)
     world.history.calls.clear()  # The checker would build the content.
     for _ in range(9):

@@ -15,7 +15,7 @@ from tenfold.protocol.file.accounting import share_bytes
 from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.history_messages import GetKept
-from tenfold.protocol.wire.messages import Fetch, Pin, Refused, Write
+from tenfold.protocol.wire.messages import Fetch, Pin, Records, Refused, Write
 from tenfold.server.history.space import AUDIT_S
 from tests.simulation.world import simulated
 from tests.versions.helpers import contents, kept_bytes, later, moment, on_device, settled, shelved
@@ -284,3 +284,18 @@ async def test_on_a_larger_grid_the_allowance_is_for_all_servers_together(world,
         await file.replace(world.random.randbytes(40_000))
     await asyncio.sleep(3 * AUDIT_S)
     assert share_bytes(400_000) < sum(map(kept_bytes, world.servers)) / 10 < share_bytes(850_000)
+
+
+@on_device()
+async def test_one_members_pin_keeps_removed_text_open_for_nobody_else(world, grid):
+    async def fetch(peers):
+        await peers.ask(holder.key, Pin(old.index, old.id), 5)
+        return await peers.ask(holder.key, Fetch(old.index, old.id, 0, 0, 1), 5)
+
+    file = await grid.create(b"secret")
+    old, holder, other = file.latest.header, world.holders(file)[0], world.device("other")
+    await fetch(grid.peers)
+    await file.replace(b"public")
+    await asyncio.sleep(20)
+    assert isinstance(await fetch(grid.peers), Records)
+    assert isinstance(await other.run(fetch(other.grid.peers)), Refused)

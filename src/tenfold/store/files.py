@@ -111,12 +111,15 @@ class File:
     def is_pinned(self, version_id: bytes) -> bool:
         return any(pinned == version_id for pinned, _ in self.pins)
 
-    def is_only_held(self, version: Version, now: float) -> bool:
-        """Whether nothing but history keeps it. Its records are still open, so they must not be served as they are."""
+    def is_only_held(self, version: Version, now: float, reader: bytes = b"") -> bool:
+        """Whether nothing but history keeps it. Its records are still open, so they must not be served as they are.
+
+        Given a `reader`, only that one's pins count. Its read cap may be newer than the save that removed some text.
+        """
         header, since = version.copy.header, version.superseded_at
-        if since is None or not header.history or now < since + GRACE_S:
+        if since is None or not (header.history or reader) or now < since + GRACE_S:
             return False
-        return not _counted(pin for pin in self.pins if pin[0] == header.id)
+        return not _counted(pin for pin in self.pins if pin[0] == header.id and pin[1].startswith(reader))
 
     def lasting(self) -> list[Version]:
         """The versions that belong in its row: the state's, and then the pinned ones."""
