@@ -106,6 +106,11 @@ def test_servers_whose_limit_is_too_low_run_for_hours_every_day(excess):
     assert used_bytes <= 500 * GB and 0 < max(rested.values()) <= 22 * 60
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot both keep its limit and answer everybody")
+def test_a_server_whose_limit_is_too_low_takes_saves_all_day():
+    assert not live_a_month(500 * GB, lambda day: 1.5 * 500 * GB / (31 * 86400))[2]
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_a_server_keeps_its_limit_unless_calls_in_vain_would_take_most_of_it(seed):
     draw = random.Random(seed)

@@ -7,9 +7,11 @@ import pytest
 
 from tenfold.admin import holdups
 from tenfold.protocol.file.keeping import DAYS
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.history_messages import GetKept, MendKept
 from tenfold.protocol.wire.messages import Done, Fetch
 from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.server.history.space import AUDIT_S
 from tenfold.store import cleaner
 from tests.repair.scripts import offers
 from tests.repair.test_leaving import has_left, leave, publish, status, until_left
@@ -194,3 +196,21 @@ async def test_earlier_versions_are_read_from_former_holders_until_they_have_mov
     await replace_all(world, file)
     await settled()
     assert await read_anew(world, file.cap) == texts
+
+
+@on_device(servers=20, group_bits=2)
+async def test_a_new_holder_takes_more_of_a_members_history_than_it_had_at_its_last_audit(world, grid):
+    def council(file):
+        return world.roster.placement.councillors(Group.of(file.cap.index, world.roster.placement.bits))
+
+    world.amend(quotas={grid.peers.key: 2_000_000})
+    await publish(world)
+    files = [await grid.create(b"") for _ in range(12)]
+    had, coming = next((one, other) for one in files for other in files if council(other)[10] in council(one)[:10])
+    for file, size in (had, 550_000), (coming, 350_000):
+        await file.replace(world.random.randbytes(size))
+        await file.replace(b"")
+    await asyncio.sleep(AUDIT_S + 150)
+    await leave(leaver := next(one for one in world.holders(coming) if one not in world.holders(had)))
+    await until_left(leaver, 300)
+    assert [await shelved(server, coming) for server in world.holders(coming)] == [2] * 10

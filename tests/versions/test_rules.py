@@ -51,6 +51,19 @@ def test_the_model_of_a_hand_over_fails_with_any_one_mistake(mistake, failure):
     assert handing.exhaust_handing(handing.MISTAKES[mistake]).failure == failure
 
 
+def test_holders_thin_alike_however_far_each_has_got_although_signed_times_go_backwards():
+    def order(versions):
+        return [versions[at] for _, at in keeping.ranks(versions, 0, 0)]
+
+    rng = random.Random(0)
+    for _ in range(200):
+        versions = [
+            Kept(at, b"", 1, keeping.DAYS, time_us, 0) for at, time_us in enumerate(rng.sample(range(1, 64), 8))
+        ]
+        first, *rest = order(versions)
+        assert order([one for one in versions if one != first]) == rest
+
+
 def test_three_liars_cannot_make_a_date_pass_for_seen_that_no_honest_holder_saw():
     for count, lies in itertools.product(range(8), itertools.product((0, 5000, 9000), repeat=3)):
         date_s = keeping.seen_date_s([*[5000] * count, *lies])

@@ -20,7 +20,8 @@ CATCH_UP_S = 20
 """A server that has just started is given this long."""
 SUBSTITUTES_ADVICE = (
     "If this began when disks were put back, the newest saves are in the data folders that were used meanwhile: go"
-    " back to those, and then put back three disks at a time."
+    " back to those, and then put back three disks at a time. Delete none of those folders until every file has ten"
+    " shares."
 )
 LOST_DISKS_ADVICE = (
     f"The files there are unavailable. {SUBSTITUTES_ADVICE} If disks are missing, put them back. If they are gone,"

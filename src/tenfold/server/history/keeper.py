@@ -253,9 +253,9 @@ class Keeper:
             if header.id in vouched or header in kept:
                 self._keep(header, undecided[header])
                 self._end_doubt(header)
-            elif (lists.has_all and self._now_s() >= undecided[header].latest_s + UNDECIDED_S) or not (
-                keeping.may_be_named(header, known, *saved) or keeping.may_lend(header, known, coming)
-            ):
+            elif (
+                lists.has_all and lists.are_caught_up and self._now_s() >= undecided[header].latest_s + UNDECIDED_S
+            ) or not (keeping.may_be_named(header, known, *saved) or keeping.may_lend(header, known, coming)):
                 needless.append(header)
         return needless
 

@@ -32,7 +32,6 @@ class History:
         connections.handlers[GetKeptHeaders] = self.reads.headers
         connections.handlers[CompareKept] = self.mender.compare
         connections.handlers[MendKept] = self.mender.mend_now
-        membership.on_change(lambda _: space.forget_audits())
         self.keeper.resume()
 
     def start(self, supervisor: Supervisor) -> None:

@@ -121,7 +121,7 @@ class DiskCheck:
 
     async def _learn_from_substitute(self) -> None:
         local = self._local
-        log.info("the data folder that was missing is back")
+        log.warning("the data folder that was missing is back; keep the one used meanwhile until files have ten shares")
         for seat in self._seats():
             doubts.forget(seat)
         for index, logged in local.guard.substituted():
