@@ -152,9 +152,12 @@ class Mender:
         return any(self._membership.seat(index).group in seats for index in backlog)
 
     def is_behind_with(self, index: bytes) -> bool:
-        seat = self._membership.seat(index)
-        is_surveyed = (seat.group, seat.slot) in self._surveyed
-        return index in self._wanted or not is_surveyed or self.current.is_coming(index)
+        """That lists differ does not show it, since holders cut an allowance at different versions."""
+        seat, want = self._membership.seat(index), self._wanted.get(index)
+        card = self._archive.card(index)
+        if want and (want.is_backlog or want.shortfall.versions or not (card and card.share == seat.slot)):
+            return True
+        return (seat.group, seat.slot) not in self._surveyed or self.current.is_coming(index)
 
     def holdups(self) -> dict[bytes, Holdup]:
         """The files at which it keeps failing."""
