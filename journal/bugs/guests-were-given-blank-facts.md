@@ -7,6 +7,6 @@ Likewise, a device's first `check`, `repair` or `--salvage` after a succession s
 
 **Cause.** A caller that has missed a succession is a guest. Servers give it a status of zeros around their roster's serial, which `leave` read as no groups left. They refuse its other requests, which `check` read as no shares.
 
-**Fix.** The census turns a guest's status into a refusal, but for the callers that want only serials. A guest's status names one group, for the sake of commands of 0.6.0. An inquiry that is turned away waits for the new roster and asks again.
+**Fix.** The census turns a guest's status into a refusal, but for the callers that want only serials. A guest's status names one group, for the sake of commands of 0.6.0. `leave` reads the folder's roster again at each poll. An inquiry that is turned away waits for the new roster and asks again.
 
 **Test.** `tests/keepers/test_handover.py`

@@ -19,6 +19,7 @@ from tests.repair.test_former_holders import moved_without_shares
 from tests.repair.test_leaving import publish, stored
 from tests.simulation.machines import outcome
 from tests.simulation.test_absent_newcomers import admit_without_starting
+from tests.simulation.test_audits import overview
 from tests.simulation.world import simulated
 
 
@@ -184,3 +185,24 @@ async def test_a_poll_that_failed_during_a_pause_is_not_reported_afterwards(worl
     tone, _, advice = await reports(world)
     assert tone != "bad" and not advice
     await file.append(b"!")
+
+
+@simulated(servers=21, group_bits=0, converges=False)
+async def test_files_are_not_said_to_wait_for_a_council_while_all_ten_holders_save(world):
+    holders = world.holders(file := await stored(world))
+    for server in world.servers:
+        if server not in holders:
+            server.kill()
+    await holders[0].run(holders[0].server.membership.hurry(file.cap.index))
+    await asyncio.sleep(400)
+    await file.append(b"!")
+    assert (await reports(world))[:2] == ("short", "11 servers down")
+
+
+@simulated(group_bits=3, converges=False)
+async def test_holders_that_only_cannot_reach_each_other_have_their_shares_counted(world):
+    for _ in range(20):
+        await world.device().create(b"minutes")
+    world.network.partition(world.servers[:3], world.servers[:3])
+    await asyncio.sleep(60)
+    assert (await overview(world)).files_by_shares == [0] * 10 + [20]

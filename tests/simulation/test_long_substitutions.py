@@ -124,7 +124,6 @@ async def test_ten_missing_disks_are_reported_although_release_0_4_0_began_the_e
     assert (await losses(world)).blank == (missing == 10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like ten that went missing under 0.4.0")
 @simulated(converges=False)
 async def test_but_not_seven_whose_files_were_revived_and_three_that_were_replaced_later(world):
     old, _, _, disks = await saved_meanwhile(world, 7)

@@ -149,8 +149,10 @@ class Census:
     async def ask_all(self, servers: Sequence[ServerEntry], request: Message) -> list[Message | None]:
         return await asyncio.gather(*(self.ask(server, request) for server in servers))
 
-    async def statuses(self, servers: Sequence[ServerEntry], silent: Sequence[bytes] = ()) -> list[Status | None]:
-        replies = await self.ask_all(servers, GetStatus(tuple(silent)))
+    async def statuses(
+        self, servers: Sequence[ServerEntry], silent: Sequence[bytes] = (), heard: Sequence[bytes] = ()
+    ) -> list[Status | None]:
+        replies = await self.ask_all(servers, GetStatus(tuple(silent), tuple(heard)))
         return [reply if isinstance(reply, Status) else None for reply in replies]
 
     async def all_statuses(self, book: AddressBook) -> dict[ServerEntry, Status | None]:

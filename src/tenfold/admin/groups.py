@@ -64,7 +64,8 @@ class Losses(NamedTuple):
         files = sum(dict(sorted(pair for status in heard for pair in status.old_files)).values())  # Each one's most.
         blank = {prefix for status in heard for prefix in status.blank_groups}
         # Release 0.4.0 did not log that. It shows when all ten holders await a disk, and none knows of an older file.
-        traceless = Counter(prefix for one in heard if one.awaits_disk for prefix, count in one.old_files if not count)
+        unsure = (one for one in heard if one.awaits_disk and not one.logs_blanks)
+        traceless = Counter(prefix for one in unsure for prefix, count in one.old_files if not count)
         blank.update(prefix for prefix, holders in traceless.items() if holders >= TOTAL_SHARES)
         stranded = sum(bool(status.stranded_files) for status in heard)
         return cls(len(groups), files, stranded > min(LIARS, len(heard) // 2), len(blank))
@@ -196,7 +197,8 @@ def find_blockage(
     up = dict.fromkeys(answers, True)
     for group, reports in _reports(roster, answers).items():
         told = reports.values()
-        awaited = [key for status in told for key in status.awaited]
+        needs_no_poll = sum(one.witness and not (one.has_doubts and one.awaited) for one in told) >= TOTAL_SHARES
+        awaited = [] if needs_no_poll else [key for status in told for key in status.awaited]
         if sum(status.witness for status in told) < READ_QUORUM:
             holders = [key for status in told for key in status.holders]
             awaited += holders or roster.placement.councillors(group)[:TOTAL_SHARES]

@@ -1,6 +1,7 @@
 """The whole grid at a glance, added up from what each server says of itself."""
 
 import contextlib
+from collections import Counter
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple, Self
 
@@ -13,6 +14,7 @@ from tenfold.admin.suspects import Charges, find_suspects
 from tenfold.admin.traffic import shortage
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
 from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.wire.status_messages import Status
@@ -204,9 +206,13 @@ async def take_stock(census: Census, book: AddressBook) -> Stocktake:
     with contextlib.suppress(UnavailableError):
         await census.exchange_news(book)
     statuses = await census.all_statuses(book)
-    if silent := [server.key for server, one in statuses.items() if not one or is_hung(one) or one.failing_disk]:
+    silent = [server.key for server, one in statuses.items() if not one or is_hung(one) or one.failing_disk]
+    misses = Counter(key for one in statuses.values() if one for key in dict(one.silent_s))
+    # One that more fellows miss gets no repairs, and may be about to lose its slots.
+    heard = [server.key for server in statuses if 0 < misses[server.key] <= LIARS and server.key not in silent]
+    if silent or heard:
         answering = [server for server, status in statuses.items() if status]
-        statuses.update(zip(answering, await census.statuses(answering, silent), strict=True))
+        statuses.update(zip(answering, await census.statuses(answering, silent, heard), strict=True))
     overview = Overview.of(book.roster.serial, list(statuses.items()), await census.blockage(book.roster, statuses))
     ahead_s = {server.key.hex(): off for server, off in (await census.wrong_clocks(statuses)).servers_s.items()}
     for line in overview.servers:

@@ -6,7 +6,7 @@ import json
 import math
 import sys
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import timedelta
 from importlib.resources import files
 from typing import cast
@@ -37,6 +37,10 @@ from tenfold.server.run import run_server
 POLL_S = 0.25
 START_S = 60
 CHOSEN_ON_JOINING = ("disk", "bandwidth", "traffic", "renewal", "listen", "address", "router", "metrics")
+
+
+class _NewRosterError(RefusedError):
+    """The server has a newer roster than the command."""
 
 
 class _RestingError(UnavailableError):
@@ -91,13 +95,18 @@ async def _ask(server: ServerFolder, request: Message) -> Message:
     if traffic.is_resting(reply):
         raise _RestingError(f"{OUT_OF_TRAFFIC}; to go on now, {traffic.RAISE_ADVICE}")
     if isinstance(reply, Refused):
-        raise RefusedError(reply.detail or reply.reason)
+        raise (_NewRosterError if reply.roster > server.roster.serial else RefusedError)(reply.detail or reply.reason)
     if not reply:
         raise UnavailableError(f"the server does not answer on {server.local_entry.address}; try 'tenfold doctor'")
     return reply
 
 
 async def _ask_status(server: ServerFolder) -> Status:
+    """A command may wait for days. If the keeper changes meanwhile, it goes on once the folder has the new roster."""
+    for _ in range(round(START_S / POLL_S)):
+        with suppress(_NewRosterError):
+            return cast(Status, await _ask(load_server(server.path), GetStatus()))
+        await asyncio.sleep(POLL_S)
     return cast(Status, await _ask(server, GetStatus()))
 
 
@@ -185,7 +194,9 @@ async def _leave(arguments: argparse.Namespace) -> None:
         )
     await _ask(server, Leave())
     shown = ""
-    while (status := await _ask_status(server)).groups:
+    while (status := await _ask_status(server)).groups or not status.departing:
+        if not status.departing:  # It has started again on another data folder.
+            raise RefusedError("the server no longer knows that it is leaving; is its own disk mounted?")
         if (progress := _progress(status)) != shown:
             print(shown := progress, flush=True)
         await asyncio.sleep(POLL_S)

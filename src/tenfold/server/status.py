@@ -35,7 +35,7 @@ from tenfold.server.compare import table
 from tenfold.server.keepers.service import Keepers
 from tenfold.server.limits.pool import Pool
 from tenfold.server.limits.quota import Quota
-from tenfold.server.membership import Membership, Seat
+from tenfold.server.membership import Membership, Seat, doubts
 from tenfold.server.repair.service import Repair
 from tenfold.server.serving.connection import Connection, Connections
 from tenfold.store.store import Store
@@ -78,8 +78,8 @@ class Reporter:
         self._started = peers.host.now()
         self._release = _version("tenfold")  # Now, since an upgrade replaces the files before the restart.
 
-    async def status(self, silent: Collection[bytes] = ()) -> Status:
-        store, membership, repair = self._store, self._membership, self._repair.stats(silent)
+    async def status(self, silent: Collection[bytes] = (), heard: Collection[bytes] = ()) -> Status:
+        store, membership, repair = self._store, self._membership, self._repair.stats(silent, heard)
         held = membership.held()
         old_files = [(seat.group.prefix, await self._old_files(seat)) for seat in held if seat.witness and seat.since]
         groups, surplus = {seat.group for seat in membership.seats()}, self._repair.surplus
@@ -118,6 +118,7 @@ class Reporter:
             departing=membership.departing,
             uncarried_bytes=membership.carrier.waiting_bytes,
             stranded_files=membership.carrier.stranded_files,
+            logs_blanks=membership.guard.logs_blanks,
             awaits_disk=membership.guard.is_logging,
             blank_groups=tuple(
                 seat.group.prefix for seat in held if seat.since and membership.guard.is_blank(seat.group)
@@ -155,13 +156,20 @@ class Reporter:
         held = self._membership.held()
         return GroupStatuses(
             [
-                GroupStatus(s.group, s.witness, () if request.is_brief else s.holders, tuple(s.awaited), not s.unpolled)
+                GroupStatus(
+                    s.group,
+                    s.witness,
+                    () if request.is_brief else s.holders,
+                    tuple(s.awaited),
+                    not s.unpolled,
+                    doubts.has_cases(s) or s.has_lost_states,
+                )
                 for s in held
             ]
         )
 
     async def get_status(self, peer: Connection, request: GetStatus) -> Status:
-        return await self.status(frozenset(request.silent))
+        return await self.status(frozenset(request.silent), frozenset(request.heard))
 
     async def leave(self, peer: Connection, request: Leave) -> Done:
         if peer.admission.key != self._peers.key:

@@ -27,6 +27,8 @@ ByShares = Annotated[list[Count], msgspec.Meta(min_length=TOTAL_SHARES + 1, max_
 class GetStatus(Message):
     silent: tuple[Key, ...] = ()
     """Servers that did not answer the asker. Files are counted without them, even if they have only just gone."""
+    heard: tuple[Key, ...] = ()
+    """Servers that did, although some fellow misses them. Files are counted with them."""
 
 
 class GetGroups(Message):
@@ -214,6 +216,8 @@ class Status(Message):
     """The `owed_files`, by what they wait for."""
     missed: Annotated[tuple[HeldUp, ...], msgspec.Meta(max_length=MAX_COMPLAINTS)] = ()
     """The files whose earlier versions it keeps failing to get."""
+    logs_blanks: bool = False
+    """Its `blank_groups` are all that there are, since no join in its notes is from release 0.4.0."""
 
     @property
     def is_for_guest(self) -> bool:
@@ -233,6 +237,8 @@ class GroupStatus(Record, frozen=True):
     """Silent servers without which it cannot go on, for some files or for all."""
     polled: bool = True
     """Enough of the council answered at its last try."""
+    has_doubts: bool = True
+    """Some file there needs a poll even while all ten holders are up."""
 
 
 class GroupStatuses(Message):

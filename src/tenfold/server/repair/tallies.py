@@ -40,10 +40,13 @@ class Tallies:
         shared = {seat.group for seat in self._membership.seats() if sender in seat.view.everyone}
         self._tallies.setdefault(sender, {}).update((one.group, one) for one in tallies if one.group in shared)
 
-    def files_by_shares(self, silent: Collection[bytes]) -> list[int]:
-        """Of the groups in which this server is the first holder present, so that a grid's totals are plain sums."""
+    def files_by_shares(self, silent: Collection[bytes], heard: Collection[bytes] = ()) -> list[int]:
+        """Of the groups in which this server is the first holder present, so that a grid's totals are plain sums.
+
+        The asker has `heard` some that this server cannot reach. Those are taken to lack nothing.
+        """
         counts = [0] * (TOTAL_SHARES + 1)
-        for seat in (seat for seat in self._membership.seats() if self._keeps_count(seat, silent)):
+        for seat in (seat for seat in self._membership.seats() if self._keeps_count(seat, silent, heard)):
             own = tally_of(self._store, seat.group)
             present = [key for key in self._membership.present(seat.holders).values() if key not in silent]
             settled = min([own.files, *(then.get(seat.group, 0) for _, then in self._own_counts)])
@@ -51,11 +54,13 @@ class Tallies:
             if told and not seat.witness:  # It may have yet to hear of most files.
                 own = replace(own, files=max(own.files, median_low(tally.files for tally in told)))
             lacking = [max(0, max(settled, tally.files) - tally.current) for tally in (own, *told)]
-            lacking += [own.files] * (TOTAL_SHARES - 1 - len(present))
+            unreached = sum(key in heard and self._membership.is_absent(key) for key in seat.holders)
+            lacking += [own.files] * (TOTAL_SHARES - 1 - len(present) - unreached)
             counts = [sum(pair) for pair in zip(counts, danger.estimate(own.files, lacking), strict=True)]
         return counts
 
-    def _keeps_count(self, seat: Seat, silent: Collection[bytes]) -> bool:
+    def _keeps_count(self, seat: Seat, silent: Collection[bytes], heard: Collection[bytes]) -> bool:
         in_turn = succession.in_turn(seat.view, seat.group.prefix)
-        first = next((key for key in in_turn if key not in silent and not self._membership.is_absent(key)), None)
+        running = (key for key in in_turn if key in heard or not (key in silent or self._membership.is_absent(key)))
+        first = next(running, None)
         return seat.slot != NO_SLOT and first == seat.holders[seat.slot]
