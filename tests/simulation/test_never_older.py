@@ -113,7 +113,7 @@ async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world, notice
     world.lose_notices(where=lambda _: not noticed)
     world.hold(Write, Announce, targets=holders[3:6])
     await file.append(b"A")
-    reader = await world.device().open(file.cap)
+    reader = await world.device().open(file.cap.read_cap())
     first = world.hold(Look, targets=holders[6:])
     reading = reader.read()
     await asyncio.sleep(0.2)

@@ -68,7 +68,7 @@ async def test_every_mixture_shows_only_what_stays_and_converges(world, part):
         for server, arrivals in zip(hand.holders, pattern, strict=True):
             for name in arrivals:
                 await hand.send(versions[name][1], server)
-        read = await outcome((await reader.open(file.cap)).read())
+        read = await outcome((await reader.open(file.cap.read_cap())).read())
         if isinstance(read, UnavailableError):
             assert newest_with(pattern) and max(first_on(pattern, name) for name in "lw") < 7, pattern
         else:
@@ -81,7 +81,9 @@ async def test_every_mixture_shows_only_what_stays_and_converges(world, part):
         async def behind(file=file, headers=headers):
             copies = [copy for state in (await world.states(file.cap.index)).values() for copy in state.copies]
             whole = [h for h in headers if len({c.share for c in copies if c.header == h and not c.missing}) == 10]
-            return not whole or (await (await reader.open(file.cap)).stat()).version not in [h.id.hex() for h in whole]
+            return not whole or (await (await reader.open(file.cap.read_cap())).stat()).version not in [
+                h.id.hex() for h in whole
+            ]
 
         assert not await eventually(behind), "/".join(pattern)
         await (await writer.open(file.cap)).truncate(0)

@@ -1,4 +1,4 @@
-"""Servers that answer calls, but whose own calls are dropped, do not block their groups."""
+"""Servers that answer calls, but whose own calls are dropped or refused, do no harm to their groups."""
 
 import asyncio
 
@@ -7,7 +7,9 @@ import pytest
 from tenfold.protocol.membership.succession import GRACE_S
 from tenfold.protocol.wire.group_messages import Beat, Seen
 from tenfold.protocol.wire.messages import Refused
+from tests.simulation.machines import outcome
 from tests.simulation.taps import Rule
+from tests.simulation.test_absent_newcomers import revoke
 from tests.simulation.world import simulated
 
 
@@ -91,3 +93,24 @@ async def test_one_that_cannot_take_its_slot_back_keeps_no_other_from_its_own(wo
     drop_calls(world, holders[:1])
     world.network.heal()
     await world.until(lambda: holders[1] in world.holders(file), 150)
+
+
+CUT_OFF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they answer as the survivors of an outage do")
+
+
+@pytest.mark.parametrize("is_cut_off", [False, pytest.param(True, marks=CUT_OFF)])
+@simulated(group_bits=0, converges=False)
+async def test_revoked_holders_that_come_back_give_an_idle_device_no_old_version(world, is_cut_off):
+    idle, holders = await stored(world)
+    for server in (gone := holders[:6]):
+        server.pause()
+    await world.add_servers(6, wait=False)
+    await revoke(world, *gone)
+    await (await world.device().open(idle.cap)).append(b"A")
+    world.network.partition(gone, [server for server in world.servers if is_cut_off and server not in gone])
+    for server in gone:
+        server.resume()
+    await asyncio.sleep(30)
+    for server in holders[6:]:
+        server.pause()
+    assert await outcome(idle.read()) != b"_"
