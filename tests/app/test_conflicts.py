@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.history import rewinding
+from tenfold.client.history.applying import Applying
 from tenfold.errors import ConflictError, TenfoldError
 from tenfold.frontends.app.pages import conflicts
 from tests.app.member import invite
@@ -128,8 +129,8 @@ async def test_going_back_spares_what_is_saved_while_it_runs(world, grid, name, 
     await (root / "added").mkdir()
     for listed in ("spoilt", "added/file"):
         await (root / listed).put(b"bad")
-    seen, apply = await rewinding.preview(root, then_us), rewinding._Rewinding._apply
-    monkeypatch.setattr(rewinding._Rewinding, "_apply", overtaken)
+    seen, apply = await rewinding.preview(root, then_us), Applying._apply
+    monkeypatch.setattr(Applying, "_apply", overtaken)
     with pytest.raises(TenfoldError, match=r"changed|version"):
         await rewinding.rewind(root, then_us, seen=seen.mark)
     assert await (await (root / name).open()).read() == b"new work"

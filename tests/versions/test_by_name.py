@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.history import rewinding
 from tenfold.errors import RefusedError
@@ -189,3 +190,31 @@ async def test_an_unsharing_goes_on_when_the_trees_own_trash_gives_way_to_it(wor
     before = await texts(shared)
     await shared.unshare()
     assert await texts(shared) == before and len(await shared.trash()) < 9
+
+
+@on_device()
+async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(world, grid):
+    root = await tree(grid, "shared/wages")
+    sams, then = grid.path(await (root / "shared").read_cap()), await moment(grid)
+    await (root / "private").mkdir()
+    await (root / "shared/wages").rename(root / "private/wages")
+    await (root / "private/wages").unshare()
+    await (root / "private/wages").put(b"secret")
+    await root.restore_to(then)
+    assert await texts(sams) == {} and await texts(root) == {"private/wages": b"secret"}
+
+
+@on_device()
+async def test_a_file_has_its_old_content_before_it_is_moved_back(world, grid, monkeypatch):
+    async def rename_and_look(*arguments, **options):
+        await rename(*arguments, **options)
+        seen.append(await texts(sams))
+
+    root, rename, seen = await tree(grid, "d/wages"), Directory.rename, []
+    then = await moment(grid)
+    await (root / "d/wages").rename(root / "wages")
+    await (root / "wages").put(b"a longer secret")
+    sams = grid.path(await (root / "d").read_cap())
+    monkeypatch.setattr(Directory, "rename", rename_and_look)
+    await root.restore_to(then)
+    assert seen == [{"wages": b"d/wages"}]

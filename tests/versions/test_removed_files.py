@@ -14,6 +14,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.trash.member_trash import MemberTrash
 from tenfold.errors import RefusedError
 from tenfold.protocol.file.keeping import DAY_S, next_history
+from tenfold.server.limits import quota
 from tests.operations.test_cooperative import Member
 from tests.versions.helpers import kept_bytes, later, moment, on_device, settled
 from tests.versions.test_keeping import publish
@@ -119,6 +120,22 @@ async def test_a_restore_at_a_full_quota_makes_a_directory_before_what_was_added
     await root.restore_to(before)
     assert await read(root, texts) == texts
     assert [entry.name for entry in await root.entries()] == ["b", "d"]
+
+
+@on_device()
+async def test_so_it_does_with_more_directories_than_the_overdraft_covers(world, grid, monkeypatch):
+    monkeypatch.setattr(quota, "OVERDRAFT_BYTES", 40_000)
+    root, texts, _ = await two_days_old(world, grid, ["d/a", "b"])
+    for number in range(12):
+        await (root / f"d/{number}").mkdir()
+    before = await moment(root.grid)
+    await (root / "new").mkdir()
+    await (root / "d/a").rename(root / "new/a")
+    await root.grid.aliases.create("away")
+    await (root / "d").rename(root.grid.path("away:d"))
+    await fill_quota(root / "new/note")
+    await root.restore_to(before)
+    assert await read(root, texts) == texts and len(await (root / "d").entries()) == 13
 
 
 @on_device()
