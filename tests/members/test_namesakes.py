@@ -57,6 +57,17 @@ async def test_the_cap_of_a_deleted_file_does_not_open_the_next_of_its_name(by):
     assert await home.shown(cap) is None
 
 
+def test_a_name_whose_file_was_deleted_by_its_cap_takes_a_new_one(cli, root, tmp_path):
+    (tmp_path / "new").write_text("new")
+    for command in "put", "cp":
+        cli("rm", str((root / command).create(b"old").cap))
+        cli(command, str(tmp_path / "new"), f"{root.cap()}/{command}")
+        assert (root / command).open().read() == b"new"
+    cli("rm", str((root / "piped").create(b"old").cap))
+    cli("put", "-", f"{root.cap()}/piped", stdin=b"new")
+    assert (root / "piped").open().read() == b"new"
+
+
 async def test_an_alias_is_not_unshared_from_under_a_linked_directory():
     home = await Household.make("alias home .")
     await home.path(grid := home.session(), "team").link(grid.path(await grid.new_directory()))

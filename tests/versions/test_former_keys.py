@@ -1,11 +1,13 @@
 """No cap is given out through whose history its holder could open what lives elsewhere."""
 
+from contextlib import suppress
+
 import pytest
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.stored.btree import scan
 from tenfold.errors import RefusedError
-from tests.versions.helpers import contents, on_device, settled, tree
+from tests.versions.helpers import contents, moment, on_device, settled, tree
 from tests.versions.test_by_name import save
 
 
@@ -69,3 +71,19 @@ async def test_a_read_cap_is_refused_while_it_would_lead_to_a_hard_link_that_has
     await note.forget_history(moved=True)
     assert (await private.entry()).cap not in await grid.file(await note.cap()).past.replaced()
     assert await contents(private) == [b"2", b"secret"]
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a younger file passes for an editor's save")
+
+
+@pytest.mark.parametrize("beside", ["notice", pytest.param("other", marks=UNSEEN)])
+@on_device()
+async def test_a_restore_by_a_files_cap_shows_the_cap_of_what_replaced_it_nothing_new(world, grid, beside):
+    root = await tree(grid, "salaries", beside)
+    cap, then = await (root / "salaries").cap(), await moment(grid)
+    await (root / "notice").put(b"notice")
+    sams = grid.file(await (root / "notice").read_cap())
+    await (root / "notice").rename(root / "salaries")
+    with suppress(RefusedError):
+        await grid.path(cap).restore_to(then)
+    assert await sams.read() == b"notice"

@@ -10,11 +10,11 @@ Forgetting at each move would let ransomware erase history. So a cap is refused 
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry
-from tenfold.client.directory.moves.leaving import shares_left
+from tenfold.client.directory.moves.leaving import HOME, shares_left
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.btree import items_in
 from tenfold.client.directory.table import Table
@@ -23,6 +23,9 @@ from tenfold.client.history.reverting import changed_chunks
 from tenfold.errors import NotFoundError, RefusedError, vouched
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.protocol.wire.features import HISTORY
+
+if TYPE_CHECKING:
+    from tenfold.client.directory.path import GridPath
 
 _AT_ONCE = 8
 _NAMES_SHOWN = 5
@@ -56,14 +59,14 @@ async def check(session: Session, top: Entry, label: str, *, for_writers: bool, 
         raise FormerKeysError(label, found)
 
 
-async def check_arrival(
-    session: Session, source: Sequence[Entry], name: str, target: Sequence[Entry], label: str, *, into_home: bool
-) -> None:
-    """For a move or a link between the directories at the ends of two trails. A share gives out all that enters it."""
-    if HISTORY in session.peers.groups.roster.features and (depths := shares_left(target, source, from_home=into_home)):
-        assert source[-1].cap
-        for entry in filter(None, (await Table(session, source[-1].cap).get_each([name]))[0]):
-            await check(session, entry, label, for_writers=True, within=target[depths[-1]])
+async def check_arrival(source: "GridPath", above: Sequence[Entry], target: "GridPath", trail: Sequence[Entry]) -> None:
+    """For a move or a link, with the trails to the two directories. A share gives out all that enters it."""
+    grid = target.grid
+    depths = (
+        shares_left(trail, above, from_home=target.root == HOME) if HISTORY in grid.peers.groups.roster.features else []
+    )
+    if depths and not (depths == [0] and isinstance(target.root, str) and await grid.aliases.is_private(target.root)):
+        await check(grid, await source.entry(), str(source), for_writers=True, within=trail[depths[-1]])
 
 
 async def forget(session: Session, top: Entry) -> None:

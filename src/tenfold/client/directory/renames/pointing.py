@@ -296,7 +296,8 @@ def _watch(holder: Holder, row: Entry) -> None:
         chores.start(holder.cap, row.name, partial(watch, row.renaming.turn))
 
 
-async def give_cap(holder: Holder, entry: Entry) -> Cap:
+async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False) -> Cap:
+    """Restores keep private content from whatever is noted as given, so a cap for others `must_note` it."""
     assert entry.cap
     holder.session.chores.asides.forget(entry.cap)
     if isinstance(holder.cap, WriteCap) and (
@@ -318,7 +319,7 @@ async def give_cap(holder: Holder, entry: Entry) -> Cap:
     if entry.counted and isinstance(holder.cap, WriteCap):
         await holder.mend(entry)
         if not entry.given:
-            with suppress(TenfoldError):  # The mark matters only to later moves.
+            with suppress(*[TenfoldError] * (not must_note)), preparing():
                 cap = await holder.edit(mark_given)
     assert entry.cap
     return cap or entry.cap

@@ -91,6 +91,11 @@ async def is_unmade(file: File) -> bool:
     return False
 
 
+async def is_dangling(session: Session, entry: Entry | None) -> bool:
+    """Whether a real name leads to a file that has been deleted, as by its cap."""
+    return bool(entry and entry.counted and await presence(session.file(entry.write_cap)) is Presence.DELETED)
+
+
 async def is_closed(session: Session, entry: Entry) -> bool:
     """Whether the entry is of an empty directory whose removal has taken effect. See `removal/closing.py`."""
     if not (entry.cap and entry.state is State.CLOSING):

@@ -2,7 +2,8 @@
 
 An old file is deleted before every link to it has been met, and the command may die in between. So for each file that
 has a link, the member first notes which index is to follow its own. A repeat that finds a file under the later index
-knows what the link stood for. The notes hold no key.
+knows what the link stood for. The notes hold no key. A colleague who finishes the job lacks them, and goes by what the
+entries say they were made from. Any writer can say that, so it mends only links that are dead.
 """
 
 from collections import defaultdict
@@ -12,6 +13,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trees.walking import Walk, listing
@@ -46,6 +48,11 @@ class Relinking:
         self._known = await self._all_aliases()
         links = [item.entry for item in walk.items] + [entry for _, entry in self._known]
         self._linked = {link.cap.index for link in links if link.cap and not link.counted}
+        linked = {item.entry.mark: item.entry.cap for item in walk.items if not item.entry.counted}
+        for entry in (item.entry for item in walk.items if item.entry.counted):
+            for old in filter(None, map(linked.get, entry.was)):
+                if await presence(self._session.file(old)) is Presence.DELETED:
+                    self._earlier[entry.write_cap.index].add(old.index)
 
     async def expect(self, former: Sequence[Cap], new: WriteCap) -> None:
         """The file with these caps is about to be closed."""
