@@ -1,4 +1,4 @@
-# A new holder declined versions because of an old audit
+# A new holder declined or cut versions because of an old audit
 
 **Found** by a reviewer, by reading, and then in the simulator.
 

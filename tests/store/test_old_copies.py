@@ -60,7 +60,7 @@ async def check(store, lives, change):
                 record, _ = await store.read_with_proof(index, copy.header.id, SHARE, at, 1)
                 assert record == files[index].versions[copy.header.id].chunks[at][0]
     async for card in store.archive.cards():
-        data, is_sound = await store.archive.shelf.read(card.file, card.place)
+        data, is_sound, _ = await store.archive.shelf.read(card.file, card.place)
         assert is_sound and data.startswith(card.anchor)
 
 

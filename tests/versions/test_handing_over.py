@@ -79,7 +79,8 @@ async def test_leavers_wait_for_the_versions_of_a_name_that_was_saved_by_renamin
     await settled()
     await settled()
     assert all(bool(server.server.store._parts.graves.plots) == is_buried for server in world.servers)
-    copying = world.hold(Fetch, where=lambda fetch: fetch.kept and fetch.index != directory.cap.index)
+    deleted = {revision.cap.index for revision in (await (root / "f").history())[1:-1]}
+    copying = world.hold(Fetch, where=lambda fetch: fetch.kept and fetch.index in deleted)
     old = await replace_all(world, directory)
     await asyncio.sleep(120)
     assert not any([await has_left(server) for server in old])
@@ -213,4 +214,5 @@ async def test_a_new_holder_takes_more_of_a_members_history_than_it_had_at_its_l
     await asyncio.sleep(AUDIT_S + 150)
     await leave(leaver := next(one for one in world.holders(coming) if one not in world.holders(had)))
     await until_left(leaver, 300)
-    assert [await shelved(server, coming) for server in world.holders(coming)] == [2] * 10
+    for file in had, coming:
+        assert [await shelved(server, file) for server in world.holders(file)] == [2] * 10

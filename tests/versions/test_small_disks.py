@@ -18,6 +18,7 @@ async def rewritten(world, grid, part):
     small.drive.capacity_bytes = DISK_BYTES
     small.start()
     await asyncio.sleep(20)
+    world.hold(GetKept, sources=[small])  # Repair would hide a loss.
     size = int(small.server.store.free_bytes * part * 2.65)
     file = await grid.create(b"0")
     for text in b"1", world.random.randbytes(size), world.random.randbytes(size):
@@ -92,7 +93,6 @@ async def test_so_is_one_that_was_uploaded_just_before_the_disk_filled(world, gr
     full.start()
     await asyncio.sleep(30)
     file = await grid.create(world.random.randbytes(16 << 20))
-    await asyncio.sleep(1.5)
     await keep_full(full, 1)
     await asyncio.sleep(10)
     await file.delete()

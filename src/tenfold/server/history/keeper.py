@@ -312,7 +312,7 @@ class Keeper:
         return list(self._hurried | dict.fromkeys(due))
 
     async def _pass(self) -> None:
-        owners: dict[bytes, None] = {}
+        owners, had_bytes = dict[bytes, None](), self._store.free_bytes
         for index in self._due(_BATCH_S):
             is_hurried = index in self._hurried
             self._hurried.pop(index, None)
@@ -321,7 +321,7 @@ class Keeper:
                 self._queue(index)
                 continue
             owners[await self._settle_file(index)] = None
-            if self._store.free_bytes < 2 * reserved_bytes(self._store):  # The next file may need what this one held.
+            if self._store.free_bytes < had_bytes * 7 // 8:  # The next file may need what these have held.
                 with suppress(DiskFullError):
                     await self.sync()
             await asyncio.sleep(0)
