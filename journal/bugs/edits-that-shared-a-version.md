@@ -14,6 +14,9 @@
 **Fix.** The default is reversed. Only writes, appends, splices, truncations to a size above zero and edits of a directory's rows without a `check` are `batched`.
 Other devices' combined appends join only those, or a `commit` that says that it appends. As a second guard, `Author.sign` drops the mark "unchanged" from a version whose size or root differs, unless it was only sealed again.
 
+**A bug in the fix.** It dropped the line that gave an edit with `if_version` a version of its own, so a conditional write overwrote the one queued before it. An independent tester found that within a quarter of an hour.
+No test had covered it, and the seeded one seldom put two such calls side by side. It now has rounds of small edits alone.
+
 **Cost.** Concurrent calls of `edit` or `truncate(0)` on one file take a version each, up to four at a time.
 
-**Tests.** `tests/simulation/test_own_versions.py`.
+**Tests.** `tests/simulation/test_own_versions.py` and `test_racing_calls.py`.

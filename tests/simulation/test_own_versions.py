@@ -93,6 +93,18 @@ async def test_a_move_onto_a_file_that_its_program_edits_keeps_its_cap_and_its_c
     await program(world, script)
 
 
+@pytest.mark.parametrize("call", [("write", 0, b"B"), ("append", b"B"), ("splice", 0, 1, b"B"), ("truncate", 2)])
+@simulated(converges=False)
+async def test_if_version_sees_the_edit_that_was_queued_just_before_it(world, call):
+    async def script(folder):
+        before = await (file := await (folder / "file").create(b"old")).stat()
+        conditional = getattr(file, call[0])(*call[1:], if_version=before.version)
+        _, result = await queued_behind_a_save(file, file.write(0, b"A"), conditional)
+        assert isinstance(result, ConflictError) and await file.read() == b"Ald"
+
+    await program(world, script)
+
+
 WIPES = {
     "update": lambda file: file.update(lambda old: b"mistake"),
     "truncate": lambda file: file.truncate(0),

@@ -62,6 +62,7 @@ KINDS = {
     "stream": (lambda file, *_: streamed(file), kept),
     "stat": (lambda file, *_: file.stat(), kept),
 }
+SMALL_EDITS = "write", "append", "once", "splice", "truncate", "append if"
 WHOLE_SAVES = "empty", "replace", "update", "rewrite", "replace if"
 
 
@@ -122,9 +123,11 @@ async def test_some_order_of_the_calls_explains_their_results(world, programs):
     rng, judge, devices = world.random, world.device(), [world.device() for _ in range(programs)]
     judged = await judge.run(judge.grid.create(FIRST))
     files = [await device.run(device.grid.open(judged.cap)) for device in devices]
-    for spread_s in 0, 0.02, 0.2:
+    # Among all kinds, those that can share a version are seldom next to each other.
+    for kinds, spread_s in (KINDS, 0), (KINDS, 0.02), (KINDS, 0.2), *[(SMALL_EDITS, 0)] * 6:
         first, version = await judge.run(judged.read()), (await judge.run(judged.stat())).version
-        calls = [Call(rng.randrange(programs), kind, rng.randbytes(6)) for kind in rng.sample(list(KINDS), len(KINDS))]
+        calls = [Call(rng.randrange(programs), kind, rng.randbytes(6)) for kind in rng.sample(list(kinds), len(kinds))]
+        calls[:0] = [Call(program, "touch", b"") for program in range(programs)]  # The others queue behind these.
         await asyncio.gather(*(devices[one.program].run(make(one, spread_s * rng.random(), version)) for one in calls))
         history = {b"", *[await judge.run(revision.read()) for revision in await judge.run(judged.history())]}
         assert is_explained(calls, first, await judge.run(judged.read()), history), calls
