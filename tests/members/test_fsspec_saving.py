@@ -17,6 +17,7 @@ from fsspec.generic import GenericFileSystem
 
 import tenfold
 from tenfold.client.api import blocking
+from tenfold.client.directory.databases import SQLITE_MAGIC
 from tenfold.client.directory.path import GridPath
 from tests.members.test_fsspec import filesystem, top  # noqa: F401
 
@@ -344,3 +345,10 @@ def test_compressed_text_begins_with_its_byte_order_mark(fs, path):
     with fs.open(path, "wt", encoding="utf-16", compression="gzip") as file:
         file.write("new")
     assert gzip.decompress(fs.cat(path)) == "new".encode("utf-16")
+
+
+def test_no_file_is_moved_over_a_database_whose_log_stays(fs, path):
+    fs.pipe(files := {path: SQLITE_MAGIC + b"old", f"{path}-wal": b"log", f"{path}.new": SQLITE_MAGIC + b"new"})
+    with pytest.raises(tenfold.RefusedError, match="has the log"):
+        fs.mv(f"{path}.new", path)
+    assert fs.cat(list(files)) == files

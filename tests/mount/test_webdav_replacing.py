@@ -10,6 +10,7 @@ from http.client import HTTPConnection
 import pytest
 
 import tenfold
+from tenfold.client.directory.databases import SQLITE_MAGIC
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.path import GridPath
 from tenfold.frontends.webdav.gate import Gate
@@ -99,3 +100,12 @@ def test_an_upload_is_confirmed_while_over_a_thousand_files_are_open(dav, root):
             stack.enter_context(open(os.devnull))
         assert dav("PUT", "file", b"text").status == 201
     assert contents(root) == {"file": b"text"}
+
+
+@pytest.mark.parametrize("method", ["PUT", "COPY", "MOVE"])
+def test_a_database_is_not_replaced_while_its_log_stays(dav, root, method):
+    files = {"db": SQLITE_MAGIC + b"old", "db-wal": b"log", "backup": SQLITE_MAGIC + b"new"}
+    for name, content in files.items():
+        (root / name).create(content)
+    answer = dav("PUT", "db", files["backup"]) if method == "PUT" else dav(method, "backup", Destination=f"{dav.url}db")
+    assert (answer.status, contents(root)) == (403, files)

@@ -54,7 +54,8 @@ class Arrangeable(Resource):
             rename = partial(source.rename, target.twin, replace=replace, if_version=next(iter(seen or ()), ""))
 
         async def move() -> None:
-            async with vacated(target.twin, in_the_way.entry) if in_the_way else nullcontext():
+            guard = old.guarded() if old else nullcontext()
+            async with guard, vacated(target.twin, in_the_way.entry) if in_the_way else nullcontext():
                 await rename()
 
         try:

@@ -5,10 +5,11 @@ Here nothing is removed until all is copied. What must replace a thing of anothe
 
 import secrets
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from typing import NamedTuple
 
+from tenfold.client.directory import databases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
@@ -84,7 +85,8 @@ class _Copying:
             raise PathError(f"{entry.name!r} is no longer a file")
         source, holder, versions = target.grid.path(entry.cap), await target.holder(), self._terms.versions
         mtime_ns = (await source.info(entry)).mtime_ns
-        async with source.downloaded() as data:
+        guard = databases.replacing(target.grid, holder, old, old.name) if old else nullcontext()
+        async with source.downloaded() as data, guard if databases.may_be_database(data) else nullcontext():
             if not old:
                 upload = Upload(target.name, partial(replacing.rewound, data), entry.mode, mtime_ns)
                 made, was_free = await replacing.create(holder, upload, replace=self._terms.replace)
