@@ -99,7 +99,7 @@ def serving(roster):
         return (
             News(9, roster)
             if isinstance(request, News)
-            else mock.Mock(Status, roster=9, disk_stalled_ms=0, features=())
+            else mock.Mock(Status, roster=9, disk_stalled_ms=0, features=(), lacks_members=False)
         )
 
     return ask

@@ -87,19 +87,21 @@ class Census:
         self._slow: set[bytes] = set()
         """Those that have left a question unanswered for half of its time."""
 
-    async def ask(self, server: ServerEntry, request: Message, *, for_roster: bool = False) -> Message | None:
+    async def ask(
+        self, server: ServerEntry, request: Message, *, for_roster: bool = False, as_guest: bool = False
+    ) -> Message | None:
         """The reply, the reason why the server turned the connection away, or None.
 
         The wait goes on while other servers' replies are arriving, or the pieces of a roster.
         """
         reply = await self._pacing.run(partial(self._ask, server, request, for_roster=for_roster))
-        if isinstance(reply, Status) and reply.is_for_guest:
+        if isinstance(reply, Status) and reply.is_for_guest and not as_guest:
             return Refused(Reason.BUSY, "the keeper or a server's key has changed; run this again", roster=reply.roster)
         return reply
 
     async def _ask_serial(self, server: ServerEntry) -> Message | None:
         """A status, which may be only a guest's."""
-        return await self._pacing.run(partial(self._ask, server, GetStatus(), for_roster=False))
+        return await self.ask(server, GetStatus(), as_guest=True)
 
     async def all_serials(self, book: AddressBook) -> dict[ServerEntry, Status | None]:
         """As `all_statuses`, for a caller that needs only to know who answers, and with which roster."""
