@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.client.api.joining import begin_as_member, fetch_roster, join, recovery_code
+from tenfold.client.api.rekeying import follow_aliases, is_exposed, take_caps_back
 from tenfold.config.device import load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import KEYS_FILE, add_badge, keep_roster
@@ -19,6 +20,11 @@ from tenfold.format.deed import Role
 _UNCONFIRMED = (
     "Too few servers answered to confirm that the invitation is used. Do not use it again: other devices join with"
     " the recovery code."
+)
+_EXPOSED = (
+    "The lost device still knows your caps. With any member's help, whoever has it can read and change your files, new"
+    " ones too. 'tenfold rekey CODE --unshare' copies all your directories to fresh keys. That erases their earlier"
+    " versions, and ends every cap that you have given to others."
 )
 
 
@@ -48,10 +54,17 @@ async def _join(arguments: argparse.Namespace) -> None:
             print(_UNCONFIRMED, file=sys.stderr)
     if arguments.rekey:
         _say_rekeyed(arguments.home)
+        if is_exposed(arguments.home):
+            print(_EXPOSED, file=sys.stderr)
 
 
 def add_rekey(parser: argparse.ArgumentParser) -> None:
     add_code(parser)
+    parser.add_argument(
+        "--unshare",
+        action=argparse.BooleanOptionalAction,
+        help="whether to move your files to keys that the lost device lacks; at a terminal it asks",
+    )
     add_home(parser)
     parser.set_defaults(run=_rekey)
 
@@ -71,6 +84,22 @@ async def _rekey(arguments: argparse.Namespace) -> None:
     keep_roster(arguments.home, roster, book.roster_raw)
     write_record(arguments.home / KEYS_FILE, keys)
     _say_rekeyed(arguments.home)
+    await follow_aliases(arguments.home)
+    if arguments.unshare or (arguments.unshare is None and is_exposed(arguments.home) and _wants_caps_back()):
+        if kept := await take_caps_back(arguments.home):
+            reasons = "".join(f"\n  {name!r}: {reason}" for name, reason in kept.items())
+            raise RefusedError(
+                f"the lost device still knows these; 'tenfold unshare' them, or tell their owners:{reasons}"
+            )
+        print("The lost device's caps open nothing under your aliases. Run 'tenfold rekey' on each other device now.")
+
+
+def _wants_caps_back() -> bool:
+    print(_EXPOSED, file=sys.stderr)
+    if not (sys.stdin and sys.stdin.isatty()):
+        return False
+    print("Do that now? [y/N] ", end="", file=sys.stderr, flush=True)
+    return sys.stdin.readline().strip().casefold() in ("y", "yes")
 
 
 def _say_rekeyed(home: Path) -> None:

@@ -51,6 +51,8 @@ _KEPT_BYTES = MAX_FRAME_BYTES // 8
 DEFAULT_QUOTA_BYTES = 15 * 10**9
 _USUAL_QUOTA = "usual-quota"
 """A section of the roster, so that every copy of the folder comes to know it."""
+_FORMER_KEYS = "former-keys-"
+_SERIAL_BYTES = 4
 
 
 class Offer(msgspec.Struct, frozen=True):
@@ -255,7 +257,8 @@ class Cooperative:
         keys = self._keys(Role.MEMBER, seed, member.key, member.quota_bytes)
         keys = replace(keys, badge=make_badge(self._signer, member.key, without_mail(member.name)))
         if serial:
-            keys = replace(keys, device_seed=self._device_seed(member.key, serial))
+            former = tuple(self._device_seed(member.key, one) for one in _former_serials(self.roster, member.key))
+            keys = replace(keys, device_seed=self._device_seed(member.key, serial), former_seeds=former)
         return Invitation.for_member(keys, self.book)
 
     def invite_anew(self, names: Sequence[str]) -> bool:
@@ -291,7 +294,8 @@ class Cooperative:
         member = self.member(name)
         self.check_not_revoked(member)
         device_key = Signer(self._device_seed(member.key, self.roster.serial + 1)).key
-        self._issue(device_keys=self.roster.device_keys | {member.key: device_key})
+        sections = self.roster.sections | self._noting_former(member.key, self.roster)
+        self._issue(device_keys=self.roster.device_keys | {member.key: device_key}, sections=sections)
 
     def quota_of(self, member: Member) -> int:
         return self.book.quota_of(member.key, member.quota_bytes)
@@ -371,6 +375,8 @@ class Cooperative:
         is_listed = QUOTA_LIST in own.features + grid.features
         own, grid, *between = (_with_quotas(book) if is_listed else book.roster for book in books)
         both = merged(own, grid, device_keys, os.urandom(KEY_BYTES), between)
+        for member in rekeyed:
+            both = replace(both, sections=both.sections | self._noting_former(member, own, grid))
         twice = {one.key for one in both.servers if _has_new_key(own, one, parted) and _has_new_key(grid, one, parted)}
         servers = (self._invited_anew(one, both.serial) if one.key in twice else one for one in both.servers)
         both = replace(both, servers=tuple(servers))
@@ -405,6 +411,14 @@ class Cooperative:
     def _rekeyed_at(self, roster: Roster, member: bytes) -> int:
         """The serial of the roster which first named the member's device key, or 0 if they have none."""
         return self._derived_at(roster, member, roster.device_keys.get(member))
+
+    def _noting_former(self, member: bytes, *rosters: Roster) -> dict[str, bytes]:
+        """The section for a member whose device key is being replaced. Their aliases may lie under any earlier one."""
+        serials = {
+            one for roster in rosters for one in (*_former_serials(roster, member), self._rekeyed_at(roster, member))
+        }
+        noted = b"".join(serial.to_bytes(_SERIAL_BYTES) for serial in sorted(serials - {0}))
+        return {_FORMER_KEYS + member[:8].hex(): noted} if noted else {}
 
     def _derived_at(self, roster: Roster, owner: bytes, key: bytes | None) -> int:
         """0 unless this keeper made the key."""
@@ -495,6 +509,11 @@ def _with_quotas(book: AddressBook) -> Roster:
     """For merging: its roster with all its quotas inside, by id."""
     inside = {key[:ID_BYTES]: size for key, size in book.roster.quotas.items()}
     return replace(book.roster, quotas=book.quotas.by_id | inside)
+
+
+def _former_serials(roster: Roster, member: bytes) -> list[int]:
+    noted = roster.sections.get(_FORMER_KEYS + member[:8].hex(), b"")
+    return [int.from_bytes(noted[at : at + _SERIAL_BYTES]) for at in range(0, len(noted), _SERIAL_BYTES)]
 
 
 def _has_new_key(roster: Roster, server: ServerEntry, after_serial: int) -> bool:

@@ -37,6 +37,15 @@ class Keys(msgspec.Struct, frozen=True, omit_defaults=True):
     """A member's name, as the cooperative has signed it. Codes from before 0.6.0 have none."""
     keeper: bytes = b""
     """Who signed the pass, if not the first keeper."""
+    former_seeds: tuple[bytes, ...] = ()
+    """The member's earlier device keys, as far as they are known."""
+    lists_seed: bytes = b""
+    """The device key with which the member last took their caps back. See `client/api/rekeying.py`."""
+
+    @property
+    def lists_secret(self) -> bytes:
+        """The lists of the member's aliases and trashes follow from it."""
+        return tagged_hash("lists", self.secret + self.lists_seed) if self.lists_seed else self.secret
 
     def identity(self) -> Identity:
         device = Signer(self.device_seed) if self.device_seed else None
@@ -49,8 +58,14 @@ class Keys(msgspec.Struct, frozen=True, omit_defaults=True):
             raise BadInputError("the new key is another member's")
         if not new.device_seed:
             raise BadInputError("that code has no new key in it; the cooperative makes one with 'tenfold coop rekey'")
+        former = dict.fromkeys([*self.former_seeds, self.device_seed, *new.former_seeds])
         return msgspec.structs.replace(
-            self, admission=new.admission, keeper=new.keeper, device_seed=new.device_seed, badge=new.badge or self.badge
+            self,
+            former_seeds=tuple(seed for seed in former if seed not in (b"", new.device_seed)),
+            admission=new.admission,
+            keeper=new.keeper,
+            device_seed=new.device_seed,
+            badge=new.badge or self.badge,
         )
 
     def __repr__(self) -> str:

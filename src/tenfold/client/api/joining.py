@@ -6,6 +6,7 @@ from pathlib import Path
 
 from tenfold.admin.census import Census
 from tenfold.client.api.grid import connect
+from tenfold.client.api.rekeying import follow_aliases
 from tenfold.client.api.usage import usage_of
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.config.device import create_device, load_device
@@ -51,6 +52,8 @@ async def join(
             await _check_first_use(keys, book)
     create_device(home, keys, book.roster_raw)
     load_device(home).keep(book)
+    if keys.secret:
+        await follow_aliases(home)
 
 
 async def begin_as_member(home: Path) -> bool:
