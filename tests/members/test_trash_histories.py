@@ -6,6 +6,7 @@ Every file that nobody has deleted for good stays reachable, by a name or by a r
 import asyncio
 import itertools
 import math
+import re
 from contextlib import AsyncExitStack
 
 import pytest
@@ -117,5 +118,8 @@ async def restore_everything(history):
         if not wanted:
             return
         path = history.rng.choice(wanted)
-        if isinstance(await history.home.run(f"restore {path}"), FileExistsError) and path in live:
+        error = await history.home.run(f"restore {path}")
+        if shared := re.search(r"since '(\w+)' is now another directory, and a shared one", str(error)):
+            path = "/".join((names := path.split("/"))[: names.index(shared[1]) + 1])
+        if (shared or isinstance(error, FileExistsError)) and path in live:
             await history.home.run(f"mv {path} {path}x{next(history.numbers)}")

@@ -40,6 +40,7 @@ class Tag(IntEnum):
     AUTHOR = 143
     APPENDERS = 144
     COPIED = 145
+    REMOVED = 146
     LEASE = 150
     SIDE = 151
 

@@ -39,4 +39,4 @@ async def salvaged(grid: Grid, place: str) -> GridPath:
     """The same place, where each file and directory is its newest version with three shares. That may be old."""
     path = _SalvagingGrid(grid.peers, None, grid.secret).path(place)
     # With a write cap, an old listing would be taken as a reason to finish freeing files.
-    return replace(path, root=(await replace(path, names=()).cap(force=True)).read_cap())
+    return replace(path, root=(await replace(path, names=()).file()).cap.read_cap())

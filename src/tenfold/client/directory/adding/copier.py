@@ -15,8 +15,8 @@ from tenfold.base.waiting import ignore_failure
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import Data
+from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 
 SMALL_BYTES = 128 << 10
@@ -83,7 +83,7 @@ class Copier:
     async def _create_each(self, directory: Directory, uploads: list[Upload]) -> list[Entry | Exception]:
         try:
             return await directory.create_each(uploads, replace=self._replace)
-        except EntryExistsError as error:  # One taken name has kept all from getting theirs.
+        except BadInputError as error:  # One taken or unfit name has kept all from getting theirs.
             if len(uploads) == 1:
                 return [error]
         return [outcome for (outcome,) in await each(uploads, lambda one: self._create_each(directory, [one]))]

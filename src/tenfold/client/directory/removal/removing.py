@@ -24,6 +24,7 @@ from tenfold.client.directory.legacy.finding_rings import leaves_a_ring
 from tenfold.client.directory.legacy.strays import keep_strays, strays_cap, strays_of
 from tenfold.client.directory.links.link_copies import Ending, LinkCopies, NoRoomError
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.removal import notices
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, is_closed, is_superseded, presence
 from tenfold.client.directory.stored.rows import Rows
@@ -118,7 +119,7 @@ class Removal:
         """Only a version that was seen empty is deleted, so an entry that another device adds is seen or refused."""
 
         async def empty() -> str:
-            version = await self.empty(cap, name, above, recursive=recursive)
+            version = await self.empty(cap, name, above, recursive=recursive, is_ending=True)
             await self.empty_trash(cap.write_cap(), above)
             return version
 
@@ -151,10 +152,19 @@ class Removal:
                 await self._free_each(hidden, frozenset([trash]))
                 await self._session.file(trash).delete(if_version=version)
 
-    async def empty(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool, final: bool = True) -> str:
+    async def empty(
+        self,
+        cap: Cap,
+        name: str,
+        above: frozenset[Cap],
+        *,
+        recursive: bool,
+        final: bool = True,
+        is_ending: bool = False,
+    ) -> str:
         """Frees all that a directory holds. Returns a version of it with nothing left to free.
 
-        Unless it is `final`, what is on its way to the trash stays.
+        Unless it is `final`, what is on its way to the trash stays. If the directory `is_ending`, its readers are told.
         """
         table, above = Table(self._session, cap), above | {cap}
         for _ in range(PASSES):
@@ -181,7 +191,8 @@ class Removal:
             freed: list[Entry] = []
             for start in range(0, len(rows), BATCH_ENTRIES):
                 self.begun |= recursive
-                freed, _, _ = await table.edit(partial(_discard, rows[start : start + BATCH_ENTRIES], freed))
+                discard = partial(_discard, rows[start : start + BATCH_ENTRIES], freed)
+                freed, _, _ = await table.edit(discard, check=notices.add if recursive and is_ending else None)
                 await self._free_each(freed, above)
         raise NotEmptyError(f"{name} is not empty")
 

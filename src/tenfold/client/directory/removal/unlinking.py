@@ -1,6 +1,6 @@
 """Removing a name: whether it goes to the trash, is held while it is in use, or is freed."""
 
-from collections.abc import Hashable
+from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
 from functools import partial
 
@@ -10,6 +10,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
 from tenfold.client.directory.register import doubt_name, has_other_names
+from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.births import young_row
 from tenfold.client.directory.removal.closing import remove_directory, stop_closing
 from tenfold.client.directory.renames import pointing
@@ -40,8 +41,13 @@ async def remove(
     how: How = How.REMOVED,
     began_us: int = 0,
     wait: bool = False,
+    check: Callable[[], Awaitable[None]] | None = None,
 ) -> Entry:
-    """See `Directory.remove`."""
+    """See `Directory.remove`.
+
+    `check` may call off the removal of what was `seen`. Any change that comes too late for it differs from the
+    entry's fingerprint, so others can tell that even if this session dies.
+    """
 
     async def fingerprint(entry: Entry) -> int:
         if entry.cap not in fingerprints:
@@ -71,6 +77,7 @@ async def remove(
     holder.cap.write_cap()
     freeing: list[Chore] = []
     fingerprints: dict[Cap | None, int] = {}
+    shared: list[Cap] = []
     whole = recursive and not final
     if began_us:
         began_us = max(
@@ -80,7 +87,10 @@ async def remove(
         if seen and seen.kind is Kind.DIRECTORY and not whole:
             raise _FoundDirectory(seen)
         if whole and (tree := seen or await holder.get(name)):
-            fingerprints[tree.cap] = await _read_tree(holder.session, tree)
+            fingerprints[tree.cap], shared = await _read_tree(holder.session, tree)
+        if check and seen:
+            await fingerprint(seen)
+            await check()
         replaced = None if final else await pointing.end_save(holder, name, seen, program, in_use, freeing)
         removed = replaced or await holder.edit(partial(unlink, any_kind=whole), freeing=freeing)
     except _FoundDirectory as found:
@@ -88,6 +98,9 @@ async def remove(
         if not await remove_directory(holder, seen, recursive=recursive, final=final, began_us=began_us):
             await holder.edit(partial(unlink, any_kind=True), freeing=freeing)
     release(holder, removed, in_use)
+    await notices.post(
+        holder.session, shared if shared and tree and removed.names_same(tree) else [], holder.cap, removed
+    )
     with finishing(f"{name!r} is removed, and its space will be freed later" + ", so its caps may still work" * final):
         for error in filter(None, await ended(freeing, wait)):
             if final or not isinstance(error, RefusedError):  # Without room for a trash, the row stays held.
@@ -101,16 +114,20 @@ def release(holder: Upkeep, entry: Entry | None, in_use: InUse) -> None:
         holder.session.chores.release(entry.cap, in_use)
 
 
-async def _read_tree(session: Session, top: Entry) -> int:
-    """Doubts its hard links and returns its fingerprint, by one walk if it can. That may be too long for an edit."""
+async def _read_tree(session: Session, top: Entry) -> tuple[int, list[Cap]]:
+    """Doubts its hard links, by one walk if it can. That may be too long for an edit.
+
+    Returns its fingerprint, and its directories whose caps were handed out.
+    """
     with suppress(TenfoldError):
         if top.counted:
             stamps = await stamps_under(session, top)
             linked = [entry for entry in stamps.values() if entry.register]
             await each(linked, partial(doubt_name, session, for_good=False))
-            return fingerprint_of(stamps)
+            shared = [one.cap for one in stamps.values() if one.cap and one.cap.directory and one.given and one.counted]
+            return fingerprint_of(stamps), [] if top.register and await has_other_names(session, top) else shared
     await doubt_names_under(session, top)
-    return UNKNOWN
+    return UNKNOWN, []
 
 
 async def _would_be_lost(session: Session, entry: Entry) -> bool:

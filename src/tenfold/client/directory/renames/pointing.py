@@ -18,6 +18,7 @@ from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.names import conflict_name, fold
 from tenfold.client.directory.register import has_other_names
+from tenfold.client.directory.removal import notices
 from tenfold.client.directory.renames import pointers, renaming
 from tenfold.client.directory.renames.asides import Aside
 from tenfold.client.directory.renames.pointers import CalledOffError, InUse, Kept, Moved, Plan, Terms, lasting_cap
@@ -305,21 +306,24 @@ async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False) -> 
     ):
         with suppress(TenfoldError):  # The file's own cap works too.
             entry = await legacy_renames.finish(holder, entry)
-    if cap := await lasting_cap(holder.session, entry):
+    if (cap := await lasting_cap(holder.session, entry)) and entry.pointer_given:
         return cap
 
     async def mark_given(rows: Rows) -> Cap | None:
         """A file that a move has brought gets the name's pointers only as its row is rewritten."""
         if (now := await rows.get(entry.name)) and now.cap == entry.cap:
             if cap := await lasting_cap(holder.session, now):
+                await rows.set(now.name, now.but(pointer_given=True))
                 return cap
             await rows.set(now.name, now.but(given=True))
         return None
 
     if entry.counted and isinstance(holder.cap, WriteCap):
         await holder.mend(entry)
-        if not entry.given:
+        if cap or not entry.given:
             with suppress(*[TenfoldError] * (not must_note)), preparing():
-                cap = await holder.edit(mark_given)
+                cap = await holder.edit(mark_given) or cap
+        elif entry.kind is Kind.DIRECTORY:
+            await notices.lift_if_stale(holder.session, holder.cap, entry.write_cap)
     assert entry.cap
     return cap or entry.cap

@@ -101,6 +101,7 @@ def inherited(old: Entry, heir: Entry, succession: Succession) -> Entry:
     if not passed:
         return heir
     pointers = tuple(dict.fromkeys([*passed, *heir.pointers]))[:MAX_POINTERS]
+    heir = heir.but(pointer_given=heir.pointer_given or old.pointer_given or old.given)
     return heir.but(pointers=pointers, turn=succession.turn, was=heir.was or old.was)
 
 

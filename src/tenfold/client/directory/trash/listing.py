@@ -9,6 +9,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
+from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.removal import unlinking
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
@@ -99,23 +100,27 @@ async def remove_unless_changed(
         now = file.last_seen if await presence(file) is Presence.EXISTS else None
         return bool(now and version not in (now.version, now.last_change))
 
-    if not await has_changed():
-        holder.session.chores.births.forget(entry)
-        is_tree = entry.kind is Kind.DIRECTORY
-        how = How.EMPTIED if is_tree and entry.counted else How.REMOVED
-        # A recursive removal reads its fingerprint before the edit, so removals that share a save read side by side.
-        recursive = is_tree or entry.sole_name
-        await unlinking.remove(holder, entry.name, recursive=recursive, seen=entry, how=how, began_us=began_us)
-        if not await has_changed():
-            return
+    async def check() -> None:
+        if await has_changed():
+            raise ConflictError(f"{entry.name!r} has changed")
+
+    holder.session.chores.births.forget(entry)
+    is_tree = entry.kind is Kind.DIRECTORY
+    how = How.EMPTIED if is_tree and entry.counted else How.REMOVED
+    recursive = is_tree or entry.sole_name
+    await unlinking.remove(holder, entry.name, recursive=recursive, seen=entry, how=how, began_us=began_us, check=check)
+    try:
+        await check()
+    except ConflictError:
         await put_back(holder, entry)
-    raise ConflictError(f"{entry.name!r} has changed")
+        raise
 
 
 async def put_back(holder: Directory, entry: Entry) -> None:
-    """Undoes the removal of one entry, unless its name is in use again."""
+    """Undoes the removal of one entry. If its name is in use again, it gets a conflict name."""
     items = await items_at(holder.session, Place.of(holder.cap.write_cap()))
     for item in sorted(items, key=lambda one: -one.removed_us):
         if item.label and item.entry.names_same(entry) and entry.name in (item.name, item.entry.name):
-            with suppress(EntryExistsError, NoSuchEntryError):
-                await Restoring(holder.session, item).put_back(holder, item.name)
+            for name in item.name, conflict_name(item.name, bytes.fromhex(entry.mark)):
+                with suppress(EntryExistsError, NoSuchEntryError):  # Another session may have put it back.
+                    return await Restoring(holder.session, item).put_back(holder, name)

@@ -24,6 +24,7 @@ from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.names import conflict_name
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.births import SavedSince
 from tenfold.client.directory.removal.removing import Before, Removal, for_good, unless_never_made
 from tenfold.client.directory.session import Session
@@ -136,6 +137,11 @@ class _Expiry(Removal):
                 if now and now.names_same(old) and now.state is not State.DISCARDED:
                     await discard_judged(rows, for_good(now) if now.hidden else now, fingerprint, self._row.judged_us)
 
+        async def check(draft: Draft) -> None:
+            await self._check_row(draft)
+            if not is_trash:
+                await notices.add(draft)
+
         async def free(row: Entry) -> None:
             try:
                 if row.fingerprint:
@@ -151,7 +157,7 @@ class _Expiry(Removal):
         version, entries, hidden = await table.without_moves()
         if judged := await self._judge_each(cap, entries, hidden, is_trash=is_trash):
             with suppress(SavedSince):
-                await table.edit(discard, check=self._check_row)
+                await table.edit(discard, check=check)
         while entries or hidden:
             version, entries, hidden = await table.without_moves()
             hidden = [row for row in hidden if row not in freed]

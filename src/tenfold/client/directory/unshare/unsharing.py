@@ -165,6 +165,8 @@ class Unsharing:
             going = [*(removed_links.item_for(*name) for name in top), *walk.items]
             await removed_links.settle(self._session, going)
             self._refused = await removed_links.refusals(self._session, going, Ending.UNSHARED)
+            if cap.directory and await self._are_all(top):
+                await _note_unsharing(top, cap, is_unsharing=True)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             try:
                 async with self._sealed(top[0]) if cap.directory else nullcontext():
@@ -190,6 +192,8 @@ class Unsharing:
             if self._met:
                 moved = self._links.moved
                 await outward_links.see_to(self._session, moved[cap.index], moved.values(), self._choice)
+            if cap.directory:
+                await _note_unsharing(top, self._links.moved.get(cap.index, cap), is_unsharing=False)
 
     @asynccontextmanager
     async def _sealed(self, top: Name) -> AsyncIterator[None]:
@@ -473,6 +477,16 @@ async def _count_removed(session: Session, walk: Walk) -> None:
             await Table(session, item.holder).edit(partial(Rows.swap, key=item.entry.name, change=uncounted))
         elif item.entry.token not in tokens:
             await register.count_again()
+
+
+async def _note_unsharing(names: list[Name], cap: Cap, *, is_unsharing: bool) -> None:
+    """The top gets its fresh key first, and loses `given` with the old one. All under it is still shared then."""
+
+    def noted(now: Entry | None) -> Entry | None:
+        return now.but(is_unsharing=is_unsharing) if now and now.cap == cap else now
+
+    for holder, entry in names:
+        await holder.edit(partial(Rows.swap, key=fold(entry.name), change=noted))
 
 
 async def _call_off_each(names: list[Name]) -> None:
