@@ -17,6 +17,7 @@ from tenfold.frontends.sync.leaving_out import displaced
 from tenfold.frontends.sync.planning.patience import BUSY_S, DELETION_S, DWINDLING_S, MUCH_S, QUIET_S, Patience
 from tenfold.frontends.sync.planning.planner import Do, Step, plan
 from tenfold.frontends.sync.trees import LEFT_OUT, Attempt, Local, Remote, Synced
+from tests.live_grid import tenfold as run
 from tests.sync.test_left_out import LIST, save
 
 FILES = {"d/x": b"x", "d/y": b"y", "z": b"z"}
@@ -312,9 +313,11 @@ def test_a_watched_folder_finds_it_there_too(tmp_path):
     ],
     ids=["there before", "one of many", "of another size", "a copy"],
 )
-def test_another_file_with_its_name_there_holds_up_no_deletion(a, on_grid, before, after):
+def test_only_a_later_file_there_holds_up_a_deletion_until_the_member_confirms_it(a, on_grid, before, after):
     a.write(before | {"f": b"f", "other": b"other"})
     a.once()
     (a / "f").unlink(), a.write(after)
+    if after:
+        a.once(code=1), run("sync", "--release", a / "f")
     a.once()
     assert "f" not in on_grid()

@@ -1,12 +1,17 @@
-"""The limits that the manual of the synced folder lists."""
+"""Histories that the folder cannot tell from harmless ones."""
+
+import pytest
 
 from tenfold.client.api.file import File
 from tenfold.frontends.sync.planning.planner import Do
+from tests.live_grid import tenfold as run
+from tests.live_grid import wait_for
 from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
 
 
-async def test_a_save_follows_a_file_that_is_moved_out_after_the_last_check(a, root, monkeypatch):
+@pytest.mark.xfail(strict=True, reason="a save goes by the file's key and version, and a move changes neither")
+async def test_no_save_follows_a_file_that_is_moved_out_after_the_last_check(a, root, monkeypatch):
     async def move_and_replace(*arguments, **options):
         (root / "team/f").rename(root / "private")
         return await replace(*arguments, **options)
@@ -19,20 +24,42 @@ async def test_a_save_follows_a_file_that_is_moved_out_after_the_last_check(a, r
     replace = File.replace
     async with planned(a, Do.SEND):
         monkeypatch.setattr(File, "replace", move_and_replace)
-    assert (root / "private").open().read() == b"mine"
+    assert (root / "private").open().read() == b"old"
 
 
-def test_a_left_out_file_that_gets_new_lines_and_a_new_name_while_stopped_is_sent(a, on_grid):
+@pytest.mark.parametrize("name", ["settings", "d/settings"])
+def test_a_left_out_file_that_gets_new_lines_and_a_new_name_while_stopped_stays_out(a, on_grid, name):
     a.write({LIST: b".env", ".env": SECRET})
     a.once()
-    a.shell("sed -i s/secret/another/ .env && mv .env settings")
+    a.shell(f"sed -i s/secret/another/ .env && mkdir d && mv .env {name}")
     a.once()
-    assert "settings" in on_grid()
+    assert name not in on_grid() and a.status()["kept_out"].keys() == {name}
+    run("sync", "--release", a / name), a.once()
+    assert name in on_grid()
 
 
-def test_a_file_that_is_moved_to_a_left_out_directory_renamed_and_saved_at_once_is_trashed(a, root, on_grid):
+def test_a_file_that_is_moved_to_a_left_out_directory_renamed_and_saved_at_once_stays(a, root, on_grid):
     a.write({"f": b"f", "other": b"other"})
     a.once()
     a.shell("mkdir old.tmp && mv f old.tmp/g && sed -i s/f/F/ old.tmp/g")
     a.once(code=None)
-    assert "f" not in on_grid() and [one.path for one in root.trash()] == ["f"]
+    assert "f" in on_grid() and not root.trash() and "--release" in a.once(code=1)
+    run("sync", "--release", a / "f"), a.once()
+    assert "f" not in on_grid()
+
+
+def test_a_running_folder_tells_that_from_a_deletion_during_a_build(a, on_grid):
+    a.write({"f": b"f", "deleted": b"deleted", "other": b"other", "old.tmp/x": b"x"})
+    a.start(), a.wait_until_synced(3)
+    a.shell(
+        f"kill -STOP {a.process.pid}; rm deleted; mv f old.tmp/g; sed -i s/f/F/ old.tmp/g; kill -CONT {a.process.pid}"
+    )
+    wait_for(lambda: a.status()["waiting"].keys() == {"f"})
+    assert on_grid().keys() == {"f", "other"}
+
+
+@pytest.mark.xfail(strict=True, reason="the disk shows the same as after an edit of it and any new file")
+def test_a_rewritten_left_out_file_stays_out_though_its_old_name_is_in_use_again(a, on_grid):
+    a.write({LIST: b".env", ".env": SECRET}), a.once()
+    a.shell("sed -i s/secret/another/ .env && mv .env settings && echo next > .env"), a.once()
+    assert "settings" not in on_grid()

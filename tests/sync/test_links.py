@@ -3,6 +3,9 @@
 import pytest
 
 import tenfold
+from tenfold.frontends.sync.grid.remote import RemoteTree
+from tenfold.frontends.sync.leaving_out.ignoring import Rules
+from tests.live_grid import tenfold as run
 from tests.sync.conftest import files_under
 
 THEIRS = {"sums": b"sums", "2026/old": b"old", "2026/older": b"older"}
@@ -114,6 +117,62 @@ def test_one_whose_directory_is_moved_into_the_folder_can_be_removed(a, live, th
     (theirs / "inbox").mkdir(), a.write(MINE)
     for name, target in ("past", "2026"), ("inbox", "inbox"):
         live.cli("ln", str((theirs / target).cap()), f"{a.cap}/{name}")
-    a.once(), live.cli("mv", f"{theirs.cap()}/2026", f"{a.cap}/{to}"), a.once(code=1)
+    a.once(), live.cli("mv", f"{theirs.cap()}/2026", f"{a.cap}/{to}"), a.once(code=int(to == "own"))
     a.shell("rm -rf past"), a.once()
     assert a.files() == on_grid() == MINE | {f"{to}/old": b"old", f"{to}/older": b"older"}
+
+
+@pytest.mark.parametrize("command", ["mv accounts old", "rm -r accounts", "rm -r accounts notes"])
+def test_one_that_is_renamed_to_a_name_just_given_up_stays_a_link(a, root, theirs, link, command):
+    link(), a.write({"accounts/x": b"x"}), a.once()
+    name = "notes" if "notes" in command else "accounts"
+    a.shell(f"{command} && mv work/ledgers {name}"), a.once()
+    assert (root / name).cap() == theirs.cap() and files_under(theirs) == THEIRS
+
+
+def test_a_second_link_to_its_parent_leaves_it_synced(a, live, theirs):
+    live.cli("ln", str((theirs / "2026").cap()), f"{a.cap}/this-year"), a.once()
+    live.cli("ln", str(theirs.cap()), f"{a.cap}/ledgers"), a.once()
+    a.write({"this-year/old": b"mine"}), (theirs / "2026/older").put(b"theirs"), a.once()
+    assert files_under(theirs)["2026/old"] == b"mine" and a.files()["this-year/older"] == b"theirs"
+
+
+@pytest.mark.parametrize("was_released", [False, True])
+def test_private_work_is_not_sent_to_a_shared_directory_that_has_taken_the_name(a, root, was_released):
+    def replace_and_edit(content):
+        (root / "work").remove(recursive=True, final=True), (root / "work").mkdir(), (root / "work").cap()
+        a.write({"work/plan": content, "work/diary": content})
+
+    a.write(MINE), a.once()
+    if was_released:
+        replace_and_edit(b"public"), a.once(code=1), run("sync", "--release", a / "work"), a.once()
+    replace_and_edit(b"private")
+    assert "--release" in a.once(code=1) and "--release" in a.once(code=1) and not (root / "work").entries()
+
+
+@pytest.mark.parametrize("may_write", [False, True])
+async def test_a_link_that_gets_another_strength_is_read_again(a, root, theirs, link, may_write):
+    old, new = (theirs.cap().read_cap(), theirs.cap())[:: 1 if may_write else -1]
+    link(old)
+    async with tenfold.connect(a.home) as grid:
+        remote, rules = RemoteTree(grid, [root.cap()], {}, {}), Rules()
+        await remote.refresh(rules)
+        await (place := grid.path(a.cap) / "work/ledgers").remove(recursive=True)
+        await place.link(grid.path(new))
+        remote.suspect(remote.nodes["work"].identity)
+        await remote.refresh(rules)
+    assert type(remote.entries["work/ledgers/2026/old"].cap) is type(new)
+
+
+async def test_a_large_folder_finds_edits_in_what_was_shared_while_it_was_stopped(a, root, as_if_large):
+    a.write(MINE), await a.once_in_process()
+    (root / "work").cap(), (root / "work/plan").put(b"theirs")
+    a.write({"new": b"new"})
+    await a.once_in_process()
+    assert a.files()["work/plan"] == b"theirs"
+
+
+def test_what_is_moved_or_deleted_from_a_read_only_one_is_fetched_again(a, theirs, link, on_grid):
+    link(theirs.cap().read_cap()), a.shell("echo mine > work/ledgers/sums"), a.once(code=4)
+    a.shell("mv work/ledgers/sums . && rm -r work/ledgers/2026"), a.once()
+    assert a.files() == on_grid() == ALL | {"sums": b"mine\n"}

@@ -97,3 +97,10 @@ def test_and_stays_out_when_it_is_no_longer_synced_until_it_is_released(a, b, in
     assert inner() == {"minutes"} and a.status()["kept_out"].keys() == {"Old"}
     run("sync", "--release", a / "Old"), a.once()
     assert inner() == {"minutes", "Old", "Old/diary"}
+
+
+def test_one_that_still_has_its_record_is_released_only_once_it_has_stopped(a, b, inner):
+    b.start(), b.wait_until_synced(1), a.once()
+    run("sync", "--release", a / "Mine", code=2), b.kill()
+    run("sync", "--release", a / "Mine"), a.once()
+    assert inner() == {"minutes", "Mine/diary"}

@@ -154,7 +154,7 @@ def test_a_damaged_database_is_reported_and_changes_nothing(a, on_grid, synced):
 
 def test_a_newer_database_is_refused_untouched(a, synced):
     with closing(sqlite3.connect(path := a / ".tenfold-sync/synced.db")) as database:
-        database.execute("PRAGMA user_version = 3")
+        database.execute("PRAGMA user_version = 4")
     before = path.read_bytes()
     assert "newer release" in a.once(code=2)
     assert path.read_bytes() == before

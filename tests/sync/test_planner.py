@@ -19,7 +19,7 @@ def test_devices_that_crash_and_go_offline_converge_and_no_content_vanishes(firs
     done = set()
     for seed in range(first, first + 100):
         done |= {word for line in model.run(seed, 400).story for word in line.split()}
-    unmodelled = Do.MERGE, Do.TIME_LOCAL, Do.TIME_REMOTE, Do.ASK, Do.EVICT
+    unmodelled = Do.MERGE, Do.TIME_LOCAL, Do.TIME_REMOTE, Do.ASK, Do.EVICT, Do.LEAVE_LINK
     assert done >= {do.name for do in Do if do not in unmodelled} | {"dying", "refused"}
 
 

@@ -366,3 +366,16 @@ async def test_emptying_the_trash_lets_deletions_in_such_a_directory_through(a, 
     assert "has another name" in b.once(code=1)
     run("trash", "empty", b.cap, "--home", b.home), b.once()
     assert on_grid().keys() - FILES.keys() == {"e/new/kept"}
+
+
+async def test_a_rename_that_was_followed_just_before_a_kill_is_not_taken_for_the_members(
+    a, root, on_grid, monkeypatch
+):
+    def die(*_):
+        raise Killed
+
+    (root / "f").rename(root / "g")
+    async with planned(a, Do.MOVE_LOCAL) as folder:
+        monkeypatch.setattr(folder.record, "move", die)
+    (root / "g").rename(root / "h"), a.once()
+    assert a.files().keys() == on_grid().keys() == {"h", "other"}

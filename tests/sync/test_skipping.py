@@ -3,6 +3,7 @@
 import pytest
 
 from tests.live_grid import tenfold as run
+from tests.live_grid import wait_for
 
 TREE = {"photos/2026/a.jpg": b"a", "photos/b.jpg": b"b", "photos/c.jpg": b"c", "notes": b"notes"}
 REST = {"notes": b"notes"}
@@ -87,3 +88,12 @@ def test_what_was_put_there_later_stays_out_when_it_is_renamed_on_the_grid(a, ro
     assert a.files() == REST | later and b"later" not in on_grid().values()
     a.once("--unskip", "photos")
     assert a.files() == REST | later and later.items() <= on_grid().items()
+
+
+def test_a_save_by_an_editor_that_was_open_when_it_was_skipped_is_named_and_can_be_sent(a, on_grid):
+    a.write(TREE | {"photos/2026/.~lock.a.jpg#": b"lock"}), a.once()
+    a.start("--skip", "photos"), a.wait_until_synced(len(REST))
+    a.write({"photos/2026/a.jpg": b"a day's work"})
+    wait_for(lambda: "photos/2026/a.jpg" in a.status()["kept_out"].get("photos", ""))
+    run("sync", "--release", a / "photos"), a.wait_until_synced(len(TREE) + 1)
+    assert b"a day's work" in on_grid().values()

@@ -12,6 +12,7 @@ from tenfold.frontends.sync.disk.content import Checked
 from tenfold.frontends.sync.disk.notifiers import Inotify, WholeTree
 from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.leaving_out import exclusions
+from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.sync.test_copies import restore
 from tests.sync.test_left_out import LIST, SECRET, Scanned, save
@@ -202,12 +203,20 @@ def test_a_new_file_beside_a_left_out_one_is_sent_after_their_directory_is_renam
 
 
 @pytest.mark.parametrize(("command", "name"), [("mv draft log.txt", "log.txt"), ("echo new > blog.md", "blog.md")])
-def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_deleted(a, on_grid, command, name):
+def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_seen_to_go(a, root, command, name):
     a.write({LIST: b"log", "log": b"log", "draft": b"draft", "other": b"other"})
-    a.once()
+    a.start(), a.wait_until_synced(3)
     a.shell(f"rm log && {command}")
-    a.once()
-    assert name in on_grid()
+    wait_for((root / name).find)
+
+
+@pytest.mark.parametrize("was_empty", [False, True])
+def test_a_recovery_code_stays_out_until_it_is_released(a, b, live, on_grid, was_empty):
+    a.write({"other": b"other"} | {"code.txt": b""} if was_empty else {}), a.once()
+    a.write({"code.txt": (code := live.cli("recovery-code").stdout)})
+    assert "recovery code" in a.once(code=1) and code not in on_grid().values()
+    run("sync", "--release", a / "code.txt"), a.once(), b.once(), b.once()
+    assert b.files()["code.txt"] == code
 
 
 def test_a_new_folder_in_the_place_of_a_removed_one_keeps_nothing_out(a, root):
@@ -285,7 +294,7 @@ def test_a_file_that_is_edited_and_given_any_name_between_two_runs_stays_out(tmp
     if made_anew:
         (tmp_path / ".env").write_bytes(b"the next")
     folder.restart()
-    assert folder.offered() == {b"user=\nkey=\n"}
+    assert folder.offered() == ({b"user=\nkey=\n"} if made_anew else set())
 
 
 def test_a_copy_of_a_left_out_file_is_sent(tmp_path):

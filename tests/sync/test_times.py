@@ -110,3 +110,9 @@ def test_an_unshare_changes_no_time(a, root):
     (root / "team").unshare()
     sync(a)
     assert times(a, "d/e/x", "d/y", "d/e", "d") == {THEN} and times(a, "f") == {LATER}
+
+
+def test_a_time_that_the_grid_cannot_hold_keeps_no_other_file_back(a, on_grid):
+    a.write(files := {f"f{number}": b"x" for number in range(10)}), a.write({"odd": b"odd"})
+    os.utime(a / "odd", (11e9, 11e9)), a.once(code=None)
+    assert files.items() <= on_grid().items() and a.status()["problems"].keys() <= {"odd"}

@@ -22,7 +22,7 @@ from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.releasing import release
 from tenfold.frontends.sync.reporting.health import LOST_S, State
 from tenfold.frontends.sync.reporting.progress import Progress
-from tenfold.frontends.sync.reporting.status import Status, is_running, read_status
+from tenfold.frontends.sync.reporting.status import STRANDED, Status, is_running, read_status
 from tenfold.frontends.sync.running import check_top, sync, sync_once
 from tenfold.frontends.sync.trees import TOP
 from tenfold.net.cap import LEAST_BYTES_S
@@ -211,7 +211,10 @@ def _details(status: Status, *, left_out: bool) -> Iterator[str]:
         "conflict": list(map(shown, status.conflicts)),
         "failed": by_path(dict(problem for problem in status.problems.items() if problem != said_above)),
         "warning": list(map(shown, status.warnings)),
-        "kept out": [f"{line} (no longer applies; see --release)" for line in by_path(status.kept_out)],
+        "kept out": [
+            f"{line} ({'no longer applies; ' * (STRANDED not in line)}see --release)"
+            for line in by_path(status.kept_out)
+        ],
         "left out": by_path(status.left_out) if left_out else [],
     }
     for kind, lines in kinds.items():

@@ -27,6 +27,14 @@ class Choices(msgspec.Struct):
     """By path, the identity of a local directory that the member has said is the grid's shared one."""
     skipped: dict[str, str] = {}
     """By path, the directories to leave off. Each has its identity on the grid, once known, to follow it by."""
+    unskipped: list[str] = []
+    """Until a pass has taken them up. What they lack may have been deleted while they were skipped."""
+    outdated: list[str] = []
+    """Directories that have been put back to an earlier time, until a pass has taken that up. See `engine.py`."""
+    codes: list[str] = []
+    """The files that the member wants synced though they hold a recovery code."""
+    retries: int = 0
+    """Each rise has all that has failed tried again at once."""
     is_paused: bool = False
     limit_bytes_s: int = 0
 
@@ -34,6 +42,7 @@ class Choices(msgspec.Struct):
         self.skipped = dict.fromkeys(paths, "") | self.skipped
 
     def unskip(self, paths: list[str]) -> None:
+        self.unskipped = sorted({*self.unskipped, *(at for at in self.skipped if is_within(at, paths))})
         self.skipped = {at: one for at, one in self.skipped.items() if not is_within(at, paths)}
         for path in paths:
             if outer := next((at for at in above(path) if at in self.skipped), None):
@@ -54,6 +63,10 @@ def directory_in(top: Path, text: str) -> str:
     if place.is_symlink() or place.is_file():
         raise BadInputError(f"{text!r} is not a directory; a line in .tenfoldignore leaves a file out")
     return fold(place.relative_to(top).as_posix())
+
+
+def has_choices(top: Path) -> bool:
+    return (top / OWN_FOLDER / _FILE).exists()
 
 
 def read_choices(top: Path) -> Choices:

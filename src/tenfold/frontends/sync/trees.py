@@ -19,6 +19,9 @@ LITTER = ".DS_Store", "Thumbs.db"
 """What file managers leave in any directory that they show. Where it is left out, it goes with its directory."""
 OTHER_DISK = "another disk is mounted here; sync it as a folder of its own"
 TWINS = "two names here differ only in their Unicode form; rename one"
+HOLDS_CODE = (
+    "it has a recovery code, which opens all of a member's files. Move it away, or see 'tenfold sync --release'"
+)
 UNKNOWN = b"\0"
 """A content that nothing has."""
 DELETED = b"\0deleted:"
@@ -112,6 +115,8 @@ class Remote(msgspec.Struct, frozen=True, gc=False):
     revival: bytes = b""
     """`tenfold revive` changes it."""
     skip: str = ""
+    is_link: bool = False
+    """What it leads to lives elsewhere, and can end without passing through this member's trash."""
 
 
 class Synced(msgspec.Struct, frozen=True, gc=False):
@@ -140,7 +145,9 @@ class Attempt(msgspec.Struct, frozen=True, gc=False):
     agreed: Synced | None = None
     """A fetch was putting a file in place. This holds if the folder has that very file, unchanged."""
     trashed: bool = False
-    """A directory was sent to the trash with all that it holds."""
+    """A directory was sent to the trash with all that it holds, or a file."""
+    followed: str = ""
+    """Where it was moved in the folder, as on the grid."""
 
 
 def is_unknown(content: bytes) -> bool:

@@ -55,7 +55,10 @@ class Quota:
             raise
         self._own.discard(step.path)
         if step.do in (Do.REMOVE_REMOTE, Do.REMOVE_LOCAL):
-            self._refused_bytes = math.inf
+            self.forget()
+
+    def forget(self) -> None:
+        self._refused_bytes = math.inf
 
     async def _may_have_room(self, needed: int) -> bool:
         async with self._asking:  # Every server is asked, so all steps share the answer.

@@ -33,10 +33,12 @@ from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import ConflictError, RefusedError, UnavailableError
+from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.sides import Side, claim
 from tenfold.frontends.sync.acting import undoing
 from tenfold.frontends.sync.acting.checks import Checks, MountsDatabaseError
+from tenfold.frontends.sync.acting.following import Following, has_ended
 from tenfold.frontends.sync.acting.room import Disk, Quota
 from tenfold.frontends.sync.acting.throttle import Throttle
 from tenfold.frontends.sync.acting.time_steps import TimeSteps
@@ -94,11 +96,12 @@ class Steps:
     def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
         self.meter, self.throttle = Meter(), Throttle(remote.grid.peers.host)
         self._copier = Copier(replace=False)
-        self._quota, self._disk = Quota(remote.grid), Disk(folder.own)
+        self.quota, self._disk = Quota(remote.grid), Disk(folder.own)
         self._folder, self._local, self._remote = folder, local, remote
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
         self._suspicions, self._trashing = Suspicions(self._record), Trashing(self._record, remote)
+        self._following = Following(remote)
         times = TimeSteps(folder, local, remote)
         self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
             Do.SEND: self._send,
@@ -119,6 +122,7 @@ class Steps:
             Do.TIME_LOCAL: times.in_folder,
             Do.SET_ASIDE: self._set_aside,
             Do.MERGE: self._merge,
+            Do.LEAVE_LINK: self._leave_link,
         }
 
     async def run(self, step: Step) -> None:
@@ -130,7 +134,7 @@ class Steps:
             self._check.unmounted(path)
         try:
             with suppress(OutdatedError):
-                async with self._quota.spending(step):
+                async with self.quota.spending(step):
                     await self._methods[step.do](step)
         except MountsDatabaseError as error:
             await self._leave_to_mounts(error.step)
@@ -285,6 +289,8 @@ class Steps:
                 self._check.still_allowed(step.path)
 
         assert step.local
+        if step.synced and step.local.kind is Kind.DIRECTORY:  # A new one would keep the old from coming back.
+            await self._following.check(step.path, step.synced.remote)
         size, unfinished = step.local.size, self._folder.origin.unfinished
         holder, place = self._remote.holder(step.path), self._local.on_disk(step.path)
         name, found, version = os.path.basename(place), os.lstat(place), ""
@@ -336,6 +342,8 @@ class Steps:
     async def _remove_remote(self, step: Step) -> None:
         assert step.remote
         entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        if not isinstance(holder.cap, WriteCap):  # What may only be read is fetched again.
+            return await self._merge(step)
         await self._check.movable_on_grid(step, entry)
         await self._check.only_name(parent_of(step.path))
         await self._remote.check_shared(step.path, entry)
@@ -352,9 +360,10 @@ class Steps:
                 kept = step.remote.identity if step.below and lies_in_replaced(step.path) else ""
                 self._folder.origin.note_trashing(key_of(step.path, step.remote), gone_s, copy=kept)
             with suppress(FileNotFoundError):  # Another device has removed it too.
-                if step.below:
+                if step.below or (entry.kind is Kind.FILE and entry.counted):
                     self._record.begin(step.path, Attempt(trashed=True))
                     await self._flush()
+                if step.below:
                     await self._trashing.remove(step.path, entry)
                 elif entry.kind is Kind.FILE and entry.counted:  # A link's file lives on elsewhere, with any edit.
                     await remove_unless_changed(holder, entry, step.remote.content.decode())
@@ -611,9 +620,13 @@ class Steps:
 
     async def _remove_local(self, step: Step) -> None:
         assert step.local
+        if step.do is Do.REMOVE_LOCAL and step.synced:
+            await self._following.check(step.path, step.synced.remote)
         await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
+            self._folder.check_free(place, step.local)
+            databases.remove_spent_side_files(place)
             self._folder.replace(place, step.local)
         elif step.local.kind is Kind.DIRECTORY:
             for path in (child_of(step.path, name) for name in LITTER):
@@ -646,6 +659,10 @@ class Steps:
         source, target = self._local.on_disk(step.path), self._new_place(step.to)
         if is_list(step.path) and (was := step.synced):  # Its lines must not seem to be removed by the member.
             self._record.put({step.path: Synced(was.local, replace(was.remote, content=UNKNOWN))})
+        self._record.begin(step.path, Attempt(followed=step.to))
+        await self._flush()
+        self._check.place(step)
+        databases.remove_spent_side_files(source)
         try:
             self._folder.add(source, target)
         except FileExistsError:
@@ -717,6 +734,15 @@ class Steps:
             if is_revived(remote, step.synced.remote):
                 raise ChangedError
         self._record.put({step.path: after_comparing(step.synced, theirs.content, remote)})
+
+    async def _leave_link(self, step: Step) -> None:
+        """What is forgotten is sent as the member's own. Otherwise the link's files go as any that were deleted."""
+        assert step.synced
+        was = step.synced.remote
+        if self._remote.tree.is_heir(step.path, was.identity) or not await has_ended(self._grid, was):
+            return self._record.put({step.path: Synced(step.synced.local, replace(was, is_link=False))})
+        self._record.move(step.path, None)
+        log.warning("%r is no longer shared with you, so the copy here is kept as your own", step.path)
 
     async def _move_record(self, step: Step) -> None:
         self._record.move(step.path, step.to)

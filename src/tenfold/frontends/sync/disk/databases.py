@@ -103,6 +103,13 @@ def is_companion(place: str) -> bool:
     return bool(database := database_of(place)) and is_side_file(place, start_of(place), start_of(database))
 
 
+def remove_spent_side_files(place: str) -> None:
+    """Before a database that is not in use loses its name. Without it they would pass for ordinary files."""
+    for side in side_files_of(place) if is_database(place) and not is_in_use(place) else ():
+        if os.path.isfile(side) and not any(start_of(side) or b""):
+            os.unlink(side)
+
+
 def is_unfinished(place: str) -> bool:
     """Whether this is a database that lacks a commit, or holds what is not committed."""
     return is_locked(place, _LOCK_BYTES, by_readers=False) or any(map(is_live_log, side_files_of(place)))

@@ -24,8 +24,8 @@ from tenfold.frontends.sync.disk import databases
 from tenfold.frontends.sync.disk.content import ChangedError, stamp_of
 from tenfold.frontends.sync.disk.identities import Identities
 from tenfold.frontends.sync.disk.replaced import Replaced
-from tenfold.frontends.sync.disk.system import exchange, holding_off_writers, is_open_for_writing, rename_new
-from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.disk.system import exchange, holding_off_writers, is_open, is_open_for_writing, rename_new
+from tenfold.frontends.sync.leaving_out.ignoring import HANDED_OVER, OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError, Origin, check_not_bare
 from tenfold.frontends.sync.memory.record import RECORD_FILE, Record
 from tenfold.frontends.sync.trees import Local
@@ -51,6 +51,7 @@ class Folder:
                 system.lock_or_raise(self._lock.fileno())
             except OSError:
                 raise BadInputError(f"{top} is already being synced by another process") from None
+            (self.own / HANDED_OVER).unlink(missing_ok=True)
             self.record = Record(self.own / RECORD_FILE)
             stack.callback(self.record.close)
             self._incoming.mkdir(exist_ok=True)
@@ -95,6 +96,8 @@ class Folder:
         self.check_no_database_in_use(place)
         if self.is_being_written(place):
             raise ChangedError("a program has it open for writing, and it waits until that has closed it")
+        if self._tells_writers and databases.is_database(place) and is_open(place):  # Between queries it has no lock.
+            raise ChangedError(databases.IN_USE)
         if stamp_of(os.lstat(place)) != seen.stamp:
             raise ChangedError
 

@@ -15,6 +15,8 @@ from tenfold.client.directory.names import fold
 from tenfold.frontends.sync.disk.system import disks_of
 from tenfold.frontends.sync.trees import TOP, child_of
 
+ELSEWHERE = "/"
+"""Where a rename leads while its other end is unknown, as it stays if that is not watched."""
 _SHARED_DISKS = "nfs", "cifs", "smb", "fuse.", "9p", "virtiofs", "vboxsf", "ceph", "afs", "lustre", "gpfs", "drvfs"
 
 
@@ -83,6 +85,7 @@ class Inotify:
                     self._on_rename(self._moving[1], path)
                 elif event.cookie:
                     self._moving = event.cookie, path
+                    self._on_rename(path, ELSEWHERE)
                 self._on_change(path)
 
 

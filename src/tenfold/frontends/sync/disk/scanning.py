@@ -3,7 +3,7 @@
 import os
 import stat
 import time
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,10 +15,20 @@ from tenfold.frontends.sync.disk import databases, fingerprint
 from tenfold.frontends.sync.disk.content import digest_of, stamp_of
 from tenfold.frontends.sync.disk.system import identity_of, is_open_for_writing, keeps_births
 from tenfold.frontends.sync.disk.watching import Watcher
+from tenfold.frontends.sync.leaving_out.codes import holds_recovery_code
 from tenfold.frontends.sync.leaving_out.displaced import Displaced
 from tenfold.frontends.sync.leaving_out.exclusions import INNER, PRIVATE, Exclusions, Spare
-from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT, IGNORE_FILE, OWN_FOLDER, Rules, is_list, read_lists
+from tenfold.frontends.sync.leaving_out.ignoring import (
+    CONFLICT,
+    IGNORE_FILE,
+    OWN_FOLDER,
+    Rules,
+    has_own_record,
+    is_list,
+    read_lists,
+)
 from tenfold.frontends.sync.trees import (
+    HOLDS_CODE,
     LEFT_OUT,
     OTHER_DISK,
     TOP,
@@ -84,8 +94,12 @@ class LocalTree:
         self.files = self.fingerprint = 0
         self.conflicts: set[str] = set()
         self.exclusions = Exclusions(top, synced, self._has_unseen, spare)
-        self.off: Container[str] = ()
+        self.off: Collection[str] = ()
         """The skipped directories that are not, or no longer, in the record."""
+        self.stranded: dict[str, list[str]] = {}
+        """By each of those that is on the disk, its files that no list leaves out."""
+        self.allowed_codes: Container[str] = ()
+        """The paths that may be sent though they hold a recovery code."""
         self.scanned_s = 0.0
         """When the last full scan began."""
         self._watcher = watcher or Watcher(top)
@@ -95,6 +109,7 @@ class LocalTree:
         """The places where it has been."""
         self._private_inode = os.stat(private) if private else None
         self.displaced = Displaced(synced, self.nodes, self.on_disk, self._private)
+        self.displaced.may_have_moved = self._watcher.may_have_moved
         self.open_files: set[str] = set()
         """The paths of those that were open for writing, or may have been, when they were last read."""
         self.directory_times: dict[str, tuple[int, int]] = {}
@@ -163,6 +178,7 @@ class LocalTree:
         """
         self._written = written
         began_s, wanted = time.time(), set(map(self._first_unknown, paths)) if self._names else {TOP}
+        left = set(self._watcher.left)
         self.displaced.hide()
         try:
             self._scan(wanted := {TOP} if self._begin(wanted) else wanted)
@@ -175,7 +191,12 @@ class LocalTree:
         for path in list(self._watcher.renames) if TOP in wanted else ():
             if not os.path.lexists(self.on_disk(path)):
                 self._watcher.renames.pop(path, None)
-        self.exclusions.keep_hideouts(self.displaced.show(self.exclusions.hideouts, afresh=TOP in wanted))
+        hideouts = self.displaced.show(self.exclusions.hideouts, self.exclusions.given_up, afresh=TOP in wanted)
+        self.exclusions.keep_hideouts(hideouts)
+        self._watcher.left -= {path for path in left if is_within(path, wanted)}
+        off = (at for at in self.off if (node := self.nodes.get(at)) and node.kind is Kind.DIRECTORY)
+        known = {at: files for at, files in self.stranded.items() if not is_within(at, wanted)}
+        self.stranded = {at: known[at] if at in known else sorted(self._stranded_in(at)) for at in off}
         if TOP in wanted:
             self.scanned_s = began_s
             self._watcher.scanned_all()
@@ -187,7 +208,27 @@ class LocalTree:
         return any(read_lists(at, self.on_disk(at), self._list_names(at)) != known.get(at, {}) for at in above(path))
 
     def is_synced_folder(self, path: str) -> bool:
-        return os.path.isdir(os.path.join(self.on_disk(path), OWN_FOLDER))
+        return has_own_record(self.on_disk(path))
+
+    def _stranded_in(self, top: str) -> Iterator[str]:
+        """A program may save into a skipped directory for as long as anything keeps that on the disk."""
+        waiting = [(top, self.on_disk(top))]
+        for directory, place in waiting:
+            if has_own_record(place) or place in self._private:
+                continue
+            self._watcher.enter(directory, place)
+            try:
+                with suppress(FileNotFoundError), os.scandir(place) as entries:
+                    for entry in entries:
+                        path, is_directory = child_of(directory, fold(entry.name)), entry.is_dir(follow_symlinks=False)
+                        if self.rules.leaves_out(path, is_directory) or databases.is_companion(entry.path):
+                            continue
+                        if is_directory:
+                            waiting.append((path, entry.path))
+                        else:
+                            yield path
+            except OSError:
+                yield directory
 
     def _list_names(self, directory: str) -> set[str]:
         return {IGNORE_FILE, *map(name_of, self.rules.by_directory.get(directory, ()))}
@@ -342,6 +383,9 @@ class LocalTree:
             self.open_files.add(path)
         settled = not is_open and age_ns > (MAPPED_NS if is_open is None else SETTLED_NS)
         digest, executable = digest_of(place, found.st_size), bool(found.st_mode & stat.S_IXUSR)
+        is_new = not ((was := self._synced.get(path)) and was.local.content == digest)
+        if is_new and path not in self.allowed_codes and holds_recovery_code(place, found.st_size):
+            raise BadInputError(HOLDS_CODE)
         return Local(kind, digest, identity, executable, found.st_size, stamp_of(found), settled)
 
     def _skip(self, directory: str, reason: str) -> None:

@@ -46,6 +46,14 @@ def identity_at(place: str) -> str:
     return ""
 
 
+def may_exist(place: str) -> bool:
+    try:
+        os.lstat(place)
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError | NotADirectoryError)
+    return True
+
+
 def keeps_births(path: str) -> bool:
     return _birth(path, os.lstat(path))[0] is not None
 
@@ -128,8 +136,17 @@ def is_open_for_writing(path: str) -> bool | None:
         return isinstance(error, BlockingIOError) or None
 
 
+def is_open(path: str) -> bool:
+    """Whether the system says that a program has it open, if only for reading."""
+    try:
+        with holding_off_writers(path, and_readers=True):
+            return False
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+
+
 @contextmanager
-def holding_off_writers(path: str) -> Iterator[Callable[[], bool]]:
+def holding_off_writers(path: str, *, and_readers: bool = False) -> Iterator[Callable[[], bool]]:
     """On Linux, a program that opens the file for writing waits until the end. Gives a test for whether one does.
 
     Raises `BlockingIOError` if one has it open already.
@@ -140,7 +157,7 @@ def holding_off_writers(path: str) -> Iterator[Callable[[], bool]]:
         with open_file(path, buffering=0) as file:
             # A program that opens the file during the lease causes a signal. The usual one would end this process.
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK if and_readers else fcntl.F_RDLCK)
             yield lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_UNLCK
     else:
         yield lambda: False

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from tenfold.base import system, waiting
 from tenfold.frontends.sync.disk.content import stamp_of
-from tenfold.frontends.sync.disk.notifiers import NATIVE, Notifier
+from tenfold.frontends.sync.disk.notifiers import ELSEWHERE, NATIVE, Notifier
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.trees import TOP
 
@@ -46,6 +46,8 @@ class Watcher:
         self._polled_at = system.now()
         self.renames: dict[str, tuple[str, ...]] = {}
         """The paths that things have had, by the one that each has now. The scan takes them out."""
+        self.left: set[str] = set()
+        """The paths from which something has been renamed. The scan takes these out too."""
 
     @property
     def fault(self) -> str:
@@ -79,6 +81,9 @@ class Watcher:
             self._polled[path] = place, stamp
         else:
             self._polled.pop(path, None)
+
+    def may_have_moved(self, path: str) -> bool:
+        return path in self.left or not self._notifier or bool(self._failures)
 
     def scanned_all(self) -> None:
         self._scanned_at = system.now()
@@ -128,6 +133,9 @@ class Watcher:
         return self._scanned_at is not None and system.now() > self._scanned_at + pause_s
 
     def _on_rename(self, old: str, new: str) -> None:
+        self.left.update([old] * (old.partition("/")[0] != OWN_FOLDER))
+        if new == ELSEWHERE:
+            return
         earlier = self.renames.pop(old, ())
         if OWN_FOLDER not in (old.partition("/")[0], new.partition("/")[0]):
             self.renames[new] = old, *earlier[:MOST_RENAMES]

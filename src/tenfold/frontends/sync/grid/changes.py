@@ -44,6 +44,9 @@ class Position(NamedTuple):
     """A revived log begins its count anew."""
 
 
+_UNKNOWN = Position(0, b"unknown")
+
+
 def log_of(directory: File) -> ReadCap | None:
     """As of the directory's version that was last read."""
     section = directory.latest.header.section(Tag.CHANGE_LOG) if directory.latest else b""
@@ -59,7 +62,7 @@ class ChangeLogs:
         self._grid, self._top, self._on_hints = grid, top, on_hints
         grid.hints.writer = grid.peers.host.random.randbytes(WRITER_BYTES)
         self.positions: dict[bytes, Position] = {}
-        """By its directory's index, how far each log has been read. Any other is read from its beginning."""
+        """By its directory's index, how far each log has been read. Any other may be younger than the changes there."""
         self._followed = {top}
         self._logs: dict[Cap, File] = {}
         self._written_ns: dict[Cap, int] = {}
@@ -76,7 +79,7 @@ class ChangeLogs:
         async def note(log: Snapshot) -> None:
             self.positions[directory.index] = await _end_of(log)
 
-        self.positions[directory.index] = Position(0, b"unknown")
+        self.positions[directory.index] = _UNKNOWN
         with suppress(TenfoldError):
             await (await self._open(directory)).look(note)
 
@@ -145,7 +148,7 @@ class ChangeLogs:
         return self._logs[directory]
 
     async def _take(self, directory: Cap, log: Snapshot) -> None:
-        was, now = self.positions.get(directory.index, Position(0)), await _end_of(log)
+        was, now = self.positions.get(directory.index, _UNKNOWN), await _end_of(log)
         hints = await hints_since(log, was.records, self._grid.hints.writer) if was.revival == now.revival else None
         self.positions[directory.index], self._written_ns[directory] = now, log.stat.modified_ns * bool(now.records)
         if hints != set():

@@ -14,20 +14,22 @@ from stat import S_IXUSR
 from tenfold.base import system
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.unshare import ancestry
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import TenfoldError
+from tenfold.errors import DeletedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.sync.grid.changes import HINT_DIGITS
+from tenfold.frontends.sync.grid.share import RemovedError
 from tenfold.frontends.sync.leaving_out.ignoring import Rules
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     LINKED,
     TOP,
-    UNKNOWN,
     Remote,
     Synced,
     Tree,
     child_of,
+    is_unknown,
     is_within,
     name_of,
     parent_of,
@@ -46,7 +48,7 @@ def node_of(entry: Entry, version: str = "", revival: bytes = b"") -> Remote:
     if not entry.cap:
         return Remote(entry.kind, entry.target.encode())
     executable = entry.kind is Kind.FILE and bool(entry.mode & S_IXUSR)
-    return Remote(entry.kind, version.encode(), identity_of(entry.cap), executable, revival)
+    return Remote(entry.kind, version.encode(), identity_of(entry.cap), executable, revival, is_link=not entry.counted)
 
 
 def is_link(entry: Entry) -> bool:
@@ -60,7 +62,9 @@ def _is_marked(entry: Entry) -> bool:
 class Listed:
     """One version of a directory."""
 
-    def __init__(self, entries: list[Entry]) -> None:
+    def __init__(self, cap: Cap, entries: list[Entry]) -> None:
+        self.cap = cap
+        """It was read with this one, so its entries' caps are no stronger."""
         self.entries = {fold(entry.name): entry for entry in entries}
         self.directories = {name: entry for name, entry in self.entries.items() if entry.kind is Kind.DIRECTORY}
         self.has_shared_file = any(_is_marked(entry) for entry in entries if entry.kind is Kind.FILE)
@@ -78,6 +82,7 @@ class GridTree:
         self.stats: dict[str, Stat] = {}
         self.failures: dict[str, TenfoldError] = {}
         self.revivals: dict[str, bytes] = {}
+        self.ancestors: dict[str, bytes] = {}
         # What is to be left out:
         self.rules = Rules()
         self.off: Mapping[str, str] = {}
@@ -112,6 +117,19 @@ class GridTree:
         """Whether someone may have been given a cap of this directory, or of one of its files."""
         entry, listed = self.directories.get(path), self.open.get(path)
         return bool(entry and (_is_marked(entry) or (listed and listed.has_shared_file) or is_within(path, self.links)))
+
+    def is_heir(self, path: str, identity: str) -> bool:
+        """Whether `unshare` has made this directory from the one with that identity."""
+        if not ((entry := self.directories.get(path)) and entry.cap):
+            return False
+        section = self.ancestors.get(identity_of(entry.cap))
+        return bool(section and ancestry.descends(section, entry.cap, bytes.fromhex(identity)))
+
+    @property
+    def ended(self) -> set[str]:
+        """The links whose directories have been deleted, unshared or moved to a trash."""
+        failures = ((path, self.failures.get(self.nodes[path].identity)) for path in self.links)
+        return {path for path, failure in failures if isinstance(failure, DeletedError | RemovedError)}
 
     def is_closed(self, path: str) -> bool:
         node = self.nodes.get(path)
@@ -181,6 +199,7 @@ class GridTree:
         self.listings.pop(identity, None)
         self.stats.pop(identity, None)
         self.revivals.pop(identity, None)
+        self.ancestors.pop(identity, None)
 
     def _index(self, path: str, old: Remote | None, new: Remote | None) -> None:
         if old and old.identity:
@@ -212,6 +231,8 @@ class _Building:
         self.unread: list[Cap] = []
         self._met: Counter[str] = Counter()
         self._closed: set[str] = set()
+        self._reserved: dict[str, str] = {}
+        """By identity, the links under which directories are synced. A link to one above must not take them over."""
 
     def walk(self) -> None:
         tree, waiting = self._tree, [(TOP, Entry.for_cap("", self._tree.top, owned=True))]
@@ -219,10 +240,18 @@ class _Building:
             node = node_of(entry)
             if skipped := self._skipped(path, entry) or self._unenterable(path, entry, node.identity):
                 self._place(path, skipped, entry)
-            elif listed := tree.listings.get(node.identity):
+            elif (
+                (listed := tree.listings.get(node.identity))
+                and listed.cap != entry.cap
+                and entry.cap
+                and self._met[node.identity] == 1
+            ):
+                self.unread.append(entry.cap)  # A stronger or weaker link leads here now.
+            elif listed:
                 self.placed[path] = node_of(entry, revival=tree.revivals.get(node.identity, b"")), entry
                 self._enter(path, listed)
                 waiting += [(child_of(path, name), below) for name, below in listed.directories.items()]
+                self._reserve(path, listed)
             elif (
                 (old := tree.nodes.get(path))
                 and (old.identity, old.skip) == (node.identity, "")
@@ -232,6 +261,12 @@ class _Building:
                 self._closed.add(path)
             elif entry.cap:
                 self.unread.append(entry.cap)
+
+    def _reserve(self, directory: str, listed: Listed) -> None:
+        for name, entry in listed.directories.items():
+            was = self._tree.synced.get(path := child_of(directory, name)) if is_link(entry) else None
+            if was and was.remote.identity == node_of(entry).identity:
+                self._reserved.setdefault(was.remote.identity, path)
 
     def judge_again(self, path: str) -> None:
         entry = listed.entries.get(name_of(path)) if (listed := self.open.get(parent_of(path))) else None
@@ -266,7 +301,8 @@ class _Building:
     def _unenterable(self, path: str, entry: Entry, identity: str) -> Remote | None:
         if is_link(entry) or (self.links and is_within(path, self.links)):
             others = (parent_of(at) for at in self._tree.paths_of(identity) if at != path)
-            if self._met[identity] or any(is_within(at, self._closed) for at in others):
+            is_taken = self._met[identity] or self._reserved.get(identity, path) != path
+            if is_taken or any(is_within(at, self._closed) for at in others):
                 return Remote(entry.kind, skip=LINKED)
         self.directories[path] = entry
         self.links.update([path] * is_link(entry))
@@ -303,7 +339,7 @@ class _Building:
                 tree.unchecked.update([identity] if was else [])
             if not (was and was.content):
                 return node_of(entry, revival=was.revival if was else b"")
-            tree.stats[identity] = Stat(0, 0, "" if was.content == UNKNOWN else was.content.decode())
+            tree.stats[identity] = Stat(0, 0, "" if is_unknown(was.content) else was.content.decode())
             tree.revivals.update({identity: was.revival} if was.revival else {})
         node = node_of(entry, tree.stats[identity].last_change, tree.revivals.get(identity, b""))
         return synced.remote if (synced := tree.synced.get(path)) and synced.remote == node else node  # One object.

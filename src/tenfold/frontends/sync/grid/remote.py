@@ -15,6 +15,7 @@ from tenfold.client.directory.moves.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.removal.notices import is_removed
 from tenfold.client.directory.stored.asking import is_unmade
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import DeletedError, NotFoundError, TenfoldError
@@ -25,7 +26,7 @@ from tenfold.frontends.sides import Side, side_of
 from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.grid.changes import ChangeLogs, log_of
 from tenfold.frontends.sync.grid.grid_tree import GridTree, Listed, identity_of, is_link, node_of
-from tenfold.frontends.sync.grid.share import ElsewhereError, Name, Share, lost_of, names_on
+from tenfold.frontends.sync.grid.share import ElsewhereError, Name, RemovedError, Share, lost_of, names_on
 from tenfold.frontends.sync.leaving_out.ignoring import IGNORE_FILE, Rules, is_list
 from tenfold.frontends.sync.memory.bookmark import Bookmark
 from tenfold.frontends.sync.trees import (
@@ -92,6 +93,9 @@ class RemoteTree:
         """By identity, the shared directory that this device has moved it out of."""
         self._links_sought: dict[Cap, str] = {}
         """By register, its version when all directories were last read for its file's names."""
+        self._is_resumed = False
+        """The record has stood in for the grid."""
+        self._followed_before: set[Cap] = set()
         self._outdated = self._is_all_outdated = True
         self._lately = deque[str](maxlen=KEPT_OPEN)
 
@@ -111,6 +115,7 @@ class RemoteTree:
 
     async def start(self, bookmark: Bookmark | None = None) -> bool:
         """Returns whether every file is going to be read."""
+        await self._look_at(set(self._above))
         if not (bookmark and self.top.index in bookmark.positions):
             await self.logs.start(self.top)
             return True
@@ -120,6 +125,7 @@ class RemoteTree:
         unsettled = {*bookmark.unsettled, *self.tree.attempted}
         self._wanted |= with_all_above(unsettled)
         self._stale.update(self.nodes[path].identity for path in unsettled if path in self.nodes)
+        self._is_resumed = True
         changed = {
             at for path, is_changed in bookmark.unsettled.items() if is_changed for at in (path, parent_of(path))
         }
@@ -346,7 +352,15 @@ class RemoteTree:
                 self._outdated = True
             else:
                 self._wanted, self._changed, self._outdated, self._is_all_outdated = set(), set(), False, False
-                self.logs.follow(set(self.followed.values()))
+                self._follow()
+
+    def _follow(self) -> None:
+        """Colleagues may have changed anything in a shared directory whose log the bookmark does not cover."""
+        for path, cap in (followed := self.followed).items():
+            if self._is_resumed and cap not in self._followed_before and cap.index not in self.logs.positions:
+                self.doubt_all(path)
+        self._followed_before = set(followed.values())
+        self.logs.follow(self._followed_before)
 
     async def check_lists(self, directories: set[str]) -> None:
         """Asks the grid for their lists of what to leave out, so that the next `refresh` shows those as they are."""
@@ -377,6 +391,8 @@ class RemoteTree:
             self._above_stats[identity_of(cap)] = stat
         if lost:
             raise ElsewhereError
+        if stat.header and is_removed(Header.parse(stat.header)):
+            self.suspect(identity_of(self.top))
 
     async def _look(self, cap: Cap) -> None:
         tree, identity, file = self.tree, identity_of(cap), self.grid.file(cap)
@@ -387,6 +403,7 @@ class RemoteTree:
         try:
             if cap.directory:
                 changed, listed = await self._list(cap, unannounced=unannounced)
+                self._check_not_removed(cap, file.latest.header if file.latest else None)
             stat = (cap.directory and file.last_seen) or await file.stat()
         except TenfoldError as error:
             if isinstance(error, DeletedError) and not isinstance(self.failures.get(identity), DeletedError):
@@ -395,6 +412,8 @@ class RemoteTree:
             self._changed.add(identity)
             return
         tree.revivals[identity] = file.latest.header.section(Tag.REVIVAL) if file.latest else b""
+        if file.latest and (ancestors := file.latest.header.section(Tag.ANCESTORS)):
+            tree.ancestors[identity] = ancestors
         if log_of(file) and cap.index not in self.logs.positions:
             self._outdated = True
             if not tree.paths_of(identity):  # All under it is about to be read, and so is it again, after its log.
@@ -414,6 +433,15 @@ class RemoteTree:
             self._changed.add(identity)
         if changed and unannounced:
             self.announce(identity)
+
+    def _check_not_removed(self, directory: Cap, header: Header | None) -> None:
+        """One that has a name of its own in the tree is as present as the directory above it."""
+        headers = [header] if header else []
+        if directory == self.top:
+            headers += [Header.parse(stat.header) for stat in self._above_stats.values() if stat.header]
+        names = (entry for listed in self.tree.listings.values() for entry in listed.directories.values())
+        if any(map(is_removed, headers)) and not any(entry.counted and entry.cap == directory for entry in names):
+            raise RemovedError
 
     def _note_deleted(self, cap: Cap) -> None:
         """Only its directory can say what has become of it."""
@@ -438,9 +466,9 @@ class RemoteTree:
             elif isinstance(cap, WriteCap):
                 with suppress(TenfoldError):  # A device has deleted the file, and not yet removed its name.
                     await directory.remove(entry.name, seen=entry, final=True)
-        if old and entries == list(old.entries.values()):
+        if old and old.cap == cap and entries == list(old.entries.values()):
             return False, version
-        tree.listings[identity], self._outdated = (new := Listed(entries)), True
+        tree.listings[identity], self._outdated = (new := Listed(cap, entries)), True
         paths = tree.paths_of(identity)
         had = {name_of(at): self.nodes[at].identity for path in paths for at in self.nodes.children(path)}
         has = {name: node_of(entry).identity for name, entry in new.entries.items()}

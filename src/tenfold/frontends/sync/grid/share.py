@@ -14,9 +14,12 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.path import GridPath
-from tenfold.errors import NotFoundError, TenfoldError, vouched
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, vouched
 from tenfold.format.caps import Cap
 
+REMOVED = (
+    "its owner has deleted it, so the copy here stays as it is, and no change in it is sent unless they restore it"
+)
 GATHER_S = 0.03
 """While many steps run, a read waits this long for more questions. A lone step never waits."""
 
@@ -24,6 +27,11 @@ GATHER_S = 0.03
 class ElsewhereError(TenfoldError):
     def __init__(self) -> None:
         super().__init__("the directory has been moved, removed or unshared, so its path no longer leads to it")
+
+
+class RemovedError(RefusedError):
+    def __init__(self) -> None:
+        super().__init__(REMOVED)
 
 
 class Name(NamedTuple):

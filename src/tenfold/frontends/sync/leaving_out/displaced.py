@@ -2,12 +2,12 @@
 
 The planner holds both ends of a move that leads to a skipped node. One that leads into a skipped directory would
 never be seen, since no scan enters those. So they are searched when something has gone. Where it was found is
-remembered, since a program that saves it there gives it another identity. If that has happened already, it is taken to
-be the one file there that has its name and about its size, and was made after it went.
+remembered, since a program that saves it there gives it another identity. If that may have happened already, any
+file there that was made after it went may be it. So it is held too, until the member says that it was deleted.
 """
 
+import math
 import os
-import stat
 import time
 from collections import deque
 from collections.abc import Callable, Container, Iterator, Mapping
@@ -17,13 +17,11 @@ import msgspec
 
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.names import fold
-from tenfold.frontends.sync.disk.content import digest_of
-from tenfold.frontends.sync.disk.system import identity_at, identity_of
+from tenfold.frontends.sync.disk.system import identity_at, may_exist
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER, is_for_deleted
-from tenfold.frontends.sync.leaving_out.likeness import is_like_size, is_part
+from tenfold.frontends.sync.leaving_out.likeness import is_part
 from tenfold.frontends.sync.memory.record import RECORD_FILE
 from tenfold.frontends.sync.trees import (
-    DELETED,
     LEFT_OUT,
     OTHER_DISK,
     TWINS,
@@ -33,6 +31,7 @@ from tenfold.frontends.sync.trees import (
     birth_of,
     child_of,
     footing_of,
+    is_unknown,
     is_within,
     name_of,
     parent_of,
@@ -62,6 +61,8 @@ class Displaced:
         self._synced, self._nodes, self._on_disk, self._private = synced, nodes, on_disk, private
         self.differing: Callable[[], set[str]] = lambda: {*synced, *nodes}
         """Gives at least the paths at which the record is unlike the folder."""
+        self.may_have_moved: Callable[[str], bool] = lambda _: True
+        """For a path that has gone since the last scan. The system's notices may tell that it was deleted."""
         self._not_found: set[str] = set()
         self._has_looked = False
         self._covered: dict[str, Local] = {}
@@ -75,11 +76,12 @@ class Displaced:
             self._nodes[path] = node
         self.found, self._covered = set(), {}
 
-    def show(self, known: Mapping[str, Hideout], *, afresh: bool) -> dict[str, Hideout]:
+    def show(self, known: Mapping[str, Hideout], given_up: Container[str], *, afresh: bool) -> dict[str, Hideout]:
         """Takes and returns where things are, by the identities with which they were synced."""
         nodes, is_first, self._has_looked = self._nodes, not self._has_looked, True
         paths = self.differing()
         missing = {path: was.local for path in paths if path not in nodes and (was := self._synced.get(path))}
+        missing = {path: was for path, was in missing.items() if not is_within(path, given_up)}
         if not missing:
             self._not_found = set()
             return {}
@@ -88,7 +90,7 @@ class Displaced:
         gone = {was.identity: path for path, was in missing.items() if was.identity and not is_within(path, skipped)}
         seen = {node.identity: path for path, node in unlike.items() if node.identity in gone}
         places = {one: os.fsdecode(known[one].path) for one in known.keys() & gone.keys() - seen.keys()}
-        places = {one: at for one, at in places.items() if is_within(at, skipped) and _may_exist(self._on_disk(at))}
+        places = {one: at for one, at in places.items() if is_within(at, skipped) and may_exist(self._on_disk(at))}
         places |= {one: at for one, at in seen.items() if at in skipped}
         held = {gone[one] for one in places}
         sought = {one for one, path in gone.items() if one not in seen and not is_within(path, held)}
@@ -99,7 +101,9 @@ class Displaced:
             places |= {one: at for one, hideout in lost.items() if (at := self._successor(hideout))}
         self._not_found, held = sought - places.keys(), {gone[one] for one in places}
         places = {one: at for one, at in places.items() if not is_within(parent_of(gone[one]), held)}
-        for one, place in places.items():
+        for one, place in sorted(places.items()):
+            if place in self.found:  # It may be any of several.
+                place = child_of(place, gone[one])
             is_twin = place in self._synced and place in nodes and nodes[place].skip == TWINS
             at = f"{place} (its other form)" if is_twin else place  # The planner sees no move to a synced path.
             if at in nodes:
@@ -125,12 +129,15 @@ class Displaced:
         """What is nowhere else is taken to be in a directory that cannot be listed, if that may have received it."""
         inodes, left, closed = {footing_of(alias)[0] for alias in aliases}, set(aliases.values()), ""
         lists_inodes: dict[str, bool] = {}  # By directory. Many FUSE disks do not.
-        namesakes: dict[str, list[str]] = {name_of(gone[one]): [] for one in left}
+        since = {one: self._gone_ns(gone[one], is_first=is_first) for one in left}
+        earliest_ns, later = min(since.values()), dict[str, float]()
         for path, entry in self._walk():
             if not entry:
                 closed = closed or (path if self._may_have_received(self._on_disk(path)) else "")
                 continue
-            namesakes.get(fold(entry.name), []).append(path)
+            if earliest_ns < math.inf and not entry.is_dir(follow_symlinks=False):
+                identity = identity_at(entry.path)
+                later |= {path: birth_of(identity)} if identity and birth_of(identity) >= earliest_ns else {}
             if (directory := parent_of(path)) not in lists_inodes:
                 lists_inodes[directory] = footing_of(identity_at(entry.path))[0] == str(entry.inode())
             if (not lists_inodes[directory] or str(entry.inode()) in inodes) and (
@@ -140,10 +147,13 @@ class Displaced:
                 yield one, path
                 if not left:
                     return
+        namesakes, latest = {name_of(at): at for at in later}, max(later, key=later.__getitem__, default="")
         for one in left:
-            saved = [at for at in namesakes[name_of(gone[one])] if self._may_be_saved(gone[one], at, is_first=is_first)]
-            if len(saved) == 1 or closed:  # More than one are a build's, or a package manager's.
-                yield one, saved[0] if len(saved) == 1 else child_of(closed, gone[one])
+            likeliest = namesakes.get(name_of(gone[one])), latest
+            if saved := next((at for at in likeliest if at and later[at] >= since[one]), ""):
+                yield one, saved
+            elif closed:
+                yield one, child_of(closed, gone[one])
 
     def _successor(self, hideout: Hideout) -> str:
         """No scan may have seen it saved there, and then given a longer name, such as `doc.old`."""
@@ -156,20 +166,16 @@ class Displaced:
                     return at
         return ""
 
-    def _may_be_saved(self, path: str, at: str, *, is_first: bool) -> bool:
-        """The move is about the last change to its directory. A build's copy is older, or equal."""
+    def _gone_ns(self, path: str, *, is_first: bool) -> float:
+        """The earliest time at which a file may have been moved, if at all. That changed its directory."""
         was, holder = self._synced.get(path), self._nodes.get(parent_of(path))
-        if not (was and holder and was.local.kind is Kind.FILE):
-            return False
-        with suppress(OSError):
-            found = os.lstat(place := self._on_disk(at))
-            since_ns = os.lstat(self._on_disk(parent_of(path))).st_mtime_ns - STIRRING_NS
-            if is_first:
-                since_ns = max(since_ns, os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns)
-            is_like = is_like_size(found.st_size, was.local.size)
-            is_new = stat.S_ISREG(found.st_mode) and birth_of(identity_of(place, found)) >= since_ns
-            return is_like and is_new and digest_of(place, found.st_size) != was.local.content.removeprefix(DELETED)
-        return False
+        if was and holder and was.local.kind is Kind.FILE and not is_unknown(was.local.content):
+            with suppress(OSError):
+                if is_first:
+                    return os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns
+                if self.may_have_moved(path):
+                    return os.lstat(self._on_disk(parent_of(path))).st_mtime_ns - STIRRING_NS
+        return math.inf
 
     def _may_have_received(self, place: str) -> bool:
         with suppress(OSError):
@@ -204,11 +210,3 @@ def moved_out(tree: Mapping[str, Local | Remote], gone: Mapping[str, Local | Rem
     """Where one side now has, left out, what is `gone` from it."""
     hidden = {node.identity: path for path, node in tree.items() if node.skip == LEFT_OUT} if gone else {}
     return {path: hidden[was.identity] for path, was in gone.items() if was.identity and was.identity in hidden}
-
-
-def _may_exist(place: str) -> bool:
-    try:
-        os.lstat(place)
-    except OSError as error:
-        return not isinstance(error, FileNotFoundError | NotADirectoryError)
-    return True

@@ -160,6 +160,8 @@ class Exclusions:
         self._elsewhere: set[str] = set()
         """The paths whose things this scan has found under another."""
         self._released: set[str] = set()
+        self.given_up: set[str] = set()
+        """The synced paths that were released while they were missing. The member has meant to delete them."""
         self._begun: list[_Request] = []
         """Those whose withdrawn lines end once this scan has noted all else that they name."""
         self.put_off: set[Path] = set()
@@ -208,6 +210,7 @@ class Exclusions:
         self._begun = [one for one in asked if one.file not in self.put_off and one.file not in self._requests]
         for one in (*due, *self._begun):
             self._released.add(one.path)
+            self.given_up.add(one.path)
             self._note(one.path, None)
             self._unsaved = self._outdated = True
         return has_changed or bool(due or self._begun)
@@ -257,7 +260,9 @@ class Exclusions:
         others = [was.local.identity for was in list(self._synced.values())]
         marks = {path: self._noted[path].marks for path in noted if self._noted[path].marks}
         same_inodes = self._has_scanned or bool(mount and (inode, mount) == (old, old_mount))
-        return Likeness(self._top, noted, marks, fickle, others, same_inodes=same_inodes)
+        return Likeness(
+            self._top, noted, marks, fickle, others, same_inodes=same_inodes, was_stopped=not self._has_scanned
+        )
 
     @cached_property
     def _mounted_since(self) -> float:
@@ -337,6 +342,7 @@ class Exclusions:
             if one.identity and path not in present:  # Nothing that comes later is to be taken for it.
                 self._note(path, msgspec.structs.replace(one, identity=""))
                 self._strays[one.identity] = one.rule
+        self.given_up = {path for path in self.given_up if path in self._synced and path not in present}
         self._likeness, self._has_scanned, self._begun = None, True, []
         self._former, self._has_former, self._moved, self._elsewhere = None, True, {}, set()
         if self._outdated:

@@ -22,6 +22,7 @@ from tenfold.frontends.sync.leaving_out.patterns import SHOWN, Patterns, Rule
 from tenfold.frontends.sync.trees import above, child_of, name_of, parent_of
 
 OWN_FOLDER = ".tenfold-sync"
+HANDED_OVER = "handed-over"
 MOST_JUDGED = 1 << 19
 IGNORE_FILE = ".tenfoldignore"
 MAX_LIST_BYTES = 250_000
@@ -71,6 +72,11 @@ Lists = Mapping[str, bytes | str]
 
 def is_list(path: str) -> bool:
     return (name := name_of(path)) == IGNORE_FILE or name.startswith(f"{IGNORE_FILE} (conflict from ")
+
+
+def has_own_record(place: str | os.PathLike[str]) -> bool:
+    """Whether it is a synced folder, and has not been handed over to one around it."""
+    return os.path.isdir(own := os.path.join(place, OWN_FOLDER)) and not os.path.exists(os.path.join(own, HANDED_OVER))
 
 
 def is_for_deleted(path: str) -> bool:

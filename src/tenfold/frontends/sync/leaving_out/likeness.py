@@ -4,6 +4,9 @@ A save by renaming changes a file's identity. So when one vanishes, a new file b
 own stays out, such as `.env.old`. So does one anywhere that starts with much the same lines, even if the old name is in
 use again.
 
+While no folder ran, nothing at all may be left to know it by. So if a left-out file is then nowhere to be found, every
+new file stays out until the member releases it.
+
 Other identities are *fickle*. On a disk with no time of birth, such as exFAT, each write changes them. So does a copy,
 FAT's next mount, or overlayfs as it copies something up from a lower layer. There much less of a likeness is enough.
 """
@@ -18,11 +21,10 @@ from functools import cached_property
 from pathlib import Path
 
 from tenfold.frontends.sync.disk.content import open_file
-from tenfold.frontends.sync.disk.system import identity_at
+from tenfold.frontends.sync.disk.system import identity_at, may_exist
 from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, name_of, parent_of
 
 MOST_MARKS, MARKED_BYTES = 16, 16 << 10
-_EDIT_BYTES = 1024
 _COMMENTS = b"#", b"/", b"*", b"%", b";"
 _Trait = tuple[str, object, bool]
 
@@ -45,6 +47,7 @@ class Likeness:
 
     `marks` are those of the files among them, and `others` the identities of what is synced.
     `same_inodes` says that the disk has not been mounted anew since.
+    `was_stopped` says that nobody has watched it since.
     """
 
     def __init__(
@@ -56,10 +59,11 @@ class Likeness:
         others: Iterable[str],
         *,
         same_inodes: bool,
+        was_stopped: bool,
     ) -> None:
         self._top, self._noted, self._same_inodes = top, noted, same_inodes
         self._others = set(filter(None, others))
-        self._marks = marks
+        self._marks, self._was_stopped = marks, was_stopped
         self._by_trait: dict[_Trait, list[str]] = {}
         for path, (identity, is_directory) in noted.items():
             for trait in _traits(path, identity, is_directory):
@@ -76,7 +80,21 @@ class Likeness:
                     continue
                 if self._has_left(former, path, before, trait[0]) and not self._is_other(trait):
                     return former
-        return "" if is_directory else self._former_by_lines(path)
+        return "" if is_directory else self._former_by_lines(path) or self._vanished
+
+    @cached_property
+    def _vanished(self) -> str:
+        """A left-out file that has gone unwatched, and has not just been moved with or without its directory."""
+        files = ((path, identity) for path, (identity, is_directory) in self._noted.items() if not is_directory)
+        gone = {
+            identity: path for path, identity in files if self._was_stopped and not may_exist(str(self._top / path))
+        }
+        for directory, _, names in os.walk(self._top):
+            if not gone:
+                break
+            for name in names:
+                gone.pop(identity_at(os.path.join(directory, name)), None)
+        return min(gone.values(), default="")
 
     def _former_by_lines(self, path: str) -> str:
         """Half of a left-out file's marks are enough, since it has been edited. One or two may be just a heading."""
@@ -117,11 +135,6 @@ class Likeness:
     def _is_other(self, trait: _Trait) -> bool:
         """Files that were made together have one time."""
         return trait[0] == "time" and any(birth_of(other) == trait[1] for other in self._others)
-
-
-def is_like_size(size: int, former: int) -> bool:
-    """Whether an ordinary edit could explain it."""
-    return abs(size - former) <= _EDIT_BYTES + former // 2
 
 
 def is_part(part: str, name: str) -> bool:

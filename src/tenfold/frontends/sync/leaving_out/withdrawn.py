@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from tenfold.frontends.sync.disk.content import digest_of_bytes
 from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT, DEFAULT, MOST_JUDGED, Lists, Rules
 from tenfold.frontends.sync.leaving_out.patterns import Patterns
-from tenfold.frontends.sync.trees import UNKNOWN, Synced, child_of, name_of, parent_of
+from tenfold.frontends.sync.trees import Synced, child_of, is_unknown, name_of, parent_of
 
 MOST_LISTS = 32
 """Of more than this for one directory, the first and the last half are kept."""
@@ -122,7 +122,7 @@ def _line_of(source: EarlierList, rule: str) -> str:
 
 def _is_own(now: bytes | str | None, was: Synced | None) -> bool:
     """Whether the member has made the list what it is. The record shows a fetch or a deletion that was followed."""
-    if not was or was.remote.content == UNKNOWN:
+    if not was or is_unknown(was.remote.content):
         return False
     return not isinstance(now, bytes) or digest_of_bytes(now) != was.local.content
 

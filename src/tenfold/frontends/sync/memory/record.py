@@ -9,8 +9,9 @@ import hashlib
 import os
 import sqlite3
 import sys
+import zlib
 from collections.abc import Container, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,7 +23,7 @@ from tenfold.errors import BadInputError, TenfoldError
 from tenfold.frontends.sync.memory import legacy
 from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, Times, Tree, is_unknown, is_within
 
-FORMAT = 2
+FORMAT = 3
 RECORD_FILE = "synced.db"
 MOST_PAST = 200_000
 """So many contents that paths have had are remembered at a start, each by a short hash."""
@@ -45,11 +46,15 @@ _T = TypeVar("_T")
 
 
 def _encode(node: Synced) -> bytes:
-    return msgspec.msgpack.encode([(side.kind.value, *astuple(side)[1:]) for side in (node.local, node.remote)])
+    sides = [(side.kind.value, *astuple(side)[1:]) for side in (node.local, node.remote)]
+    return msgspec.msgpack.encode([*sides, zlib.crc32(msgspec.msgpack.encode(sides))])
 
 
 def _decode(raw: bytes) -> Synced:
-    (kind, *local), (remote_kind, *remote) = msgspec.msgpack.decode(raw)
+    """Before format 3 a row had no checksum."""
+    (kind, *local), (remote_kind, *remote), *checksum = row = msgspec.msgpack.decode(raw)
+    if checksum not in ([], [zlib.crc32(msgspec.msgpack.encode(row[:2]))]):
+        raise ValueError
     return Synced(Local(_KINDS[kind], *local), Remote(_KINDS[remote_kind], *remote))
 
 
@@ -61,7 +66,7 @@ def _decode_times(raw: bytes) -> Times:
 def _encode_attempt(attempt: Attempt) -> bytes:
     sent = attempt.sent and (attempt.sent.kind.value, *astuple(attempt.sent)[1:])
     agreed = attempt.agreed and _encode(attempt.agreed)
-    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable, agreed, attempt.trashed])
+    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable, agreed, attempt.trashed, attempt.followed])
 
 
 def _decode_attempt(raw: bytes) -> Attempt:
@@ -108,10 +113,10 @@ class Record:
         self._log = path.with_name(f"{path.name}-wal")
         self.written_ns = max((file.stat().st_mtime_ns for file in (path, self._log) if file.exists()), default=0)
         """When it last changed before it was opened."""
-        try:
+        with suppress(DamagedError):  # A backup takes the database and its log at different moments, which may not fit.
             self._open()
-        except DamagedError:  # A backup takes the database and its log at different moments, and they may not fit.
-            self._open()
+            return
+        self._open()
 
     def _open(self) -> None:
         """If it is damaged, its log is dropped, which loses no more than a power cut may."""
@@ -138,8 +143,9 @@ class Record:
             legacy.note_unknown_pasts(self._connection, written_in)
             self._connection.executescript(_TABLES)
             self.synced = Tree[Synced]()
-            for path, raw in self._run("SELECT * FROM synced"):
-                self.synced[path] = _decode(raw)
+            with closing(self._run("SELECT * FROM synced")) as rows:  # An open cursor would keep the file locked.
+                for path, raw in rows:
+                    self.synced[path] = _decode(raw)
             self.unsettled = {sys.intern(path): bool(one) for path, one in self._run("SELECT * FROM unsettled")}
             """See `bookmark.py`."""
             self.times = {sys.intern(path): _decode_times(raw) for path, raw in self._run("SELECT * FROM times")}
@@ -291,7 +297,9 @@ class Record:
         try:
             yield
         except sqlite3.OperationalError as error:
+            if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) == sqlite3.SQLITE_ERROR:  # Bad text or schema.
+                raise DamagedError(self.path) from None
             raise UnwritableError(f"{self.path} cannot be used: {error}") from None
-        except (sqlite3.DatabaseError, msgspec.DecodeError, ValueError, TypeError):
+        except (sqlite3.DatabaseError, msgspec.DecodeError, ValueError, TypeError, LookupError, AttributeError):
             self.is_restored = True  # Most likely, and its log must not be played into it in any case.
             raise DamagedError(self.path) from None

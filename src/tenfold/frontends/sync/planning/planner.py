@@ -23,9 +23,12 @@ Only its identity says whether a directory is new, so the outcome is the same as
 Where identities do not last, or the record has none, a directory may be either. If the grid's is shared, the folder's
 is then *in doubt*, and changes nothing there until the member vouches for it. It is not in doubt if it holds just what
 was synced, or has its old inode and a file that has not been touched since.
+The same doubt arises if a shared directory has taken the name on the grid, unless `unshare` made it from the old one.
 
 A *link* leads to a directory that lives elsewhere, and is synced like one. But if the folder has removed it, only the
 link goes, and what is moved into or out of it is copied and only then removed, so that no key changes hands.
+If a link has left the grid and its share has ended, the folder's copy may be the last, and becomes the member's own.
+So does what the member moves out of a link that has *ended*, or that link's directory under a new name.
 
 A directory that the member has *skipped* is left out, unless it is in the record. Then it first sends its changes, but
 for deletions, and after that its files are *evicted* from the folder.
@@ -104,6 +107,7 @@ class Do(enum.Enum):
     TIME_REMOTE = "set the time on the grid"
     TIME_LOCAL = "set the time in the folder"
     SET_ASIDE = "give it a conflict name"
+    LEAVE_LINK = "check whether its share has ended"
     EVICT = "take it off this device"
     ASK = "ask whether it is the directory that was shared"
 
@@ -135,28 +139,35 @@ def plan(
     is_another: Callable[[str, str], bool] = operator.ne,
     is_same: Callable[[str, str], bool] = operator.eq,
     is_shared: Callable[[str], bool] = lambda _: False,
+    is_heir: Callable[[str, str], bool] = lambda *_: False,
     links: Collection[str] = (),
+    ended: Container[str] = (),
     skipped: Collection[str] = (),
+    unskipped: Collection[str] = (),
     paths: Collection[str] | None = None,
 ) -> list[Step]:
     """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied.
 
     `is_another` says, of the identity that a local directory had and the one it has, whether it must be a new one.
     `is_same` says whether it must be the old one. `is_shared` says whether someone may have been given a cap of the
-    grid's directory at a path, or of one of its files. `paths` has at least those at which the trees differ.
+    grid's directory at a path, or of one of its files. `is_heir` says whether `unshare` made it from the one with an
+    identity. The `unskipped` were skipped at some time since the last plan.
+    `paths` has at least those at which the trees differ.
     """
     paths = {*local, *remote, *synced} if paths is None else paths
-    planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_another, links)
+    planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_another, links, ended)
     if lost := planning.revived() + planning.unmounted() + planning.superseded():
         return [Step(Do.MERGE, path) for path in lost]
-    if forgotten := planning.missing_from(skipped):
+    if followed := planning.followed():
+        return followed
+    if forgotten := planning.missing_from({*skipped, *unskipped}):
         return [Step(Do.FORGET, path) for path in forgotten]
     if planning.is_emptied(arrivals):
         return [Step(Do.REFILL, TOP)]
     # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
     steps = planning.steps(hopeless=())
     steps = planning.steps(hopeless) if (hopeless := planning.hopeless(steps)) else steps
-    steps = planning.sparing(doubted, steps) if (doubted := planning.in_doubt(is_shared, is_same)) else steps
+    steps = planning.sparing(doubted, steps) if (doubted := planning.in_doubt(is_shared, is_same, is_heir)) else steps
     for top in sorted(at for at in skipped if at in synced and not is_within(parent_of(at), skipped)):
         steps = planning.evicting(top, steps)
     return steps
@@ -222,7 +233,7 @@ def _with_notice(step: Step) -> Step:
     assert step.synced
     local, remote = step.synced.local, step.synced.remote
     if step.do is Do.REMOVE_LOCAL:
-        remote = replace(remote, content=UNKNOWN)
+        remote = remote if is_unknown(remote.content) else replace(remote, content=DELETED + remote.content)
     elif not is_unknown(local.content):
         local = replace(local, content=DELETED + local.content if local.kind is Kind.FILE else UNKNOWN, settled=False)
     return step if Synced(local, remote) == step.synced else Step(Do.RECORD, step.path, local, remote, step.synced)
@@ -354,8 +365,9 @@ class _Planning:
         paths: Collection[str],
         is_another: Callable[[str, str], bool],
         links: Collection[str],
+        ended: Container[str],
     ) -> None:
-        self._is_another, self._links = is_another, links
+        self._is_another, self._links, self._ended = is_another, links, ended
         self._local, self._remote, self._synced, self._attempts = local, remote, synced, attempts
         self._here = _Side(local, synced, paths, is_local=True)
         self._there = _Side(remote, synced, paths, is_local=False)
@@ -379,8 +391,14 @@ class _Planning:
         return sorted(path for path in mounts - moved if not is_within(path, self._skipped))
 
     def superseded(self) -> list[str]:
-        """Removed links whose directories have come by another name. Their records would hold up the fetch there."""
-        return sorted(path for path in self._here.gone if path in self._remote and self._remote[path].skip == LINKED)
+        """Links whose directories have come by another name. Their records would hold up the fetch there."""
+        return [path for path in self._there.unlike if path in self._synced and self._remote[path].skip == LINKED]
+
+    def followed(self) -> list[Step]:
+        """Records the moves that this device has made in the folder just before it was cut off."""
+        begun = ((at, one.followed) for at in self._here.gone & self._attempts.keys() for one in self._attempts[at])
+        tried = {move for move in begun if move[1]}
+        return [self._step(Do.MOVE_RECORD, *move) for move in self._here.moves() if move in tried] if tried else []
 
     def is_emptied(self, arrivals: Container[str]) -> bool:
         """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them.
@@ -436,11 +454,14 @@ class _Planning:
         is_done = not evictions and all(self._here.is_directory(at) and at not in troubled for at in paths)
         return steps + evictions + [Step(Do.MERGE, top)] * is_done
 
-    def in_doubt(self, is_shared: Callable[[str], bool], is_same: Callable[[str, str], bool]) -> set[str]:
-        here, doubted = self._here, set()
-        relinked = {at for at in self._links if at in here.was and not _is_same(self._remote[at], self._there.was[at])}
-        for path in (at for at in {*here.unlike, *relinked} if at and here.is_directory(at) and is_shared(at)):
-            was = here.was[path].identity if path in here.was and path not in relinked else ""
+    def in_doubt(
+        self, is_shared: Callable[[str], bool], is_same: Callable[[str, str], bool], is_heir: Callable[[str, str], bool]
+    ) -> set[str]:
+        here, there, doubted = self._here, self._there, set()
+        others = (at for at in there.unlike if at in there.was and not _is_same(there.tree[at], there.was[at]))
+        taken = {at for at in others if not is_heir(at, there.was[at].identity)}
+        for path in (at for at in {*here.unlike, *taken} if at and here.is_directory(at) and is_shared(at)):
+            was = here.was[path].identity if path in here.was and path not in taken else ""
             now = here.tree[path].identity
             if was == now or is_same(was, now):
                 continue
@@ -487,6 +508,7 @@ class _Planning:
         steps = self._moves(held, hopeless)
         leaving = {step.path for step in steps} | {move.source for move in self._held_moves if move.lacks}
         steps += self._unlinking(held, leaving | {move.source for move in self._held_moves if move.source in held})
+        steps += self._leaving_links(held)
         steps += (confirming := self._confirmations(held))
         # Whether their directories are still wanted depends on the outcome.
         unsure = [step.path for step in confirming] + [path for path in self._attempts if is_within(path, leaving)]
@@ -514,8 +536,19 @@ class _Planning:
             is_unseen = is_within(parent_of(path), self._skipped) or (path in self._local and self._local[path].skip)
             is_known = _is_same(self._remote[path], self._synced[path].remote)
             if not (is_unseen or is_within(path, moving) or is_within(parent_of(path), gone)):
-                steps.append(self._step(Do.REMOVE_REMOTE if is_known else Do.MERGE, path))
+                # It may have been renamed to a name that something else has yet to give up.
+                if path in self._skipped or self._synced[path].local.identity not in self._here.identities - {""}:
+                    steps.append(self._step(Do.REMOVE_REMOTE if is_known else Do.MERGE, path))
                 held.update([path], self._here.gone.intersection(above(path)))
+        return steps
+
+    def _leaving_links(self, held: set[str]) -> list[Step]:
+        """Adds to `held` the links that have left the grid, until it is known whether their files are to go."""
+        there, steps = self._there, []
+        for path in sorted({*there.gone, *there.unlike}):
+            if (was := self._synced.get(path)) and was.remote.is_link and was.remote.identity not in there.identities:
+                steps += [self._step(Do.LEAVE_LINK, path)] * (path in self._local and not is_within(path, held))
+        held.update(step.path for step in steps)
         return steps
 
     def _crosses_link(self, source: str, to: str) -> bool:
@@ -640,6 +673,12 @@ class _Planning:
             was, old, new = other.was[source], other.tree.get(source), other.tree.get(to)
             if to in self._left_out and not old:
                 continue  # Neither side has it any more. Until then it is held, since it has not been deleted.
+            if (
+                side is self._here
+                and is_within(source, self._ended)
+                and not is_within(source, moving | held - self._skipped)
+            ):
+                continue
             # The grid has both names after a move that release 0.5.0 left unfinished, and then the move is repeated.
             to_do = not new and other.still_has(source)
             to_do = to_do or (other is self._there and _is_same(old, was) and _is_same(new, was))

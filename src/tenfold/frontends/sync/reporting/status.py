@@ -15,19 +15,22 @@ from tenfold.errors import BadInputError
 from tenfold.frontends.sync.disk import databases, fingerprint
 from tenfold.frontends.sync.disk.folder import LOCK_FILE
 from tenfold.frontends.sync.disk.scanning import LocalTree
+from tenfold.frontends.sync.disk.system import identity_at
 from tenfold.frontends.sync.leaving_out.displaced import moved_out
 from tenfold.frontends.sync.leaving_out.exclusions import INNER
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.planning.planner import Do, has_changed
 from tenfold.frontends.sync.reporting.health import LOOKING, Health, State, printable, read_health
 from tenfold.frontends.sync.reporting.progress import Progress
-from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_within
+from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_within, name_of
 
 CHECKING = "check both sides"
 UNSEEN = "the folder has changed since it was last scanned"
 PUT_OFF = "a release waits until the list and every directory can be read, and no name has a Unicode twin"
 IN_DOUBT = "this may not be the directory that was shared under its name, so no change in it is sent"
 SKIPPED = "it is skipped on this device; see --unskip"
+STRANDED = "it is skipped on this device, so nothing here is saved of"
+MAYBE_MOVED = "; if it was deleted, see 'tenfold sync --release'"
 _FILE = "status.json"
 _NO_RULE = "it is a socket, a pipe, a database's side file, or this device's own folder"
 
@@ -43,7 +46,10 @@ class Status(msgspec.Struct):
     left_out: dict[str, str] = {}
     """By which rule, by path."""
     kept_out: dict[str, str] = {}
-    """What no rule leaves out any more, and stays out until it is released. With the rule that once did."""
+    """What no rule leaves out any more, and stays out until it is released. With the rule that once did.
+
+    Also each skipped directory that has files on the disk.
+    """
     warnings: list[str] = []
     kept_directories: list[str] | None = None
     """Which of the kept out are directories. Some may be on the grid only. `read_status` fills in a None."""
@@ -159,8 +165,10 @@ def describe(
             waits = waits | {databases.database_of(path): databases.IN_LOG}
     waits = unsent | waits
     for path, to in moved_out(local, {path: synced[path].local for path in gone}).items():
-        how = "was" if os.path.lexists(tree.on_disk(to)) else "may have been"
+        is_sure = os.path.lexists(tree.on_disk(to)) and name_of(path) in name_of(to)
+        how = "was" if is_sure or identity_at(tree.on_disk(to)) == local[to].identity else "may have been"
         waits[path] = f"it {how} moved to {to!r}, which is left out, so it stays on the grid until either is deleted"
+        waits[path] += MAYBE_MOVED
     for path, to in moved_out(remote, {path: synced[path].remote for path in synced.keys() - remote.keys()}).items():
         waits[path] = f"it was moved on the grid to {to!r}, which is left out, so it stays here until either is deleted"
     problems = problems | {path: node.skip for path, node in local.items() if node.skip not in ("", LEFT_OUT)}
@@ -171,6 +179,8 @@ def describe(
     kept = {at: rule for at, kind in out.items() if (rule := keeps(at, kind is Kind.DIRECTORY))}
     left_out = {path: rules.rule_for(path, kind is Kind.DIRECTORY) or _NO_RULE for path, kind in out.items()}
     left_out |= {path: SKIPPED for path in out if path in tree.off}
+    for path, (first, *others) in ((at, files) for at, files in tree.stranded.items() if files and at in out):
+        kept[path] = f"{STRANDED} {first!r}" + f" and {len(others)} more" * bool(others)
     inner = sorted(path for path, rule in kept.items() if rule == INNER and tree.is_synced_folder(path))
     left_out |= {path: kept.pop(path) for path in inner}
     warnings = rules.warnings + [f"{path!r} is not synced with this folder, because {INNER}" for path in inner]

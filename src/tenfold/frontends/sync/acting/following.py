@@ -1,0 +1,99 @@
+"""What a folder makes sure of before it follows a deletion, since its copy may be the last within its member's reach.
+
+An entry of a trash has a fingerprint of what its remover saw (`client/directory/trash/fingerprints.py`). If it differs
+from that, an edit has gone with it. The remover would put it back, but may have died. So any folder that has the
+version in the trash does that, instead of deleting its own.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Hashable
+from functools import partial
+from typing import Any, TypeVar
+
+from tenfold.base.waiting import ignore_failure
+from tenfold.client.api.grid import Grid
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.removal.notices import is_removed
+from tenfold.client.directory.trash.fingerprints import UNKNOWN, has_new_work
+from tenfold.client.directory.trash.listing import put_back
+from tenfold.client.directory.trash.trashed import is_bound_for_trash
+from tenfold.client.directory.trees.walking import Item, Place, Walk, listing, unfiled_item
+from tenfold.errors import DeletedError, NotFoundError
+from tenfold.format import pointer
+from tenfold.format.caps import VerifyCap, WriteCap
+from tenfold.frontends.sync.grid.grid_tree import node_of
+from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
+from tenfold.frontends.sync.trees import DELETED, Remote, above, name_of, parent_of
+
+_T = TypeVar("_T")
+_MOST_READS = 512
+
+
+async def has_ended(grid: Grid, node: Remote) -> bool:
+    """Whether what a link led to has been deleted, unshared or moved to a trash. Its index is enough to ask."""
+    try:
+        cap = VerifyCap(bytes.fromhex(node.identity), directory=node.kind is Kind.DIRECTORY)
+        header = await grid.file(cap).own_header()
+    except NotFoundError:
+        return True
+    return is_removed(header) or pointer.is_closed(header)
+
+
+class Following:
+    def __init__(self, remote: RemoteTree) -> None:
+        self._remote, self._grid = remote, remote.grid
+        self._reads: dict[Hashable, asyncio.Future[Any]] = {}
+
+    async def check(self, path: str, was: Remote) -> None:
+        """For something that the grid has lost. Raises `OutdatedError` if that removal has now been undone."""
+        for at in filter(None, (path, *above(path))):
+            parent = self._remote.entries.get(parent_of(at))
+            if not (parent and isinstance(cap := parent.cap, WriteCap) and cap.directory):
+                continue
+            listed = self._remote.tree.open.get(parent_of(at))
+            for item in (await self._shared(listed, partial(self._removed_from, cap))).get(name_of(at), ()):
+                is_edited = partial(has_new_work, self._grid, item.entry, item.since_us)
+                if await self._has(item.entry, path[len(at) + 1 :], was) and await self._shared(item, is_edited):
+                    with self._remote.changing(holder := self._grid.directory(cap)):
+                        await self._remote.check_shared(parent_of(at), parent)
+                        await self._shared(item.entry, partial(put_back, holder, item.entry))
+                    raise OutdatedError
+
+    async def _removed_from(self, directory: WriteCap) -> dict[str, list[Item]]:
+        """By name. A row is dropped only once it is filed, so this order misses none."""
+        place, found = Place.of(directory), dict[str, list[Item]]()
+        rows = filter(is_bound_for_trash, (await listing(self._grid, directory)).hidden)
+        for item in [*(unfiled_item(place, row) for row in rows), *await Walk(self._grid).in_trash(place)]:
+            if item and item.entry.fingerprint > UNKNOWN and item.entry.counted:
+                found.setdefault(fold(item.name), []).append(item)
+        return found
+
+    async def _has(self, removed: Entry, inside: str, was: Remote) -> bool:
+        """Whether it has that very version, at this path under it."""
+        try:
+            entry = await (self._grid.path(removed.write_cap) / inside).find() if inside else removed
+            if not entry or node_of(entry).identity != was.identity:
+                return False
+            if inside or entry.kind is not Kind.FILE:
+                return True
+            return (await self._grid.file(removed.write_cap).stat()).last_change.encode() == was.content.removeprefix(
+                DELETED
+            )
+        except DeletedError:
+            return False
+
+    async def _shared(self, what: Hashable, read: Callable[[], Awaitable[_T]]) -> _T:
+        """Steps that run together share one. So do all that follow one removal, unless it fails."""
+
+        def forget(done: asyncio.Future[_T]) -> None:
+            if not isinstance(what, Item) or done.cancelled() or done.exception():
+                self._reads.pop(what, None)
+
+        if what not in self._reads:
+            self._reads = dict(list(self._reads.items())[-_MOST_READS:])
+            ignore_failure(task := asyncio.ensure_future(read()))
+            self._reads[what] = task
+            task.add_done_callback(forget)
+        result: _T = await asyncio.shield(self._reads[what])
+        return result

@@ -1,0 +1,145 @@
+"""A folder never deletes the last copy that its member can reach, and an edit always beats a deletion."""
+
+import pytest
+
+import tenfold
+from model import removal_notices as model
+from tenfold.client.directory.removal import notices, unlinking
+from tenfold.client.directory.removal.removing import Removal
+from tenfold.client.directory.trash import emptying
+from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.frontends.sync.choices import changing_choices
+from tenfold.frontends.sync.planning.planner import Do
+from tests.live_grid import wait_for
+from tests.sync.conftest import files_under
+from tests.sync.test_races import Killed, planned
+
+THEIRS = {"sums": b"sums", "2026/old": b"old"}
+ALL = {"notes": b"notes"} | {f"ledgers/{path}": content for path, content in THEIRS.items()}
+
+
+@pytest.fixture
+def shared(live, a, root):
+    """A directory in a colleague's `work`, which the folder has by a link."""
+    with tenfold.connect_blocking(live.home) as grid:
+        ((shared := grid.path(grid.create(directory=True).cap) / "work/ledgers") / "2026").mkdir(parents=True)
+        for path, content in THEIRS.items():
+            (shared / path).create(content)
+        (root / "ledgers").link(grid.path(shared.cap())), a.write({"notes": b"notes"}), a.once()
+        assert a.files() == ALL
+        yield shared
+
+
+@pytest.mark.parametrize("is_above", [False, True])
+def test_nothing_is_saved_into_the_owners_trash_and_a_restore_ends_that(a, shared, is_above):
+    (removed := shared.parent if is_above else shared).remove(recursive=True)
+    a.write({"ledgers/new": b"new"})
+    assert "its owner has deleted it" in a.once(code=4) and "ledgers/new" in a.status()["waiting"]
+    removed.restore(), a.once()
+    assert files_under(shared.parent.parent)["work/ledgers/new"] == b"new"
+
+
+@pytest.mark.parametrize("below", ["", "/2026"])
+def test_nor_by_a_folder_that_starts_at_its_cap(b, shared, below):
+    b.cap = f"{shared.cap()}{below}"
+    b.once(), shared.remove(recursive=True)
+    assert "its owner has deleted it" in b.once(code=4)
+
+
+def test_a_running_folder_is_told(a, shared):
+    a.start(), a.wait_until_synced(len(ALL)), shared.remove(recursive=True)
+    wait_for(lambda: "ledgers" in a.status()["problems"])
+    shared.restore(), a.wait_until_synced(len(ALL))
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, shared, monkeypatch, has_expired):
+    async def free_after_a_pass(removal, row, *arguments, **options):
+        if row.kind is tenfold.Kind.FILE and not passes:
+            passes.append(a.once(code=None))
+        return await free(removal, row, *arguments, **options)
+
+    async def nothing(*_):
+        """As when the remover is killed, or has an earlier release."""
+
+    free, passes, work = Removal.free, [], shared.parent.entry().cap
+    monkeypatch.setattr(notices, "post", nothing)
+    shared.remove(recursive=True)
+    monkeypatch.setattr(Removal, "free", free_after_a_pass)
+    async with tenfold.connect(live.home) as grid:
+        walk = await Walk(grid).through([Place.of(work)])
+        await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=has_expired and walk)
+    a.once(code=3)
+    assert passes and a.files() == ALL
+
+
+@pytest.mark.parametrize("without", ["", *model.RULES])
+def test_the_notice_needs_each_of_its_rules_and_no_more(without):
+    assert bool(model.exhaust(without)[1]) == bool(without)
+
+
+@pytest.mark.parametrize("how", ["unshared", "deleted", "in the trash"])
+@pytest.mark.parametrize("then", ["removed", "replaced"])
+def test_the_copy_of_an_ended_share_outlasts_its_link(a, root, shared, on_grid, how, then):
+    shared.unshare() if how == "unshared" else shared.remove(recursive=True, final=how == "deleted")
+    (root / "ledgers").remove(recursive=True, final=True)
+    if then == "replaced":
+        (root / "ledgers").mkdir()
+    a.once()
+    assert a.files() == on_grid() == ALL
+
+
+def test_a_new_cap_of_the_same_share_takes_the_waiting_edits(a, root, shared):
+    shared.unshare(), a.write({"ledgers/sums": b"mine"})
+    (root / "ledgers").remove(recursive=True), (root / "ledgers").link(shared), a.once()
+    assert (shared / "sums").open().read() == b"mine" and not a.status()["conflicts"]
+
+
+@pytest.mark.parametrize("how", ["unshared", "in the trash"])
+def test_an_ended_share_that_is_renamed_is_saved_as_the_members_own(a, shared, on_grid, how):
+    shared.unshare() if how == "unshared" else shared.remove(recursive=True)
+    a.shell("mv ledgers mine && echo new > mine/new"), a.once()
+    assert a.files() == on_grid() and on_grid().keys() == {"notes", "mine/sums", "mine/2026/old", "mine/new"}
+
+
+@pytest.mark.parametrize(
+    ("deleted", "edited", "then"),
+    [
+        ("d/f", "d/f", "nothing"),
+        ("d/f", "d/f", "remover"),
+        *[("d", "d/new", then) for then in ("nothing", "add", "mkdir")],
+    ],
+)
+async def test_an_edit_beats_a_deletion_whose_device_is_killed(a, b, root, on_grid, monkeypatch, deleted, edited, then):
+    async def edit_at_the_last_moment(*arguments):
+        b.write({edited: b"edit"}), b.once()
+        return await end_save(*arguments)
+
+    def die(*_):
+        raise Killed
+
+    a.write({"d/f": b"f", "d/g": b"g", "other": b"other"}), a.once(), b.once(), a.shell(f"rm -r {deleted}")
+    with monkeypatch.context() as patches:
+        async with planned(a, Do.REMOVE_REMOTE):
+            end_save = unlinking.pointing.end_save
+            patches.setattr(unlinking.pointing, "end_save", edit_at_the_last_moment)
+            patches.setattr(unlinking, "release", die)
+    assert edited not in on_grid()
+    if then == "add":
+        b.write({"d/second": b"second"})
+    elif then == "mkdir":
+        (root / "d").mkdir()
+    (a if then == "remover" else b).once()
+    assert b"edit" in on_grid().values()
+    a.once(), b.once()
+    assert a.files() == b.files() == on_grid() and b"edit" in b.files().values()
+
+
+def test_what_is_deleted_between_a_skip_and_its_end_is_fetched_though_no_pass_saw_the_skip(a, on_grid):
+    a.write(files := {"photos/a.jpg": b"a", "notes": b"notes"}), a.once()
+    with changing_choices(a.top) as choices:
+        choices.skip(["photos"])
+    a.shell("rm -r photos"), a.once("--unskip", "photos")
+    assert a.files() == on_grid() == files
+    a.shell("rm -r photos"), a.once()
+    assert on_grid() == {"notes": b"notes"}
