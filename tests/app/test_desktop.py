@@ -93,3 +93,16 @@ def test_a_need_is_notified_if_it_lasts_and_once_even_if_it_comes_and_goes(syste
     for titles in ["x"] * 3 + ["a"] * 5 + ["x"] + ["a"] * 5 + ["abc"] * 5:
         notifier.tell(Need(title, "Do this.") for title in titles)
     assert [call.args[0][-2] for call in start.call_args_list] == ["Tenfold: a", "Tenfold: b, and 1 more"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("Name=", "Hidden=true\nName="), ("Name=", "X-GNOME-Autostart-enabled=false\nName="), ("my env", "gone")],
+)
+def test_the_switch_is_off_if_the_desktop_would_start_nothing(system, tmp_path, old, new):
+    system("linux")
+    login.start_at_login(home := tmp_path / ".tenfold", is_on=True)
+    assert login.starts_at_login(home)
+    [entry] = (tmp_path / ".config/autostart").iterdir()
+    entry.write_text(entry.read_text().replace(old, new))
+    assert not login.starts_at_login(home)

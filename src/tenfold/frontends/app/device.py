@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
-from contextlib import AsyncExitStack
+import secrets
+from collections.abc import AsyncIterator, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -10,16 +12,22 @@ import msgspec
 
 from tenfold.base.tasks import Tasks
 from tenfold.client.api.grid import Grid, connect
+from tenfold.client.api.joining import begin_as_member
+from tenfold.client.api.usage import own_usage
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.stored.asking import is_unmade
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.records import read_record, write_record
+from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.frontends.app.folder import RunningFolder
 from tenfold.frontends.app.listings import Listings
 from tenfold.frontends.app.needs import Notifier, needs_of
 from tenfold.frontends.app.space import Space
+from tenfold.frontends.sync.choices import changing_choices, has_choices, read_choices
+from tenfold.frontends.sync.trees import TOP
 
 _SETTINGS_FILE = "app.json"
-_LOOK_S = 2.0
+_LOOK_S, _JOIN_S = 2.0, 10.0
 
 
 class Settings(msgspec.Struct):
@@ -28,6 +36,8 @@ class Settings(msgspec.Struct):
     pins: dict[str, str] = {}
     """By local folder, the mark of the directory that the member chose."""
     has_saved_code: bool = False
+    skipped: dict[str, dict[str, str]] = {}
+    """By local folder, a copy of its `Choices.skipped`, for when the folder is lost."""
 
 
 class RunningDevice:
@@ -36,7 +46,6 @@ class RunningDevice:
 
     def __init__(self, home: Path, stop: asyncio.Event) -> None:
         self.home, self.stop = home, stop
-        self.settings = read_record(file, Settings) if (file := home / _SETTINGS_FILE).exists() else Settings()
         self.folders: dict[str, RunningFolder] = {}
         self.notices: list[str] = []
         """What has just been done, for the next page to say."""
@@ -44,18 +53,66 @@ class RunningDevice:
         """What walks through whole trees have found since the last change. A page shows it while it walks again."""
         self.listings, self.space = Listings(), Space()
         self.has_joined = False
-        self._stack = AsyncExitStack()
+        self.settings = self._read_settings()
+        self.changes = 0
+        """How many of the pages' requests are changing something."""
+        self._stack, self._tasks = AsyncExitStack(), Tasks[str]()
+        self._connecting = asyncio.Lock()
+        self._keys: bytes | None = None
+
+    async def start(self) -> None:
+        await self.connect()
+        self._tasks.start("looking", self._keep_looking())
+        if self.has_joined:
+            self._tasks.start("joining", self._keep_joining())
 
     async def connect(self) -> None:
-        """Starts all, if the device has joined since the last call. A command may have done that."""
-        if self.has_joined or not (self.home / KEYS_FILE).exists():
-            return
-        self.grid = await self._stack.enter_async_context(connect(self.home))
-        self.has_joined = True
-        self.folders = {top: self._started(top) for top in self.settings.folders}
-        (tasks := Tasks[None]()).start(None, self._keep_notifying())
-        self._stack.push_async_callback(tasks.close)
-        self._stack.push_async_callback(self.space.close)
+        """Starts all anew if the device has joined or got a new key since the last call. A command may do either."""
+        async with self._connecting:
+            keys = file.read_bytes() if (file := self.home / KEYS_FILE).exists() else None
+            if keys is None or keys == self._keys:
+                return
+            self.grid = await self._stack.enter_async_context(connect(self.home))
+            await self._stop_folders()
+            self.has_joined, self._keys = True, keys
+            self.folders = {top: self._started(top) for top in self.settings.folders}
+
+    async def finish_joining(self) -> bool:
+        """Makes a new member's first saves, if those were cut off.
+
+        Returns False if the member stores something, but not under this device's secret. Another device may then have
+        joined with the same invitation meanwhile.
+        """
+        if not await is_unmade(self.grid.aliases.directory.file):
+            return True
+        if (await own_usage(self.grid.peers)).used_bytes:
+            return not await is_unmade(self.grid.aliases.directory.file)
+        if not await begin_as_member(self.home):
+            raise UnavailableError("joining is not finished, because the servers do not answer")
+        return True
+
+    async def leave(self) -> None:
+        """So that the device can join again. Its keys are only put aside."""
+        async with self._connecting:
+            await self._stop_folders()
+            (self.home / KEYS_FILE).rename(self.home / f"former-{secrets.token_hex(4)}-{KEYS_FILE}")
+            self.has_joined, self.settings, self.folders = False, Settings(), {}
+            self.save()
+
+    def folders_with(self, place: GridPath) -> Iterator[tuple[RunningFolder, str]]:
+        """Those that have any of it, each with the path of that part."""
+        for folder in self.folders.values():
+            own = self.grid.path(folder.place)
+            if (path := folder.path_of(place)) is not None:
+                yield folder, path
+            elif (own.root, own.names[: len(place.names)]) == (place.root, place.names):
+                yield folder, TOP
+
+    def retry(self) -> None:
+        """After a change that may have ended a refusal."""
+        for folder in self.folders.values():
+            with suppress(TenfoldError, OSError), changing_choices(folder.top) as choices:
+                choices.retries += 1
 
     def add_folder(self, place: GridPath, top: Path) -> None:
         self.settings.folders[str(top)], self.settings.pins[str(top)] = str(place), place.pin
@@ -65,20 +122,62 @@ class RunningDevice:
     async def remove_folder(self, folder: RunningFolder) -> None:
         del self.settings.folders[str(folder.top)], self.folders[str(folder.top)]
         self.settings.pins.pop(str(folder.top), None)
+        self.settings.skipped.pop(str(folder.top), None)
         self.save()
         await folder.close()
+
+    @asynccontextmanager
+    async def stopped(self, folder: RunningFolder) -> AsyncIterator[None]:
+        async with self._connecting:
+            await self.folders[top := str(folder.top)].close()
+            try:
+                yield
+            finally:
+                self.folders[top] = self._started(top)
+
+    def note_skipped(self) -> None:
+        for top, folder in self.folders.items():
+            with suppress(TenfoldError, OSError):
+                skipped = read_choices(folder.top).skipped
+                if has_choices(folder.top) and skipped != self.settings.skipped.get(top, {}):
+                    self.settings.skipped[top] = skipped
+                    self.save()
 
     def save(self) -> None:
         write_record(self.home / _SETTINGS_FILE, self.settings)
 
     async def close(self) -> None:
-        await asyncio.gather(*(folder.close() for folder in self.folders.values()), self._stack.aclose())
+        async with self._connecting:
+            await self._tasks.close()
+            await asyncio.gather(self._stop_folders(), self._stack.aclose())
 
     def _started(self, top: str) -> RunningFolder:
         return RunningFolder(self.home, self.settings.folders[top], Path(top), self.settings.pins.get(top, ""))
 
-    async def _keep_notifying(self) -> None:
+    async def _stop_folders(self) -> None:
+        await asyncio.gather(*(folder.close() for folder in self.folders.values()))
+
+    def _read_settings(self) -> Settings:
+        if (file := self.home / _SETTINGS_FILE).exists():
+            try:
+                return read_record(file, Settings)
+            except BadInputError as error:
+                self.notices.append(f"No folder is being synced, because {error}. Choose your folders again.")
+        return Settings()
+
+    async def _keep_joining(self) -> None:
+        """Until that is finished, the invitation would work on another device."""
+        while True:
+            with suppress(TenfoldError):
+                await self.finish_joining()
+                return
+            await asyncio.sleep(_JOIN_S)
+
+    async def _keep_looking(self) -> None:
         notifier = Notifier()
         while True:
             await asyncio.sleep(_LOOK_S)
+            with suppress(TenfoldError, OSError):
+                await self.connect()
+            self.note_skipped()
             notifier.tell(itertools.chain(*(needs_of(one.top, one.status()) for one in self.folders.values())))

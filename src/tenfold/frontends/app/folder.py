@@ -10,11 +10,13 @@ from pathlib import Path
 from tenfold.base.tasks import until_one_ends
 from tenfold.client.api.grid import connect
 from tenfold.client.api.loop_thread import LoopThread
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.path import GridPath
 from tenfold.errors import TenfoldError
 from tenfold.frontends.app.rendering import explained
 from tenfold.frontends.sync.choices import read_choices
 from tenfold.frontends.sync.memory.copies import check_not_bare
-from tenfold.frontends.sync.reporting.health import LOOKING, Health, State, state_of
+from tenfold.frontends.sync.reporting.health import LOOKING, Health, State, read_health, state_of
 from tenfold.frontends.sync.reporting.status import Status, is_running, read_running_status, with_health
 from tenfold.frontends.sync.running import LOOK_S, sync
 
@@ -43,9 +45,17 @@ class RunningFolder:
             return with_health(status or Status(), Health(State.PAUSED, "paused"))
         if self._failure:
             return with_health(Status(), self._failure)
+        if not status and self._has_begun and (health := read_health(self.top, running=True)).cause:
+            return with_health(Status(), health)
         if not status or status.state is State.PAUSED or (status.state is not State.OFFLINE and not self._has_begun):
             return with_health(Status(), Health(State.BEHIND, LOOKING))
         return status
+
+    def path_of(self, place: GridPath) -> str | None:
+        """Where it has that place, if it does."""
+        own = place.grid.path(self.place)
+        is_inside = own.root == place.root and own.names == place.names[: len(own.names)]
+        return fold("/".join(place.names[len(own.names) :])) if is_inside else None
 
     async def close(self) -> None:
         self._thread.loop.call_soon_threadsafe(self._stop.set)

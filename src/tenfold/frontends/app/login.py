@@ -15,6 +15,8 @@ from typing import NamedTuple
 
 from tenfold.format.crypto import tagged_hash
 
+_SWITCHED_OFF = re.compile(r"^(Hidden *= *true|X-GNOME-Autostart-enabled *= *false)", re.MULTILINE)
+
 
 class _Launcher(NamedTuple):
     path: Path
@@ -22,7 +24,13 @@ class _Launcher(NamedTuple):
 
 
 def starts_at_login(home: Path) -> bool:
-    return _launchers(home)[0].path.exists()
+    """A desktop's own list of programs switches an entry off by a line in it."""
+    if not (path := _launchers(home)[0].path).exists():
+        return False
+    if path.suffix != ".desktop":
+        return True
+    entry = os.fsdecode(path.read_bytes())
+    return not _SWITCHED_OFF.search(entry) and f"Exec={_desktop_line([sys.executable])} " in entry
 
 
 def start_at_login(home: Path, *, is_on: bool) -> None:
@@ -59,10 +67,14 @@ def _folder(variable: str, default: str) -> Path:
     return Path(os.environ.get(variable) or Path.home() / default)
 
 
-def _desktop_entry(path: Path, command: list[str]) -> None:
+def _desktop_line(command: list[str]) -> str:
     """Its words are quoted much as for a shell. The line is then escaped again, like any value in such a file."""
     words = " ".join('"' + re.sub(r'["`$\\]', r"\\\g<0>", word) + '"' for word in command)
-    line = words.replace("\\", "\\\\").replace("\n", "\\n").replace("%", "%%")
+    return words.replace("\\", "\\\\").replace("\n", "\\n").replace("%", "%%")
+
+
+def _desktop_entry(path: Path, command: list[str]) -> None:
+    line = _desktop_line(command)
     fields = f"Type=Application\nName=Tenfold\nIcon=folder-remote\nCategories=Network;\nExec={line}\n"
     path.write_bytes(os.fsencode(f"[Desktop Entry]\n{fields}"))
 

@@ -1,6 +1,8 @@
 """What in a folder's status needs the member, in plain words and with what to do."""
 
+import shlex
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -9,11 +11,14 @@ from tenfold.base import system
 from tenfold.client.read.finder import DELETED
 from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, sentence
-from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT
+from tenfold.frontends.app.wording import UNSHARE
+from tenfold.frontends.sync.grid.share import REMOVED
+from tenfold.frontends.sync.leaving_out.exclusions import INNER
+from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT, OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError
 from tenfold.frontends.sync.reporting.health import State
-from tenfold.frontends.sync.reporting.status import IN_DOUBT, Status
-from tenfold.frontends.sync.trees import TOP
+from tenfold.frontends.sync.reporting.status import IN_DOUBT, MAYBE_MOVED, STRANDED, Status, is_running
+from tenfold.frontends.sync.trees import HOLDS_CODE, TOP
 
 _MOST = 20
 """Of each kind, in one folder. Further ones show as these are settled."""
@@ -43,28 +48,63 @@ def needs_of(top: Path, status: Status) -> Iterator[Need]:
         )
     if status.state not in (State.PAUSED, State.OFFLINE):
         for path, cause in islice(status.problems.items(), _MOST):
-            if cause.startswith(IN_DOUBT):
-                advice = "No change in it is sent until you say so. If it is another folder, give it another name."
-                address = link("release", folder=top, path=path)
-                yield Need(f"Is “{path}” the folder that was shared under that name?", advice, "", "It is", address)
-            elif path != TOP and cause == DELETED:
-                advice = (
-                    "Your copy stays as it is. Ask for a new code and add it under this name, or delete it under Files."
-                )
-                yield Need(
-                    f"“{path}” is deleted, or no longer shared with you", advice, "", "Add a code", link("sharing")
-                )
-            elif path != TOP:
-                yield Need(f"“{path}” is not synced", "Once this is mended, Tenfold tries again by itself.", cause)
-    for path in islice(status.kept_out, _MOST):
-        advice = "The rule that kept it private is gone, but it is not synced until you say so."
-        yield Need(f"“{path}” is still left out", advice, "", "Sync it", link("release", folder=top, path=path))
+            if path != TOP:
+                yield _of_problem(top, path, cause)
+    for path, rule in islice(status.kept_out.items(), _MOST):
+        address = link("release", folder=top, path=path)
+        if rule.startswith(STRANDED):
+            advice = f"You have taken it off this computer, so nothing is saved of{rule.removeprefix(STRANDED)}."
+            yield Need(f"“{path}” has files that may be only on this computer", advice, "", "Keep here", address)
+        else:
+            advice = "It is, or may be, something that a rule has kept private. It is not synced until you say so."
+            yield Need(f"“{path}” is still left out", advice, "", "Sync it", address)
+    for path in (path for path, rule in status.left_out.items() if rule == INNER and not is_running(top / path)):
+        advice = "It was synced as a folder of its own, perhaps to a more private place. So it waits until you say so."
+        yield Need(f"“{path}” is not being saved", advice, "", "Sync it", link("release", folder=top, path=path))
+    for path, why in islice(((at, why) for at, why in status.waiting.items() if why.endswith(MAYBE_MOVED)), _MOST):
+        advice = "If you have moved it there, later changes to it are not saved. To go on saving it, move it back."
+        address = link("release", folder=top, path=path, deleted=True)
+        yield Need(f"Have you deleted “{path}”?", advice, why.removesuffix(MAYBE_MOVED), "I have", address)
+
+
+def unsharing(warning: str) -> str:
+    """The address of the page that does what this warning advises, if it has one."""
+    with suppress(ValueError, IndexError):  # A name may hold anything.
+        if found := UNSHARE.search(warning):
+            return link("unshare", at=shlex.split(found[1])[0])
+    return ""
+
+
+def _of_problem(top: Path, path: str, cause: str) -> Need:
+    release = link("release", folder=top, path=path)
+    keeping = f"Your copy is only on this computer now. To save it as your own, give it another name in {top}."
+    if cause.startswith(IN_DOUBT):
+        advice = "No change in it is sent until you say so. If it is another folder, give it another name."
+        return Need(f"Is “{path}” the folder that was shared under that name?", advice, "", "It is", release)
+    if cause == DELETED:
+        advice = f"{keeping} Or ask for a new code, and add it under this name."
+        return Need(f"“{path}” is deleted, or no longer shared with you", advice, "", "Add a code", link("sharing"))
+    if cause == REMOVED:
+        return Need(
+            f"“{path}” has been deleted by its owner", f"{keeping} Or ask them to put it back, and share it again."
+        )
+    if cause == HOLDS_CODE:
+        advice = "Whoever gets that can read and change all your files. So it is not sent. Move it out of this folder."
+        return Need(f"“{path}” has a recovery code in it", advice, "", "Sync it all the same", release)
+    return Need(f"“{path}” is not synced", "Once this is mended, Tenfold tries again by itself.", cause)
 
 
 def _of_whole(top: Path, status: Status) -> Need | None:
     if status.state is State.OFFLINE:
         advice = "Check your network. You can go on working: your changes are sent as soon as it is back."
         return Need("The servers cannot be reached", advice)
+    if status.cause == REMOVED:
+        advice = "Your copy is only on this computer now. Ask them to put it back, or move it to a folder of your own."
+        return Need(f"“{top.name}” has been deleted by its owner", advice)
+    if status.cause.startswith(str(top / OWN_FOLDER)) and " is damaged. " in status.cause:
+        advice = "Nothing is synced until Tenfold has compared all its files afresh. Nothing is lost by that."
+        address = link("mend", folder=top)
+        return Need(f"Tenfold's notes on “{top.name}” are damaged", advice, "", "Compare afresh", address)
     if status.state is State.REFUSED and "quota" in status.cause:
         advice = (
             "Delete files that you no longer need, or ask your cooperative for more room."

@@ -41,7 +41,7 @@ async def serve(home: Path, stop: asyncio.Event, on_ready: Callable[[str], None]
             write_private(home / _ADDRESS_FILE, address.encode())
             write_private(home / OPENER_FILE, render("opener", address=address).encode())
         stack.push_async_callback((device := RunningDevice(home, stop)).close)
-        await device.connect()
+        await device.start()
         unheard = logging.Logger("requests", logging.CRITICAL)  # Its messages would repeat addresses.
         application = _application(device, host, secret)
         runner = web.AppRunner(application, access_log=None, logger=unheard, shutdown_timeout=_GRACE_S)

@@ -1,6 +1,7 @@
 """One request as a page's handler sees it, and what becomes of the handler's errors."""
 
 import logging
+import re
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -9,7 +10,6 @@ from typing import Generic, NamedTuple, TypeVar
 
 from aiohttp import web
 
-from tenfold.base.secrets import without_secrets
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import clean_name, fold
@@ -18,6 +18,8 @@ from tenfold.errors import BadInputError, ConflictError, NotFoundError, RefusedE
 from tenfold.frontends.app.device import RunningDevice
 from tenfold.frontends.app.folder import RunningFolder
 from tenfold.frontends.app.rendering import explained, link, render, sentence
+from tenfold.frontends.sync.memory.copies import MissingError
+from tenfold.frontends.sync.memory.record import DamagedError
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +27,16 @@ T = TypeVar("T")
 
 DEVICE = web.AppKey("device", RunningDevice)
 PAGE_ROWS = 50
-_STATUSES = {BadInputError: 400, NotFoundError: 404, ConflictError: 409, RefusedError: 409, UnavailableError: 503}
+_CODE = re.compile(r"tf\d+[a-z]{2}-[a-z2-7]{30}|tenfold\d+code\.[a-z2-7]{30}", re.IGNORECASE)
+_STATUSES = {
+    BadInputError: 400,
+    NotFoundError: 404,
+    ConflictError: 409,
+    RefusedError: 409,
+    UnavailableError: 503,
+    MissingError: 409,
+    DamagedError: 409,
+}
 _current: ContextVar[object] = ContextVar("visit", default=None)
 
 
@@ -64,7 +75,7 @@ class Visit:
 
     def typed(self, field: str) -> str:
         """It will be in addresses, so it must not be a code that was pasted into the wrong field."""
-        if without_secrets(text := self[field]) != text:
+        if _CODE.search(text := self[field]):
             raise BadInputError("that is a code, and this needs a name")
         return text
 
@@ -140,9 +151,11 @@ def _changing(visit: Visit) -> Iterator[None]:
 
     client, token = logging.getLogger("tenfold.client"), _current.set(visit)
     client.addHandler(notices := Notices(logging.WARNING))
+    visit.device.changes += 1
     try:
         yield
     finally:
+        visit.device.changes -= 1
         client.removeHandler(notices)
         _current.reset(token)
         visit.device.space.note_change()

@@ -9,7 +9,19 @@ from tenfold.client.directory.moves.leaving import HOME
 
 _HOME = re.compile(rf"(?<!\S){HOME}:(?=(\S)?)")
 _BEFORE_THE_HOUR = re.compile(r"(?<=\s\d{4}-\d\d-\d\d)T(?=\d\d:)")
+UNSHARE = re.compile(r"; to take them back, run: tenfold unshare (.*)")
+_PATTERNS = {
+    UNSHARE: "",
+    re.compile(r"^'(.*)' is a link, and what it leads to needs a restore of its own"): (
+        r"but \1 is shared with you, and was left as it is; open it, and choose Go back in time there"
+    ),
+    re.compile(r" in block \d+( after the prefix)?"): "",
+    re.compile(r"To fetch all its files again, make the folder .*"): "Plug its disk in, or see Status",
+}
 ADVICE = {
+    ", or get the cooperative's roster file and add --roster FILE": "",
+    "; see 'tenfold rekey' if it sent you a new one": "; ask it for a new one",
+    "this code has a typo, or something missing,": "this code has a typo, or something missing; copy it again",
     "repeat the command": "do this again",
     "; --partial restores the rest": "; look again at what would change, to put back the rest",
     "run 'tenfold unshare' again": "choose Stop sharing again",
@@ -28,4 +40,6 @@ ADVICE = {
 def for_the_app(message: str) -> str:
     for command, button in ADVICE.items():
         message = message.replace(command, button)
+    for pattern, words in _PATTERNS.items():
+        message = pattern.sub(words, message)
     return _BEFORE_THE_HOUR.sub(" ", _HOME.sub(lambda found: "My files" + " / " * bool(found[1]), message))

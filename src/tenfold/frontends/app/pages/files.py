@@ -42,17 +42,13 @@ async def browse(visit: Visit) -> web.Response:
         infos=await each(part.rows, measured, PAGE_ROWS),
         may_write=isinstance(trail[-1].cap, WriteCap),
         is_own=is_own(trail),
-        is_synced=any(f"{place}/".startswith(_as_prefix(one.place)) for one in visit.device.folders.values()),
+        is_synced=any(one.path_of(place) is not None for one in visit.device.folders.values()),
     )
 
 
 def is_own(trail: list[Entry]) -> bool:
     """Whether it lives under the alias, and is not reached through a link."""
     return isinstance(trail[-1].cap, WriteCap) and all(entry.counted for entry in trail[1:])
-
-
-def _as_prefix(place: str) -> str:
-    return f"{place}/" if place.partition(":")[2] else place
 
 
 @pages("GET", "download")
@@ -101,7 +97,10 @@ async def ask_to_replace(visit: Visit) -> web.Response:
     await place.open()  # It refuses all but a file.
     assert entry.cap
     if (await visit.grid.file(entry.cap).own_header()).history:
-        effect = "What it has now is kept under Versions."
+        effect = (
+            "What it has now goes under Versions, if there is room. Earlier versions may take half as much room as"
+            " their owner has, and beyond that are erased, even at once. To be sure of keeping it, download it first."
+        )
     else:
         effect = "This file keeps no earlier versions, so what it has now is lost for good."
     return web.json_response({"question": f"“{place.name}” is here already. Replace it? {effect}", "mark": entry.mark})

@@ -16,11 +16,12 @@ from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.choices import changing_choices, directory_in, read_choices
 from tenfold.frontends.sync.grid.grid_tree import node_of
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
-from tenfold.frontends.sync.memory.copies import check_not_bare
+from tenfold.frontends.sync.memory.copies import MissingError, check_not_bare
 from tenfold.frontends.sync.releasing import mark_at, release
-from tenfold.frontends.sync.reporting.health import printable
+from tenfold.frontends.sync.reporting.health import State, printable
+from tenfold.frontends.sync.reporting.status import SKIPPED, Status
 from tenfold.frontends.sync.running import check_top
-from tenfold.frontends.sync.trees import is_within
+from tenfold.frontends.sync.trees import is_within, parent_of
 
 pages = Pages()
 
@@ -46,31 +47,79 @@ async def pick(visit: Visit) -> web.Response:
 @pages("POST", "add-folder")
 async def add(visit: Visit) -> web.Response:
     place, top = visit.place, _local(visit)
-    check_top(top, visit.device.home)
-    if top.exists() and os.listdir(top) and not (visit["merge"] or str(top) in visit.device.folders):
+    _check_new(visit, top)
+    answers = {name: visit[name] for name in ("choose", "merge", "make", "anew")} | {"at": place, "top": top}
+    if not (visit["anew"] or await visit.device.finish_joining()):
+        return visit.page(
+            "ask",
+            question="Has your invitation been used on another computer?",
+            effect="Tenfold has files of yours that this computer cannot open. To get them here, join again with the"
+            " recovery code that the other computer shows. Otherwise the two never see each other's files.",
+            answer="Join with my recovery code",
+            action=link("leave"),
+            other=(link("add-folder", **answers | {"anew": True}), "Go on without those files"),
+            back="./",
+        )
+    if not visit["make"] and _may_be_unplugged(top, visit.device.home):
+        return visit.page(
+            "ask",
+            question=f"Make a new folder at {top}?",
+            effect="If that is on a disk that is not plugged in, do not do this: plug that in first.",
+            answer="Make it",
+            action=link("add-folder", **answers | {"make": True}),
+            back=link("add-folder", at=place),
+        )
+    if top.exists() and os.listdir(top) and not visit["merge"]:
         return visit.page(
             "ask",
             question=f"Sync all that is in {top}?",
             effect=f"This folder is not empty. What it has is added to “{name_of(place)}”, where anyone who shares that"
             " can see it, and what is there comes here. Nothing is deleted.",
             answer="Sync it",
-            action=link("add-folder", at=place, top=top, merge=True, choose=visit["choose"]),
+            action=link("add-folder", **answers | {"merge": True}),
             back=link("add-folder", at=place),
         )
     if place.root == HOME and HOME not in await visit.grid.aliases.all():
         await visit.grid.aliases.provide(HOME)
     await place.entry()
-    if str(top) in visit.device.folders:
-        raise BadInputError(f"{top} is synced already; choose another folder")
-    if visit["choose"]:
-        check_not_bare(top, visit.device.home)
-        _make(top)
-        with changing_choices(top) as choices:
-            choices.is_paused = True
+    _check_new(visit, top)
+    _make(top)
+    with changing_choices(top) as choices:
+        choices.is_paused |= bool(visit["choose"])
     visit.device.add_folder(place, top)
     if visit["choose"]:
         return visit.go("keep", folder=top)
-    return visit.go("", f"Whatever you put in {top} is now saved to Tenfold.")
+    if choices.is_paused:
+        return visit.go("", f"{top} is still paused, so nothing in it is saved until you resume.")
+    return visit.go("", f"{top} is now among your folders. This page says when all that is in it is saved.")
+
+
+@pages("POST", "leave")
+async def leave(visit: Visit) -> web.Response:
+    if await visit.device.finish_joining():
+        raise BadInputError("this computer has files of its own by now, so it keeps its keys")
+    await visit.device.leave()
+    return visit.go("join")
+
+
+def _check_new(visit: Visit, top: Path) -> None:
+    check_top(top, visit.device.home)
+    if Path.home().resolve().is_relative_to(top):
+        raise BadInputError(
+            "a whole home folder is not synced, since it has hidden keys and passwords, such as those in .ssh;"
+            " choose a folder in it, such as Documents"
+        )
+    for other in visit.device.folders.values():
+        if top.is_relative_to(other.top):
+            raise BadInputError(f"{top} is synced already, with {other.top}; choose another folder")
+
+
+def _may_be_unplugged(top: Path, home: Path) -> bool:
+    try:
+        check_not_bare(top, home)
+    except MissingError:
+        return True
+    return not (top.exists() or (top.parent.is_dir() and top.is_relative_to(Path.home().resolve())))
 
 
 def _make(top: Path) -> None:
@@ -78,9 +127,14 @@ def _make(top: Path) -> None:
 
 
 def _local(visit: Visit) -> Path:
-    if not (text := visit.typed("top").strip()) or "\0" in text:
+    """Spaces and quotes around it belong to the name only if there is such a folder."""
+    bare = (text := visit.typed("top")).strip()
+    if bare[:1] + bare[-1:] in ('""', "''", "“”"):
+        bare = bare[1:-1]
+    if not bare or "\0" in text:
         raise BadInputError("give the folder's name")
-    return (Path.home() / os.path.expanduser(text)).resolve()
+    exact, tidy = ((Path.home() / os.path.expanduser(one)).resolve() for one in (text, bare))
+    return exact if exact.is_dir() else tidy
 
 
 @pages("POST", "open-folder")
@@ -91,6 +145,7 @@ async def open_folder(visit: Visit) -> web.Response:
 
 @pages("POST", "pause")
 async def pause(visit: Visit) -> web.Response:
+    check_not_bare(visit.folder.top, visit.device.home)
     with changing_choices(visit.folder.top) as choices:
         choices.is_paused = bool(visit["on"])
     return visit.go("")
@@ -103,8 +158,26 @@ async def show_kept(visit: Visit) -> web.Response:
     entries = await visit.device.listings.of(visit.grid, await place.entry())
     part = visit.part([entry for entry in entries if entry.kind is Kind.DIRECTORY], lambda entry: entry.name)
     shown = {fold("/".join([*names, entry.name])): entry for entry in part.rows}
-    rows = [(entry.name, path, entry.mark, not is_within(path, skipped)) for path, entry in shown.items()]
+    marks = {path: entry.mark for path, entry in shown.items()}
+    listed, here = {fold(entry.name) for entry in entries}, fold("/".join(names))
+    marks |= {path: "" for path in skipped if parent_of(path) == here and path.rpartition("/")[2] not in listed}
+    status = folder.status()
+    rows = [
+        (path.rpartition("/")[2], path, mark, is_within(path, skipped) and _whereabouts(folder.top, path, mark, status))
+        for path, mark in marks.items()
+    ]
     return visit.page("keep", folder=folder, names=names, part=part, rows=rows)
+
+
+def _whereabouts(top: Path, path: str, mark: str, status: Status) -> str:
+    """Of a skipped directory, which has a `mark` if the grid has it. Only the disk can tell that it has left."""
+    if not os.path.lexists(_on_disk(top, path)):
+        return "Only in Tenfold" if mark else "Taken off, and no longer in Tenfold"
+    if path in status.kept_out or not mark:
+        return "Taken off, but what it still has here is not saved"
+    if status.left_out.get(path) == SKIPPED and status.state is State.SYNCED:
+        return "Taken off, but for files that are never synced"
+    return "Still here: it is taken off once all that it has is saved"
 
 
 @pages("GET", "skip")
@@ -124,12 +197,16 @@ async def skip(visit: Visit) -> web.Response:
     identity = node_of(await _listed(visit)).identity
     with changing_choices(top := visit.folder.top) as choices:
         choices.skipped.setdefault(directory_in(top, visit["path"]), identity)
-    return visit.go("keep", f"“{visit['path']}” is no longer kept on this computer.", **_listed_in(visit))
+    visit.device.note_skipped()
+    return visit.go(
+        "keep", f"“{visit['path']}” leaves this computer once all that it has is saved.", **_listed_in(visit)
+    )
 
 
 @pages("POST", "unskip")
 async def unskip(visit: Visit) -> web.Response:
-    await _listed(visit)
+    if visit["meant"]:
+        await _listed(visit)
     with changing_choices(top := visit.folder.top) as choices:
         choices.unskip([directory_in(top, visit["path"])])
     return visit.go("keep", f"“{visit['path']}” is now kept on this computer.", **_listed_in(visit))
@@ -147,21 +224,23 @@ def _listed_in(visit: Visit) -> dict[str, object]:
 @pages("GET", "release")
 async def ask_to_let_in(visit: Visit) -> web.Response:
     effect = "Anyone who shares it, or a folder that it is in, can then see all of it."
-    path, mark = visit["path"], mark_at(_to_let_in(visit))
+    path, mark = visit["path"], mark_at(_on_disk(visit.folder.top, visit["path"]))
     action = link("release", folder=visit.folder.top, path=path, meant=mark)
+    if visit["deleted"]:
+        effect, question = "It then disappears from every computer that has it.", f"Move “{path}” to the trash?"
+        return visit.page("ask", question=question, effect=effect, answer="Move to the trash", action=action, back="./")
     return visit.page("ask", question=f"Sync “{path}”?", effect=effect, answer="Sync it", action=action, back="./")
 
 
 @pages("POST", "release")
 async def let_in(visit: Visit) -> web.Response:
-    await asyncio.to_thread(release, [_to_let_in(visit)], visit["meant"])
+    await asyncio.to_thread(release, [_on_disk(visit.folder.top, visit["path"])], visit["meant"])
     return visit.go("")
 
 
-def _to_let_in(visit: Visit) -> Path:
+def _on_disk(place: Path, path: str) -> Path:
     """As the disk spells it."""
-    place = visit.folder.top
-    for name in split_path(visit["path"]):
+    for name in split_path(path):
         others = os.listdir(place) if place.is_dir() and not os.path.lexists(place / name) else []
         place /= next((one for one in others if fold(one) == name), name)
     return place
@@ -176,8 +255,36 @@ async def ask_to_refill(visit: Visit) -> web.Response:
 
 @pages("POST", "refill")
 async def refill(visit: Visit) -> web.Response:
-    _make(visit.folder.top)
+    _make_anew(visit)
     return visit.go("")
+
+
+@pages("GET", "mend")
+async def ask_to_mend(visit: Visit) -> web.Response:
+    effect = (
+        "What differs is kept in both versions, and what either side lacks is copied to it."
+        " If a program has spoiled your files, first stop that program."
+    )
+    question = f"Compare {visit.folder.top} with Tenfold afresh?"
+    return visit.page("ask", question=question, effect=effect, answer="Compare them", back="./")
+
+
+@pages("POST", "mend")
+async def mend(visit: Visit) -> web.Response:
+    """The device's own folder has a copy of what was left out."""
+    async with visit.device.stopped(folder := visit.folder):
+        own = folder.top / OWN_FOLDER
+        for file in filter(Path.is_file, list(own.iterdir())):
+            file.unlink()
+        _make_anew(visit)
+    return visit.go("")
+
+
+def _make_anew(visit: Visit) -> None:
+    """What was taken off stays off."""
+    _make(top := visit.folder.top)
+    with changing_choices(top) as choices:
+        choices.skipped |= visit.device.settings.skipped.get(str(top), {})
 
 
 @pages("GET", "end-folder")

@@ -3,8 +3,9 @@
 from aiohttp import web
 
 from tenfold.frontends.app import login
-from tenfold.frontends.app.needs import needs_of
+from tenfold.frontends.app.needs import needs_of, unsharing
 from tenfold.frontends.app.visit import Pages, Visit
+from tenfold.frontends.sync.reporting.health import State
 from tenfold.frontends.sync.reporting.status import SKIPPED
 
 pages = Pages()
@@ -26,6 +27,7 @@ def _now(visit: Visit) -> dict[str, object]:
     return {
         "folders": folders,
         "states": states,
+        "unsharing": unsharing,
         "reasons": {SKIPPED: "you have taken it off this computer"},
         "needs": list(dict.fromkeys(need for one, status in folders.items() for need in needs_of(one.top, status))),
         "usage": visit.device.space.last_known(
@@ -45,6 +47,10 @@ async def switch_login(visit: Visit) -> web.Response:
 @pages("GET", "quit")
 async def ask_to_quit(visit: Visit) -> web.Response:
     effect = "Nothing is synced until you start it again. Your files stay where they are."
+    if unsaved := [one.top for one in visit.device.folders.values() if one.status().state is not State.SYNCED]:
+        effect = f"Not all that is in {unsaved[0]} is known to be saved to Tenfold yet. {effect}"
+    if visit.device.changes:
+        effect = f"An upload or another change is still under way, and would be left unfinished. {effect}"
     return visit.page("ask", question="Quit Tenfold?", effect=effect, answer="Quit", back="./")
 
 

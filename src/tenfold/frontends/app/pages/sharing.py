@@ -1,16 +1,24 @@
 """Sharing directories. Members know a cap as a code, and it travels only in the bodies of a POST and of its answer."""
 
+from functools import partial
+
 from aiohttp import web
 
+from tenfold.client.api.grid import Grid
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.directory.unshare.outward_links import Choice, OutwardLinksError
 from tenfold.client.history.former_keys import FormerKeysError
-from tenfold.errors import BadInputError, DeletedError, UnavailableError
-from tenfold.format.caps import WriteCap, parse_cap
+from tenfold.errors import BadInputError, UnavailableError
+from tenfold.format.caps import Cap, WriteCap, parse_cap
 from tenfold.frontends.app.pages.files import is_own
 from tenfold.frontends.app.rendering import name_of
 from tenfold.frontends.app.visit import Pages, Visit
+from tenfold.frontends.sync.acting.following import has_ended
+from tenfold.frontends.sync.grid.grid_tree import node_of
 
 pages = Pages()
 
@@ -37,12 +45,14 @@ async def contents(visit: Visit) -> web.Response:
     """All whose cap was asked for, on any device. It takes a walk through the whole tree, so the page comes first."""
     walk, walked = Walk(visit.grid, skipping=UnavailableError), visit.device.walked
     shared: list[tuple[GridPath, bool]] = []
-    for top in await visit.tops():
-        if isinstance(cap := (await top.entry()).cap, WriteCap):
+    for alias in sorted(await visit.grid.aliases.directory.entries(), key=lambda alias: alias.name != HOME):
+        top = visit.grid.path(f"{alias.name}:")
+        shared += [(top.pinned(alias.mark), False)] * alias.is_shared
+        if isinstance(alias.cap, WriteCap) and alias.cap.directory:
             known = len(walk.items)
-            items = (await walk.through([Place.of(cap)])).items[known:]
+            items = (await walk.through([Place.of(alias.cap)])).items[known:]
             shared += [
-                ((top / one.path).pinned(one.entry.mark), bool(one.removed_us)) for one in items if one.entry.given
+                ((top / one.path).pinned(one.entry.mark), bool(one.removed_us)) for one in items if one.entry.is_shared
             ]
     if is_whole := not (walk.outage or walk.no_trace):
         walked["shared"] = shared
@@ -72,15 +82,18 @@ async def share(visit: Visit) -> web.Response:
 
 @pages("GET", "unshare")
 async def ask_to_unshare(visit: Visit) -> web.Response:
-    return visit.page("unshare", place=visit.place, links=[])
+    return visit.page("unshare", place=visit.place, links=[], outer=await visit.place.shared_above())
 
 
 @pages("POST", "unshare")
 async def unshare(visit: Visit) -> web.Response:
+    is_inside_share = bool(await visit.place.shared_above())
     try:
         await visit.place.unshare(links=_LINKS.get(visit["links"]))
     except OutwardLinksError as error:
         return visit.page("unshare", place=visit.place, links=error.paths)
+    if is_inside_share:  # The client's warning follows, and says of which.
+        return visit.go("sharing", f"The old codes for “{name_of(visit.place)}” itself have stopped working.")
     return visit.go("sharing", f"“{name_of(visit.place)}” is no longer shared. Its old codes have stopped working.")
 
 
@@ -92,15 +105,21 @@ async def add(visit: Visit) -> web.Response:
     except BadInputError:
         raise BadInputError("that is not a whole code for sharing; copy all of it, from “tf1” to its end") from None
     await visit.grid.file(cap.read_cap()).stat()
-    await _remove_if_dead(place)
-    await place.link(visit.grid.path(cap))
+    if (old := await place.find()) and await _gives_way(visit.grid, old, cap):
+        await (await place.holder()).edit(partial(_relink, old, cap))
+        visit.device.retry()
+    else:
+        await place.link(visit.grid.path(cap))
     return visit.go("files", f"“{place.name}” is now among your files.", at=place)
 
 
-async def _remove_if_dead(place: GridPath) -> None:
-    """A share whose owner has stopped it gives its name to the new code."""
-    if (old := await place.find()) and old.cap and not old.counted:
-        try:
-            await place.grid.file(old.cap).stat()
-        except DeletedError:
-            await place.pinned(old.mark).remove(recursive=True)
+async def _gives_way(grid: Grid, old: Entry, new: Cap) -> bool:
+    """A share gives its name to a new code if it has ended, or if that lets the member change it."""
+    if not old.cap or old.counted:
+        return False
+    return (isinstance(new, WriteCap) and old.cap == new.read_cap()) or await has_ended(grid, node_of(old))
+
+
+async def _relink(old: Entry, new: Cap, rows: Rows) -> None:
+    """By one edit, so that no synced folder sees the name free."""
+    await rows.set((await rows.found(old.name, old)).name, Entry.for_cap(old.name, new))

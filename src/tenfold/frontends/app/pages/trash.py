@@ -1,5 +1,6 @@
 """Moving things into the trash, and out of it."""
 
+import hashlib
 import os
 from typing import Any
 
@@ -8,8 +9,13 @@ from aiohttp import web
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.trash.listing import Trashed
-from tenfold.frontends.app.rendering import link
+from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.config.units import show_size
+from tenfold.errors import ConflictError
+from tenfold.frontends.app.rendering import link, name_of
 from tenfold.frontends.app.visit import Pages, Visit
+from tenfold.frontends.sync.acting.following import has_ended
+from tenfold.frontends.sync.grid.grid_tree import node_of
 
 pages = Pages()
 
@@ -18,16 +24,25 @@ pages = Pages()
 async def ask_to_delete(visit: Visit) -> web.Response:
     place = visit.place
     entry = await place.entry()
-    is_link = entry.cap and not entry.counted
+    undoing = "You can take it out of the trash for 30 days, unless its room is needed before."
+    if not entry.cap or entry.counted:
+        effect = f"It disappears from every computer that has it. {undoing}"
+        if entry.is_shared:
+            effect = (
+                "It disappears from your computers. Colleagues with a code for it keep their copies, and can still"
+                f" read it in the trash. To prevent that, first choose Stop sharing. {undoing}"
+            )
+    elif await has_ended(visit.grid, node_of(entry)):
+        effect = (
+            "It is no longer shared with you, so the trash cannot bring its files back. A computer that has a copy"
+            " keeps that, and saves it here as your own. To be rid of it, delete it in your synced folder instead."
+        )
+    else:
+        effect = f"It was shared with you, and its owner keeps it. {undoing}"
     return visit.page(
         "ask",
         question=f"Move “{place.name}” to the trash?",
-        effect=(
-            "It was shared with you, and its owner keeps it."
-            if is_link
-            else "It disappears from every computer that has it."
-        )
-        + " You can take it out of the trash for 30 days, unless its room is needed before.",
+        effect=effect,
         answer="Move to the trash",
         back=link("files", at=place.parent),
     )
@@ -39,6 +54,7 @@ async def delete(visit: Visit) -> web.Response:
     place = visit.place
     place.grid.chores.births.forget(await place.entry())
     await place.remove(recursive=True)
+    visit.device.retry()
     return visit.go("files", f"“{place.name}” is in the trash.", at=place.parent)
 
 
@@ -56,7 +72,36 @@ async def contents(visit: Visit) -> web.Response:
     """It takes a walk through the whole tree, so the page comes first."""
     place, walked = visit.place, visit.device.walked
     found = walked[str(place)] = await place.trash()
-    return visit.page("trashed", place=place, **_listed(visit, found))
+    walk = await Walk(visit.grid).through([Place.of((await place.entry()).write_cap)])
+    shares = [place / one.path for one in walk.items if one.inside and not (one.entry.counted or one.removed_us)]
+    return visit.page("trashed", place=place, shares=shares, **_listed(visit, found))
+
+
+@pages("GET", "empty-trash")
+async def ask_to_empty(visit: Visit) -> web.Response:
+    place = visit.place.pinned((await visit.place.entry()).mark)
+    found = await place.trash()
+    return visit.page(
+        "ask",
+        question=f"Empty the trash of “{name_of(place)}”?",
+        effect=f"All that it has, {show_size(sum(one.size for one in found))}, is deleted for good, for everyone.",
+        answer="Delete it for good",
+        action=link("empty-trash", at=place, seen=_mark_of(found)),
+        back=link("trash", at=place),
+    )
+
+
+@pages("POST", "empty-trash")
+async def empty(visit: Visit) -> web.Response:
+    if visit["seen"] != _mark_of(await visit.place.trash()):
+        raise ConflictError("the trash has changed since you looked, so nothing was deleted; look at it again")
+    await visit.place.empty_trash()
+    visit.device.retry()
+    return visit.go("trash", "The trash has been emptied.", at=visit.place)
+
+
+def _mark_of(found: list[Trashed]) -> str:
+    return hashlib.sha256(ascii(found).encode()).hexdigest()[:16]
 
 
 async def _free_name(place: GridPath) -> str:

@@ -81,11 +81,28 @@ find("[data-copy]")?.addEventListener("click", async ({ target }) => {
   target.textContent = "Copied";
 });
 
+// A code is of no use unless all of it is seen, also on paper.
+for (const box of document.querySelectorAll("#code")) {
+  const fit = () => {
+    box.style.height = "0";
+    box.style.height = `${box.scrollHeight + box.offsetHeight - box.clientHeight}px`;
+  };
+  fit();
+  addEventListener("resize", fit);
+  box.after(Object.assign(document.createElement("p"), { className: "printed", textContent: box.value }));
+}
+
+// Going back shows a form as it was, and never sends one again. A browser stores its history, so no code goes there.
+const fields = [...document.querySelectorAll("form[method=post] input:not([type], [name=code])")];
+for (const [at, field] of fields.entries()) field.value = history.state?.[at] ?? field.value;
+const remember = () => history.replaceState(fields.map((field) => field.value), "", location.href);
+
 // A second click must not do a step twice.
 let isSent = false;
 addEventListener("submit", (event) => {
   if (isSent) return event.preventDefault();
   isSent = event.target.method === "post";
+  remember();
   setTimeout(() => (find("#working").hidden = false), SLOW_MS);
 });
 addEventListener("pageshow", (event) => event.persisted && location.reload());
