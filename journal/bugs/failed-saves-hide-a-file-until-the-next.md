@@ -32,6 +32,7 @@ An independent tester of the store showed the `rival` case on real processes, wh
 | Readers pass a version over if four holders have a rival's that leaves it out | `rival`. Its signature shows that its claim had seven denials. Fences cannot have shown the version, since they would have kept the rival off all but two |
 | No known descendant counts against a fence | `grandchild` |
 | `check` and `repair` ask as a read does when a version is unconfirmed | Their exit code of 0 |
+| Holders count such files when a notice is overdue, in a new last field of `Status` | That of `status` |
 
 So "only a save can end that" was wrong: no fence can, but the rival's header is a proof in itself.
 

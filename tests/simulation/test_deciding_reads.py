@@ -2,11 +2,13 @@
 
 import asyncio
 
+from tenfold.admin.status_page.render import verdict
 from tenfold.client.api import health
 from tenfold.errors import UnavailableError
 from tenfold.protocol.wire.messages import Write
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
+from tests.simulation.test_audits import overview
 from tests.simulation.test_fences import empty
 from tests.simulation.test_follow import following
 from tests.simulation.test_open_limits import known
@@ -42,13 +44,16 @@ async def test_a_reader_with_the_read_cap_needs_nobody_to_save(world):
 
 
 @simulated(converges=False)
-async def test_until_then_reads_name_the_cure_and_repair_reports_it(world):
+async def test_until_then_reads_name_the_cure_and_repair_and_status_report_it(world):
     file, device = await undecided(world), world.device()
     assert "any save ends that" in str(await outcome((await device.open(file.cap.read_cap())).read()))
     for action in health.check, health.repair:
         found = await device.run(action(device.grid.peers, file.cap.index))
         assert found.shares == 10 and not found.is_readable
+    assert verdict(await overview(world))[0] == "bad"
     await file.append(b"!")
+    await asyncio.sleep(5)
+    assert verdict(await overview(world))[0] != "bad"
     assert (await device.run(health.repair(device.grid.peers, file.cap.index))).is_readable
 
 

@@ -15,7 +15,7 @@ from tests.simulation.world import simulated
 
 class DroppedCalls(Rule):
     def __call__(self, end, number, body):
-        return None if end.dialed and end.local in self._sources else body
+        return None if end.dialed and end.local in self._sources and end.remote in self._targets else body
 
 
 class DroppedReplies(Rule):
@@ -23,8 +23,8 @@ class DroppedReplies(Rule):
         return body if end.dialed else super().__call__(end, number, body)
 
 
-def drop_calls(world, servers):
-    return DroppedCalls(world.network, (), servers, None, None)
+def drop_calls(world, servers, but_to=()):
+    return DroppedCalls(world.network, (), servers, [one for one in world.servers if one not in but_to], None)
 
 
 async def stored(world):
@@ -56,10 +56,24 @@ async def test_they_are_invited_again_if_no_other_is_free(world):
     await world.until(lambda: set(holders[:4]).isdisjoint(world.holders(file)))
 
 
-@simulated(servers=20, group_bits=0, converges=False)
-async def test_restarted_holders_that_cannot_rejoin_are_replaced_until_they_can(world):
+@simulated(converges=False)
+async def test_one_of_them_still_makes_the_seventh_after_a_power_cut(world):
     file, holders = await stored(world)
-    dropped = drop_calls(world, holders[:4])
+    for server in holders:
+        server.kill(power=True)
+    drop_calls(world, holders[:1])
+    for server in holders[:7]:
+        await asyncio.sleep(60 * (server is holders[6]))
+        server.start()
+    await asyncio.sleep(30)
+    assert await file.read() == b"_"
+
+
+@pytest.mark.parametrize("reach_each_other", [False, True])
+@simulated(servers=20, group_bits=0, converges=False)
+async def test_restarted_holders_that_cannot_rejoin_are_replaced_until_they_can(world, reach_each_other):
+    file, holders = await stored(world)
+    dropped = drop_calls(world, holders[:4], holders[: 4 * reach_each_other])
     for server in holders[:4]:
         server.kill()
         server.start()

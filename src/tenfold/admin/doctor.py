@@ -15,6 +15,7 @@ from tenfold.admin.groups import (
     GONE_DISK_ADVICE,
     Blockage,
     Losses,
+    count_undecided,
     count_unrecoverable,
     counted,
     has_no_room,
@@ -213,6 +214,11 @@ def _witnesses(statuses: list[Status | None], blockage: Blockage) -> Iterator[Fi
         yield (_problem if losses.headline else _note)(losses.warning)
     elif renewed := {prefix for status in statuses if status for prefix, _ in status.old_files}:
         yield _note(f"{counted(len(renewed), 'group')} began afresh after losing disks; older files may be gone")
+    if undecided := count_undecided(statuses):
+        yield _problem(
+            f"failed saves keep {counted(undecided, 'file')} from being read. Start any servers that are down. If that"
+            " does not help, members find the files with 'tenfold check -r', and read or save each with its write cap"
+        )
     if lost := count_unrecoverable(statuses):
         yield _problem(
             f"repair finds fewer than three shares of {counted(lost, 'file')}. Start any servers that are down, retired"

@@ -94,9 +94,19 @@ class Losses(NamedTuple):
 
 
 def count_unrecoverable(statuses: Iterable[Status | None]) -> int:
-    """The files of which repair finds fewer than three shares. Four must say so: one may only have a bad line."""
+    """The files of which repair finds fewer than three shares."""
+    return _count_files(status.unrecoverable for status in statuses if status)
+
+
+def count_undecided(statuses: Iterable[Status | None]) -> int:
+    """The files that an unfinished save keeps from being read."""
+    return _count_files(status.undecided for status in statuses if status)
+
+
+def _count_files(reports: Iterable[Iterable[tuple[int, int]]]) -> int:
+    """From each server's counts by group. Four must say so: one may only have a bad line."""
     counts: dict[int, list[int]] = defaultdict(list)
-    for prefix, count in (pair for status in statuses if status for pair in dict(status.unrecoverable).items()):
+    for prefix, count in (pair for report in reports for pair in dict(report).items()):
         counts[prefix].append(count)
     return sum(sorted(told)[-LIARS - 1] for told in counts.values() if len(told) > LIARS)
 

@@ -9,7 +9,7 @@ import msgspec
 
 from tenfold.admin.census import Census
 from tenfold.admin.clocks import show_offset
-from tenfold.admin.groups import Blockage, Losses, count_unrecoverable, is_hung, what_is_full
+from tenfold.admin.groups import Blockage, Losses, count_undecided, count_unrecoverable, is_hung, what_is_full
 from tenfold.admin.suspects import Charges, find_suspects
 from tenfold.admin.traffic import shortage
 from tenfold.errors import UnavailableError
@@ -111,6 +111,8 @@ class Overview(msgspec.Struct):
     """These three are as in `Blockage`."""
     unrecoverable_files: int = 0
     """Repair has found fewer than three shares of each."""
+    undecided_files: int = 0
+    """An unfinished save keeps each from being read."""
     blank_groups: int = 0
     """As in `Losses`."""
     rival_rosters: bool = False
@@ -156,6 +158,7 @@ class Overview(msgspec.Struct):
             full_groups=blockage.full,
             stranded=losses.stranded,
             blank_groups=losses.blank,
+            undecided_files=count_undecided(statuses),
             unrecoverable_files=count_unrecoverable(statuses),
         )
 

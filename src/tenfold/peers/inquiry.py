@@ -99,6 +99,12 @@ class Inquiry(Survey):
     def findings(self) -> dict[bytes, bool]:
         return reading.findings(self._heard(), self.least_sequence) if self.complete else {}
 
+    def is_undecided(self) -> bool:
+        """Whether seven witnesses show that an unfinished save keeps readers from a file that has been saved."""
+        choice = reading.choose(self._heard(), more=False, overdue=True, least_sequence=self.least_sequence)
+        is_unfinished = bool(choice.header and 0 < choice.floor.sequence < choice.header.sequence)
+        return self.complete and is_unfinished and choice.verdict is not reading.Verdict.FOUND
+
     def to_fence(self) -> tuple[Header, Claim] | None:
         """A version that readers cannot show until it is fenced, and the highest claim."""
         if not (self.complete and (header := fences.needed_for(self._heard(), self.least_sequence))):

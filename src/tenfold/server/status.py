@@ -124,6 +124,7 @@ class Reporter:
                 seat.group.prefix for seat in held if seat.since and membership.guard.is_blank(seat.group)
             ),
             unrecoverable=tuple(self._repair.unrecoverable().items()),
+            undecided=tuple(self._repair.undecided().items()),
             twin_address=membership.twin_address,
             unreachable=membership.unreachable,
             failing_disk=membership.has_failing_disk,

@@ -57,6 +57,8 @@ def verdict(overview: Overview) -> tuple[str, str]:
     if groups := overview.unreadable_groups or overview.unsavable_groups:
         verb = "read" if overview.unreadable_groups else "saved"
         return "bad", f"Files in {counted(groups, 'group')} cannot be {verb}; 'tenfold doctor' says why"
+    if undecided := overview.undecided_files:
+        return "bad", f"{counted(undecided, 'file')} cannot be read after failed saves; 'tenfold doctor' says more"
     if overview.rival_rosters:
         return "bad", "Rosters from two copies of the cooperative's folder are in use; 'tenfold doctor' says more"
     full = overview.servers_full

@@ -218,6 +218,8 @@ class Status(Message):
     """The files whose earlier versions it keeps failing to get."""
     logs_blanks: bool = False
     """Its `blank_groups` are all that there are, since no join in its notes is from release 0.4.0."""
+    undecided: tuple[tuple[Count, Count], ...] = ()
+    """For each group, the prefix and the number of files that an unfinished save keeps from being read."""
 
     @property
     def is_for_guest(self) -> bool:
