@@ -23,6 +23,10 @@ Each such save makes a new file, and holders cannot tell which files have had on
 
 Tests: `tests/versions/test_keeping.py`, `test_hidden_gaps.py`, `test_busy_renames.py` and `test_rules.py`.
 
+An independent tester measured the excess: 28.3 MB of an allowance of 10 MB, renewed by each day's save. **That is open.**
+A trial let the midnights' versions give way, last of all. History then kept to its allowance, and both cases of `test_busy_renames.py` that only rename lost every version from before the burst.
+Having devices erase older heirs was not built: one wrong clock could then erase guarded versions. The expected failure is in `tests/versions/test_limits.py`.
+
 ## Young files
 
 A review of the known bugs pointed out that a burst could take every version of a file under a day old. Its first version now gives way only after all others that may, of any file.

@@ -24,3 +24,11 @@ A server has one folder for all its groups, so no one step serves both. Putting 
 
 **Tests.** In `tests/simulation/test_carried_shares.py`: `test_servers_can_go_back_to_their_substitutes_if_too_many_disks_return_old`, and `test_a_substitute_is_old_once_the_disk_that_returned_has_served` for the other side.
 What is left is two expected failures in `tests/simulation/test_server_limits.py`.
+
+## Asking the volunteer
+
+A review proposed that no era begin until the volunteer has said that the old disk is gone. Nothing would then be carried, which would end [the failed copy](failed-copy-is-confirmed.md) and
+[the refusals](replaced-disks-pass-for-substitutes.md), but not the two waves above. A trial refused a new era while a missing folder was noted.
+Twelve of the 20 tests in `test_eras.py` failed, since the manual promises that new files work unaided after seven lost disks. It was not kept, and all of these stay open.
+
+The advice of `status` and `doctor` now says to delete none of the folders that were used meanwhile, and a server whose disk is back logs the same.

@@ -10,7 +10,7 @@
 | Let repair put the saved version beneath the later one | Given up: it is what the checker calls "sequence lowered" |
 | **New holders fetch the saved version first. Where that is too late, a version that stays ends the wait and frees nothing** | Chosen |
 
-History is now handed over apart from the current version.
+History is now handed over apart from the current version. The outside check with churn then passed once with the seed that had stalled, 842605. A seed does not fix its timing.
 
 **Cost.** A move copies both versions. A leaver whose successor already had the later one takes its share of the saved version away; if that is a kept version, the successor has it on its shelf.
 No model covers a finding through later moves. The second test replaces all ten holders.

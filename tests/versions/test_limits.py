@@ -4,14 +4,20 @@ import asyncio
 
 from tenfold.client.api.health import repair
 from tenfold.protocol.file.keeping import DAY_S
+from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.history.keeper import REVIEW_S
 from tenfold.server.history.lists import KeptList
 from tests.repair.test_leaving import has_left, leave
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_server_limits import known
-from tests.versions.helpers import contents, later, on_device, settled, shelved
+from tests.versions.helpers import contents, kept_bytes, later, moment, on_device, settled, shelved
+from tests.versions.test_dates_after_outages import save_with_skew
+from tests.versions.test_handing_over import leaver_with_one_of_the_last_shares
 from tests.versions.test_mending import edited
+from tests.versions.test_read_errors import fail_reads
 from tests.versions.test_removed_files import two_days_old
+from tests.versions.test_small_disks import stored_bytes
 
 
 @known("holders cannot tell which files have had one name, so each guards its own last days")
@@ -92,3 +98,35 @@ async def test_a_deleted_file_takes_no_room_in_the_end(world, grid):
     await later(world, 400, reviewed=False)
     await settled()
     assert not (await world.servers[0].state(file.cap.index)).headers()
+
+
+@known("the cleaner cannot tell a read error that stays from one that will pass")
+@on_device(converges=False)
+async def test_a_pack_with_a_bad_sector_gives_its_dead_bytes_back(world, grid):
+    files, server = [await grid.create(world.random.randbytes(size)) for size in (50_000, 600_000)], world.servers[0]
+    await asyncio.sleep(20)
+    world.hold(Supply, Fetch, sources=[server])  # So that repair does not replace the records in it.
+    fail_reads([server], "pack", "records")
+    await files[1].delete()
+    await asyncio.sleep(120)
+    assert stored_bytes(server) < 100_000
+
+
+@known("nobody tells a former holder, which asks ever more rarely")
+@on_device(servers=12, group_bits=0, converges=False)
+async def test_a_former_holder_erases_history_at_once(world, grid):
+    file, _, _, leaver = await leaver_with_one_of_the_last_shares(world, grid)
+    await file.forget_history()
+    await asyncio.sleep(0.5)
+    assert not kept_bytes(leaver)
+
+
+@known("no holder knows when an edit came whose parent is not kept")
+@on_device()
+async def test_a_slow_clocks_later_edit_is_not_given_for_an_earlier_time(world, grid):
+    file = await grid.create(b"0")
+    await save_with_skew(world, lambda: file.append(b"1"), -DAY_S)
+    await settled()
+    time = await moment(grid)
+    await save_with_skew(world, lambda: file.append(b"2"), -DAY_S)
+    assert b"2" not in await (await file.revision(at=time)).read()
