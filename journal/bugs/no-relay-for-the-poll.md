@@ -10,6 +10,6 @@
 
 **Cost.** Such a device's first save takes a second longer. While too many servers are down for a poll, devices ask for relays to them in vain, at growing gaps of up to a minute.
 
-**Left.** A relay has 16 tunnels for each member. Two devices of one member that both reach only one server of a large grid can use them up.
+**Left.** A relay has 16 tunnels for each member. Two devices of one member that both reach only one server of a large grid can use them up. That was [mended later](introducers-out-of-reach.md).
 
 **Test.** `tests/simulation/test_packets.py`: `test_relays_also_reach_the_councillors_that_a_save_and_a_read_need`.

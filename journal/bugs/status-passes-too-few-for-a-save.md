@@ -11,7 +11,7 @@ The roster's size would not do, since servers that were admitted and have never 
 `leave` needed no change: it already waits until three more than a poll are staying.
 
 **What is left.** If all ten holders of a group are up and over half of its council is down, they say that its files wait for the others, although saves work.
-The holders report the same when a file in doubt does wait, and any restart would then end the saves.
+The holders report the same when a file in doubt does wait, and any restart would then end the saves. That was [mended later](status-raised-false-alarms.md).
 
 **Cost.** One more request for each group that lacks a witness.
 

@@ -224,7 +224,7 @@ class Status(Message):
     @property
     def is_for_guest(self) -> bool:
         """Then it tells of nothing but the server's roster and list of members. See `net/hello.py`."""
-        return not self.release
+        return not (self.release or self.ready)
 
     @property
     def is_caught_up(self) -> bool:
