@@ -79,6 +79,8 @@ class RefusedError(TenfoldError):
     """The servers' word for it, such as "over-quota", if it was they who refused."""
     short_bytes = 0
     """If it is over quota, by how much."""
+    fitting_bytes = 0
+    """If it is over quota, the most that its owner may use besides."""
     owner = b""
     """The key of the member whom the refused version would have charged."""
     index = b""

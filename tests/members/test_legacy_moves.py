@@ -1,7 +1,11 @@
 """What a killed move or link of release 0.5.0 has left loses nothing, and can be finished and freed."""
 
+from functools import partial
+from types import SimpleNamespace
+
 import pytest
 
+from tenfold.cli import dirs
 from tenfold.client.directory.legacy.moves import lives_elsewhere
 from tenfold.errors import UnavailableError
 from tests.members.old_moves import left_by
@@ -99,3 +103,14 @@ async def test_a_search_that_too_few_servers_answer_does_not_pass_for_one_that_f
         patch.setattr(grid.file(await home.cap("a")), "look", fail)
         await lives_elsewhere(grid, entry)
     assert await shown_as_directory(home, grid, "b/d")
+
+
+async def test_the_command_takes_a_directorys_move_onto_its_own_other_name_for_a_repeat():
+    homes = [home for home in left_by("directory") if {"a/d", "b/d"} <= {*await home.entries()}]
+    for home in homes:
+        grid = home.session()
+        places = SimpleNamespace(path=partial(home.path, grid))
+        await dirs._mv(places, SimpleNamespace(sources=["a/d"], target="b/d", force=False))
+        await grid.chores.close()
+        assert {"a/d", "b/d"} & {*await home.entries()} == {"b/d"}
+    assert homes

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.errors import RefusedError
 from tests.operations.test_quotas import set_quota
 from tests.simulation.world import simulated
 
@@ -76,3 +77,24 @@ async def test_edits_through_a_pointer_keep_their_order_while_room_is_made(world
 
     top, device = await filled(world, 10), world.device()
     await device.run(append(device.grid))
+
+
+@simulated(servers=13, group_bits=3, converges=False)
+async def test_nothing_gives_way_if_the_servers_own_counts_hide_that_it_would_not_be_enough(world):
+    """Each of them has only some of a member's files."""
+
+    async def fill(grid):
+        root = grid.path((await grid.create(directory=True)).cap)
+        for number in range(30):
+            await (root / str(number)).create(world.random.randbytes(PART), mtime_ns=1)
+        for number in range(16):
+            await (root / str(number)).remove()
+        await grid.chores.finished()
+        return root
+
+    device = world.device(timeout_s=60)
+    root = await device.run(fill(device.grid))
+    await set_quota(world, 14 * PART)
+    with pytest.raises(RefusedError, match="over quota"):
+        await device.run((root / "new").create(world.random.randbytes(PART)))
+    assert len(await device.run(root.trash())) == 16

@@ -218,3 +218,24 @@ async def test_a_file_has_its_old_content_before_it_is_moved_back(world, grid, m
     monkeypatch.setattr(Directory, "rename", rename_and_look)
     await root.restore_to(then)
     assert seen == [{"wages": b"d/wages"}]
+
+
+@pytest.mark.parametrize("path", ["", "made", "saved", "d/f"])
+@on_device()
+async def test_what_a_fast_clock_made_is_dated_by_when_it_got_its_name(world, grid, path):
+    async def work(root):
+        await (root / "made").create(b"made")
+        await save(root / "saved", b"later")
+        await (root / "d").mkdir()
+        await (root / "d/f").create(b"f")
+
+    root, fast = await tree(grid, "saved"), world.device()
+    fast.skew_s += 86_400
+    await fast.run(work(fast.grid.path(root.root)))
+    await asyncio.sleep(30)
+    before, then = await texts(root / path), await moment(grid)
+    await asyncio.sleep(30)
+    for name in "made", "saved", "d/f":
+        await (root / name).put(b"spoilt")
+    await (root / path).restore_to(then)
+    assert await texts(root / path) == before

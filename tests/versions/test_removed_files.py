@@ -311,3 +311,20 @@ async def test_a_directory_that_was_emptied_today_keeps_yesterdays_names(world, 
     await settled()
     assert [change.path for change in await root.restore_to(before) if change.action == "skip"] == ["home:empty"]
     assert await read(root, texts) == texts
+
+
+@on_device()
+async def test_a_file_that_a_fast_clock_made_is_guarded_once_it_has_had_its_name_for_a_day(world, grid):
+    (root, _, _), text = await two_days_old(world, grid, ""), world.random.randbytes(SIZE)
+    world.devices[0].skew_s += 8 * 3600
+    await (root / "thesis").create(text)
+    world.devices[0].skew_s -= 8 * 3600
+    await settled()
+    await later(world, 1.25)
+    before = await moment(root.grid)
+    await asyncio.sleep(5)
+    await (root / "thesis").remove()
+    await settled()
+    await (root / "noise").create(world.random.randbytes(4 * SIZE))
+    await root.restore_to(before)
+    assert await read(root, ["thesis"]) == {"thesis": text}

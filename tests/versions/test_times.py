@@ -49,6 +49,7 @@ def test_a_local_time_that_comes_twice_or_never_is_refused(text, zone):
 
 def test_what_is_shown_reads_back_also_as_the_clocks_change(zone):
     zone(LONDON)
+    time.tzset()
     for time_us in range(utc_us(2027, 10, 30, 23), utc_us(2027, 10, 31, 3), 600 * 10**6):
         assert microseconds(show_time(time_us)) == time_us
 

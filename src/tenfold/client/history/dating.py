@@ -41,7 +41,7 @@ def end_of(lists: Lists, header: Header, offer: Offer | None) -> End:
     return End(header.id, None if seen_s is None else likely_us, likely_us, min(dates_s.values()) * _SECOND_US)
 
 
-def dated(header: Header, before: End | None, end: End) -> tuple[int, int | None]:
+def dated(header: Header, before: End | None, end: End, *, is_directory: bool = False) -> tuple[int, int | None]:
     """Its time, given the end of the kept version `before` it. With the latest that it may be, if that is in doubt."""
     time_us = signed_us(header)
     is_postdated = end.seen_us is not None and time_us > end.seen_us + SLACK_US
@@ -49,7 +49,7 @@ def dated(header: Header, before: End | None, end: End) -> tuple[int, int | None
         began_us = before.seen_us + _SECOND_US
         if header.parent == before.id:
             return time_us if abs(time_us - before.seen_us) <= SLACK_US else began_us, None
-        if time_us < before.seen_us - SLACK_US:
+        if time_us < before.seen_us - SLACK_US or (is_postdated and is_directory):  # Only an upload lies between.
             return began_us, end.likely_us
     elif before and time_us < before.likely_us - SLACK_US:
         return time_us, before.likely_us if header.parent == before.id else end.likely_us

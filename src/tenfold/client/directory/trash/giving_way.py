@@ -20,7 +20,8 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.btree import scan
 from tenfold.client.directory.trash.expiring import is_worked_in
 from tenfold.client.directory.trees.walking import Item, Walk
-from tenfold.client.history.revision import Revision
+from tenfold.client.history.names import Names
+from tenfold.client.history.revision import NoSuchVersionError, Revision, UnlistedError
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
@@ -70,6 +71,7 @@ class GivingWay:
         self._bytes: dict[Cap | None, int] = {}
         self._tokens: dict[Cap | None, set[int]] = {}
         """For a file with a register, the names that keep it alive."""
+        self._named: dict[Cap | None, set[Cap]] = {}
         self._unchanged: set[Item] = set()
         self._links = {copy.cap for item in walk.items if (copy := item.entry.link_copy)}
 
@@ -128,9 +130,21 @@ class GivingWay:
             for cap in entry.caps:  # After a save by renaming, the name is as old as its pointer.
                 with suppress(NotFoundError):
                     versions = await session.file(cap).past.own()
-                    if versions[-1].header.history and is_a_day_old(versions[0].time_us, now_s, now_s):
+                    is_old = is_a_day_old(versions[0].time_us, now_s, now_s)  # Its maker's clock may have been fast.
+                    if versions[-1].header.history and (is_old or cap in await self._named_in(item, now_s - DAY_S)):
                         return entry.kind is Kind.FILE or await _had_names(versions, (now_s - DAY_S) * 10**6)
         return False
+
+    async def _named_in(self, item: Item, time_s: int) -> set[Cap]:
+        """What had a name in the item's directory then."""
+        if (directory := item.place.directory) and directory not in self._named:
+            entries: list[Entry] = []
+            with suppress(NoSuchVersionError, UnlistedError, NotFoundError):
+                entries, version = await (names := Names(self._session)).entries(directory, time_s * 10**6)
+                if version.disputed_us:  # The next version may be older than it says.
+                    entries += (await names.entries(directory, version.disputed_us))[0]
+            self._named[directory] = {cap for entry in entries for cap in entry.caps}
+        return self._named.get(directory, set())
 
     async def _check_unchanged(self, item: Item) -> None:
         if item not in self._unchanged and await is_worked_in(self._session, item):

@@ -13,6 +13,7 @@ from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Protocol
 
+from tenfold.client.api.usage import own_usage
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -33,7 +34,7 @@ from tenfold.client.directory.trash.restoring import is_gone
 from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.client.directory.trees.walking import Item, Place, Walk, listing
 from tenfold.client.directory.unshare.relinking import notes_cap
-from tenfold.errors import NotFoundError, RefusedError, TenfoldError
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -241,15 +242,16 @@ class MemberTrash:
         if reach.aliases is None:
             return False
         chosen: dict[Item, int] = {}
-        found_bytes = 0
+        found_bytes, enough_bytes = 0, await self._shortage(refusal)
         in_use = {refusal.index, *reach.aliases, *self._spared, *self.wanted()}
         giving = GivingWay(session, reach, refusal.owner, in_use, refused_bytes)
         async with aclosing(giving.oldest_first()) as entries:
             async for item, size in entries:
                 if refusal.index in self.precautions and not (item.label and item.label.is_precaution):
                     return False
-                chosen[item] = size
-                if (found_bytes := found_bytes + size) >= refusal.short_bytes:
+                if found_bytes < refusal.short_bytes:
+                    chosen[item] = size
+                if (found_bytes := found_bytes + size) >= enough_bytes:
                     break
             else:
                 self._too_little[refusal.owner] = self._searches, found_bytes
@@ -264,6 +266,14 @@ class MemberTrash:
                 return True
         await discard(session, [item for item in chosen if item not in giving.guarded], judged_by=reach)
         return True
+
+    async def _shortage(self, refusal: RefusedError) -> int:
+        """Of over ten servers, each may refuse by only those of the member's files that it holds."""
+        session = self._session
+        if session.quota_lag_s and refusal.owner == session.peers.identity.admission.key:
+            with suppress(UnavailableError):
+                return max(refusal.short_bytes, (await own_usage(session.peers)).used_bytes - refusal.fitting_bytes)
+        return refusal.short_bytes
 
     # ---- Names that are counted, but not there ----
 
