@@ -1,8 +1,10 @@
 """What has had a name is not lost to, nor shown to the sharers of, what has it next."""
 
+from contextlib import suppress
+
 import pytest
 
-from tenfold.errors import BadInputError, RefusedError
+from tenfold.errors import BadInputError, RefusedError, UnavailableError
 from tests.members.household import Household
 from tests.members.test_skipping_the_trash import one_program
 
@@ -66,6 +68,16 @@ def test_a_name_whose_file_was_deleted_by_its_cap_takes_a_new_one(cli, root, tmp
     cli("rm", str((root / "piped").create(b"old").cap))
     cli("put", "-", f"{root.cap()}/piped", stdin=b"new")
     assert (root / "piped").open().read() == b"new"
+
+
+@pytest.mark.parametrize("kind", ["cap", "read_cap"])
+async def test_no_cap_is_handed_out_unless_that_is_noted(kind):
+    for steps in range(12):
+        home = await Household.make("mkdir d", seed=steps)
+        with suppress(UnavailableError):
+            await getattr(home.path(home.session(steps=steps), "d"), kind)()
+            assert (await home.entries())["d"].given
+    assert (await home.entries())["d"].given
 
 
 async def test_an_alias_is_not_unshared_from_under_a_linked_directory():
