@@ -72,3 +72,11 @@ async def test_a_server_can_have_another_try_only_a_few_addresses_at_once(shared
         replies = await asyncio.gather(*(link.ask(Reach(f"127.0.0.1:{port}"), 60) for _ in range(40)))
         assert {type(reply) for reply in replies} == {Reached, Refused}
         assert (await link.ask(Reach(), 60)).by_tcp
+
+
+def test_two_members_leave_room_for_a_third():
+    pool = Pool(100)
+    for member in b"a", b"b":
+        while pool.has_room(member):
+            pool.take(member)
+    assert pool.has_room(b"c")

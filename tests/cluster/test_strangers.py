@@ -53,22 +53,22 @@ class Caller(asyncio.Transport):
 
 
 @pytest.fixture
-async def server():
+async def listener():
     host = Host()
     connections = Connections(host, None, SERVER.key, lambda: NAMED, None, None, None)
-    with contextlib.closing(Listener(SERVER, connections.accept, host.uplink, unfinished_bytes=2 << 20)) as listener:
-        yield listener
+    with contextlib.closing(Listener(SERVER, connections.accept, host.uplink, unfinished_bytes=2 << 20)) as opened:
+        yield opened
 
 
-async def test_echoes_do_not_pile_up_for_a_stranger(server):
-    (stranger := Caller(server, IMPOSTOR)).say(packets.PADDING, mark=1, count=3000)
+async def test_echoes_do_not_pile_up_for_a_stranger(listener):
+    (stranger := Caller(listener, IMPOSTOR)).say(packets.PADDING, mark=1, count=3000)
     await asyncio.sleep(0)
     assert 0 < len(stranger.unsent) < 16 << 10
 
 
 @mock.patch.multiple("tenfold.server.serving.connection", MAX_ALL_UNSENT_BYTES=400_000, _RECOUNT_BYTES=100_000)
-async def test_a_members_unread_echoes_count_towards_the_limit(server):
-    callers = [Caller(server, MEMBER) for _ in range(20)]
+async def test_a_members_unread_echoes_count_towards_the_limit(listener):
+    callers = [Caller(listener, MEMBER) for _ in range(20)]
     for caller in callers:
         caller.say(packets.PADDING, mark=1, count=1000)
         await asyncio.sleep(0)
@@ -76,26 +76,26 @@ async def test_a_members_unread_echoes_count_towards_the_limit(server):
 
 
 @mock.patch("tenfold.server.serving.connection.MAX_ALL_UNSENT_BYTES", 50_000)
-async def test_a_stranger_who_claims_a_members_key_does_not_get_their_connection_closed(server):
-    (member := Caller(server, MEMBER)).say(packets.PADDING, mark=1, count=400)
-    for stranger in (strangers := [Caller(server, IMPOSTOR) for _ in range(5)]):
+async def test_a_stranger_who_claims_a_members_key_does_not_get_their_connection_closed(listener):
+    (member := Caller(listener, MEMBER)).say(packets.PADDING, mark=1, count=400)
+    for stranger in (strangers := [Caller(listener, IMPOSTOR) for _ in range(5)]):
         stranger.say(packets.PADDING, mark=1, count=90)
     member.answer.receiver._all.recount()
     assert not member.stream.closed and any(one.stream.closed for one in strangers)
 
 
 @pytest.mark.parametrize("limit", ["MAX_STREAMS", "MAX_UNPROVED"])
-async def test_strangers_push_out_no_members_stream_or_new_session(server, monkeypatch, limit):
+async def test_strangers_push_out_no_members_stream_or_new_session(listener, monkeypatch, limit):
     monkeypatch.setattr(f"tenfold.net.listener.{limit}", 4)
     monkeypatch.setattr("tenfold.net.listener.MAX_GUEST_STREAMS", 6, raising=False)
-    member, strangers = Caller(server, MEMBER), [Caller(server, IMPOSTOR) for _ in range(10)]
+    member, strangers = Caller(listener, MEMBER), [Caller(listener, IMPOSTOR) for _ in range(10)]
     assert strangers[0].stream.closed and not member.stream.closed
 
 
-async def test_strangers_push_out_no_members_half_sent_request(server):
+async def test_strangers_push_out_no_members_half_sent_request(listener):
     half = 80 * packets.UNIT_BYTES
-    (member := Caller(server, MEMBER)).say(packets.PIECE, 1, 0, bytes(half), half + 1)
-    stranger = Caller(server, IMPOSTOR)
+    (member := Caller(listener, MEMBER)).say(packets.PIECE, 1, 0, bytes(half), half + 1)
+    stranger = Caller(listener, IMPOSTOR)
     for number in range(1, 50):
         stranger.say(packets.PIECE, number, 0, bytes(half), half + 1)
     assert 1 in member.answer._exchanges and 1 not in stranger.answer._exchanges
