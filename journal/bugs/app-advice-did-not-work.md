@@ -2,7 +2,7 @@
 
 **Found by:** independent testers of the app, some in a browser.
 
-**How it showed:** A deletion made no room for a refused save; the trash could not be emptied; a share's trash could not be found; a new key needed a restart; scrambled notes took three deletions by hand; a moved-out directory got a command that could not run. The recovery code was cut off. Spaces, quotes, an inner folder or an unplugged disk synced the wrong place. A name passed for a code, the login switch stayed on, *Keep both* took `6.tmp`, and *Fetch all of it again* forgot the skips.
+**How it showed:** A deletion made no room for a refused save; the trash could not be emptied; a share's trash could not be found; a new key needed a restart; scrambled notes took three deletions by hand; a moved-out directory got a command that could not run. The recovery code was cut off. Spaces, quotes, an inner folder or an unplugged disk synced the wrong place. A name passed for a code, the login switch stayed on, *Keep both* took `6.tmp`, and *Fetch all of it again* forgot the skips. Going back called an unshared directory "deleted for good".
 
 **Cause:** Each page had its own slip.
 

@@ -10,4 +10,4 @@
 
 **Cost:** None. The odd file is reported until its date is mended.
 
-**Test:** `tests/sync/test_times.py`, the last test.
+**Test:** `tests/sync/test_times.py`, `test_a_time_that_the_grid_cannot_hold_keeps_no_other_file_back`.

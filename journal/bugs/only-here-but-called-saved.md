@@ -10,4 +10,4 @@
 
 **Cost:** A watch for each such directory.
 
-**Test:** `tests/sync/test_skipping.py` and `test_nesting.py`, the last of each; `tests/app/test_true_words.py`.
+**Test:** `tests/sync/test_skipping.py` and `test_nesting.py`; `tests/app/test_true_words.py`.

@@ -208,3 +208,18 @@ def test_keeping_both_takes_only_a_name_that_settles_it(ann):
     put(ann, {"a (conflict from bo on x 2027-01-01 10.00.00).txt": b"second"})
     ann.click("Choose"), ann.page.get_by_label("A name for").fill("6.tmp"), ann.click("Keep both")
     ann.sees("is never synced"), ann.click("Status", "Choose", "Keep both"), ann.sees("first version had been deleted")
+
+
+def test_a_deletion_that_waits_can_be_saved_before_its_folder_is_taken_off(ann):
+    put(ann, files := dict.fromkeys(["films/one", "films/two", "note"], b"x")), [ann.has(*one) for one in files.items()]
+    ann.sees("3 files"), ann.sees("All is saved", "h1"), pause(ann), (ann.top / "films/one").unlink()
+    ann.click("Choose what this computer keeps", "Take off: films", "Save my deletions, and take it off")
+    ann.click("Done, sync now"), ann.has("films", None)
+    assert ann.cli("ls", "home:films").text == "two"
+
+
+def test_going_back_says_that_stopping_a_share_has_erased_its_versions(ann):
+    put(ann, {"team/plan": b"old"})
+    then = a_moment()
+    put(ann, {"team/plan": b"new"}), ann.cli("unshare", "home:team")
+    assert "erased" in ann.page.goto(f"{ann.address}rewind?at=home:&when={then}").text()

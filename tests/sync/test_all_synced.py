@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -19,6 +20,7 @@ from tenfold.frontends.sync.grid.remote import RemoteTree
 from tenfold.frontends.sync.grid.sweep import Sweep
 from tenfold.frontends.sync.leaving_out.ignoring import Rules
 from tenfold.frontends.sync.planning.planner import Do, Step
+from tenfold.frontends.sync.reporting import health
 from tenfold.frontends.sync.reporting.health import Health, Pulse, State
 from tenfold.frontends.sync.reporting.status import describe
 from tenfold.frontends.sync.trees import Local, Remote, Synced
@@ -187,3 +189,26 @@ async def test_small_files_that_keep_changing_do_not_starve_a_larger_one(monkeyp
             await asyncio.sleep(0)
     working.cancel()
     assert "thesis" in started
+
+
+async def test_silence_during_work_is_called_offline_before_the_read_gives_up(tmp_path, monkeypatch):
+    monkeypatch.setattr(health, "SILENCE_S", 0.01)
+    pulse, unanswered = Pulse(tmp_path), SimpleNamespace(stat=asyncio.Event().wait)
+    pulse.heard()
+    contact = asyncio.create_task(pulse.keep_contact(unanswered, lambda: True, lambda: 0.0))
+    async with asyncio.timeout(60):
+        while not pulse.error:
+            await asyncio.sleep(0.01)
+    contact.cancel()
+    assert health.state_of(pulse.error) is State.OFFLINE
+
+
+async def test_a_file_about_which_no_server_answers_has_not_been_checked(a, root, monkeypatch):
+    async with tenfold.connect(a.home) as grid:
+        sweep = Sweep(RemoteTree(grid, [root.cap()], {}, {}), bool, bool, pulse := Pulse(a.top))
+        pulse.begin_round()
+        with monkeypatch.context() as patches:
+            patches.setattr(grid.peers, "ask", lambda *_: asyncio.sleep(0))
+            await sweep._glance(root.cap())
+        pulse.end_round()
+    assert not pulse.swept_s

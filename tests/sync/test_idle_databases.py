@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from tenfold import Kind
+from tenfold.frontends.sync.acting.steps import Steps
 from tenfold.frontends.sync.memory.record import DamagedError, Record
 from tenfold.frontends.sync.trees import Local, Remote, Synced
 
@@ -44,3 +45,18 @@ def test_any_flipped_bit_in_a_row_of_the_record_is_called_damage(tmp_path):
         execute(path, f"UPDATE synced SET node = x'{flipped.hex()}' WHERE path = 'a'")
         with pytest.raises(DamagedError):
             Record(path)
+
+
+async def test_one_is_sent_though_a_commit_comes_between_every_scan_and_its_step(a, on_grid, monkeypatch, tmp_path):
+    async def commit_and_run(steps, step):
+        execute(a / "dues.db", "INSERT INTO t VALUES (1)")
+        await run(steps, step)
+
+    execute(a / "dues.db", "CREATE TABLE t (x)"), a.once(), execute(a / "dues.db", "INSERT INTO t VALUES (1)")
+    run = Steps.run
+    monkeypatch.setattr(Steps, "run", commit_and_run)
+    await a.once_in_process()
+    (sent := tmp_path / "sent.db").write_bytes(on_grid()["dues.db"])
+    with closing(sqlite3.connect(sent)) as database:
+        assert database.execute("SELECT * FROM t").fetchall()
+    assert not list((a / ".tenfold-sync/incoming").iterdir())

@@ -1,8 +1,12 @@
 """Histories that the folder cannot tell from harmless ones."""
 
+import fcntl
+import os
+
 import pytest
 
 from tenfold.client.api.file import File
+from tenfold.frontends.sync.disk.system import is_open_for_writing
 from tenfold.frontends.sync.planning.planner import Do
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
@@ -63,3 +67,29 @@ def test_a_rewritten_left_out_file_stays_out_though_its_old_name_is_in_use_again
     a.write({LIST: b".env", ".env": SECRET}), a.once()
     a.shell("sed -i s/secret/another/ .env && mv .env settings && echo next > .env"), a.once()
     assert "settings" not in on_grid()
+
+
+@pytest.mark.xfail(strict=True, reason="the disk shows the same as when the member has read the change and replaces it")
+def test_an_editor_that_has_an_old_version_open_overwrites_no_colleagues_change(a, root, on_grid):
+    a.write({"f": b"old"}), a.once()
+    in_the_editor = (a / "f").read_bytes()
+    (root / "f").put(b"theirs"), a.once()
+    a.write({"f": in_the_editor + b", and mine"}), a.once()
+    assert b"theirs" in on_grid().values()
+
+
+@pytest.mark.xfail(strict=True, reason="Linux tells of writers only by a lease")
+def test_asking_whether_a_file_is_open_fails_no_other_programs_open(tmp_path, monkeypatch):
+    def call_and_open(*arguments):
+        result = call(*arguments)
+        try:
+            os.close(os.open(place, os.O_WRONLY | os.O_NONBLOCK))
+        except BlockingIOError as error:
+            failures.append(error)
+        return result
+
+    (place := tmp_path / "f").write_bytes(b"")
+    call, failures = fcntl.fcntl, []
+    monkeypatch.setattr(fcntl, "fcntl", call_and_open)
+    is_open_for_writing(str(place))
+    assert not failures

@@ -3,6 +3,7 @@
 import pytest
 
 import tenfold
+from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.frontends.sync.grid.remote import RemoteTree
 from tenfold.frontends.sync.leaving_out.ignoring import Rules
 from tests.live_grid import tenfold as run
@@ -176,3 +177,14 @@ def test_what_is_moved_or_deleted_from_a_read_only_one_is_fetched_again(a, their
     link(theirs.cap().read_cap()), a.shell("echo mine > work/ledgers/sums"), a.once(code=4)
     a.shell("mv work/ledgers/sums . && rm -r work/ledgers/2026"), a.once()
     assert a.files() == on_grid() == ALL | {"sums": b"mine\n"}
+
+
+def test_handing_out_a_read_cap_gives_the_directory_a_change_log(live, theirs):
+    live.cli("cap", "read", f"{theirs.cap()}/2026")
+    with tenfold.connect_blocking(live.home) as grid:
+        assert grid.open(change_log_cap((theirs / "2026").cap())).stat().size
+
+
+def test_what_is_moved_over_a_name_in_a_read_only_one_stays_on_the_grid(a, theirs, link, on_grid):
+    link(theirs.cap().read_cap()), a.shell("mv notes work/ledgers/sums"), a.once(code=4)
+    assert on_grid() == ALL

@@ -75,3 +75,12 @@ def test_nothing_behind_a_bind_mount_is_changed_for_a_colleague(script, root, tm
     with pytest.raises(AssertionError, match="sync it as a folder of its own"):
         script("true")
     assert {place: place.lstat().st_mode for place in source.rglob("*")} == before
+
+
+def test_a_disk_that_has_the_whole_folder_is_unmounted_and_comes_back(script, on_grid):
+    said = script(
+        'top=$PWD; cd ..; mkdir disk; mount -t tmpfs disk disk; umount "$top/m"; rm -r "$top"; mkdir "$top";'
+        ' mkdir disk/.tenfold-sync; mount --bind disk "$top"; once; umount "$top"; once && exit 1;'
+        ' [ -z "$(ls -A "$top")" ]; mount --bind disk "$top"; echo new > "$top/other"; once'
+    )
+    assert "not mounted" in said and on_grid() == FILES | {"other": b"new\n"}

@@ -6,11 +6,13 @@ import shutil
 import sqlite3
 import unicodedata
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
 import tenfold
 from tenfold.client.directory.hints.change_log import change_log_cap
+from tenfold.frontends.sync import engine
 from tests.live_grid import tenfold as run
 from tests.members.test_collisions import caseless, needs_fuse  # noqa: F401
 
@@ -331,3 +333,11 @@ def test_names_that_a_disk_takes_for_one_are_reported_and_never_merged(a, b, on_
         assert b.once(code=1).count("cannot tell it from another name") == 2
         assert len(b.files()) == 2 and b.files().items() <= files.items()
     assert on_grid() == files
+
+
+async def test_on_windows_a_files_mode_is_no_change(a, root, monkeypatch):
+    (root / "setup.bat").create(b"echo", mode=0o644), a.once()
+    (a / "setup.bat").chmod(0o755)  # As Python reports it there.
+    monkeypatch.setattr(engine, "sys", SimpleNamespace(platform="win32"), raising=False)
+    await a.once_in_process()
+    assert (root / "setup.bat").entry().mode == 0o644

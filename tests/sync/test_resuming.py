@@ -119,3 +119,12 @@ async def test_a_gap_in_the_log_has_every_file_read(grid, a, root, read):
     grid.open(change_log_cap(root.cap())).replace((10 * KEPT_RECORDS).to_bytes(8) + bytes(12 * KEPT_RECORDS))
     await a.once_in_process()
     assert a.files()["p/x/1"] == b"edited" and read >= TREE.keys()
+
+
+async def test_a_file_that_was_moved_out_edited_and_moved_back_is_fetched(a, live, root, as_if_large):
+    (root / "team").mkdir()
+    inside, outside, a.cap = f"{a.cap}/team/f", f"{a.cap}/f", f"{a.cap}/team"
+    a.write({"f": b"old"}), await a.once_in_process(), await a.once_in_process()
+    live.cli("mv", inside, outside), live.cli("put", "-", outside, stdin=b"new"), live.cli("mv", outside, inside)
+    await a.once_in_process()
+    assert a.files() == {"f": b"new"}

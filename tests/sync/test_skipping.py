@@ -97,3 +97,9 @@ def test_a_save_by_an_editor_that_was_open_when_it_was_skipped_is_named_and_can_
     wait_for(lambda: "photos/2026/a.jpg" in a.status()["kept_out"].get("photos", ""))
     run("sync", "--release", a / "photos"), a.wait_until_synced(len(TREE) + 1)
     assert b"a day's work" in on_grid().values()
+
+
+def test_it_keeps_its_path_when_a_copy_replaces_the_directory_above(a, on_grid):
+    a.write(TREE), a.once(), a.once("--skip", "photos/2026")
+    a.shell("cp -a photos ../copy && rm -r photos && mv ../copy photos"), a.once()
+    assert on_grid() == TREE

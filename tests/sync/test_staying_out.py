@@ -382,3 +382,19 @@ def test_a_short_file_that_gains_lines_and_is_given_any_name_stays_out(tmp_path)
     save(tmp_path / ".env", old + b"host=here\nport=80\nname=club\n")
     (tmp_path / ".env").rename(tmp_path / "settings")
     assert not folder.offered()
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        "one\r\n".encode("utf-16") + "Hasła\n".encode(),
+        "one\r\n".encode("utf-16") + "Hasła\r\n".encode(),
+        b"one\n" + "Hasła\r\n".encode("utf-16-le"),
+        b"one\n" + "Hasła\n".encode("utf-8-sig"),
+        "one\rHasła\r\r\n".encode(),
+    ],
+    ids=range(5),
+)
+def test_a_line_that_another_shell_has_appended_lets_nothing_out(tmp_path, data):
+    (tmp_path / LIST).write_bytes(data), (tmp_path / "Hasła").write_bytes(SECRET)
+    assert SECRET not in Scanned(tmp_path).offered()

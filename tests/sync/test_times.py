@@ -116,3 +116,9 @@ def test_a_time_that_the_grid_cannot_hold_keeps_no_other_file_back(a, on_grid):
     a.write(files := {f"f{number}": b"x" for number in range(10)}), a.write({"odd": b"odd"})
     os.utime(a / "odd", (11e9, 11e9)), a.once(code=None)
     assert files.items() <= on_grid().items() and a.status()["problems"].keys() <= {"odd"}
+
+
+def test_an_edit_keeps_a_time_before_1970(a, b):
+    a.write({"scan": b"old"}), a.once(), a.write({"scan": b"new"}), os.utime(a / "scan", (-1e9, -1e9))
+    a.once(), b.once()
+    assert (b / "scan").stat().st_mtime == -1e9

@@ -192,7 +192,9 @@ class Plan:
                 old.children, old.doubt = [Old(old.path / one.name, one) for one in entries], doubt or old.doubt
         except (NoSuchVersionError, UnavailableError) as error:
             if isinstance(error, DeletedError) and old is not self.top:
-                old.problem = "it has been deleted for good"
+                now = await old.path.find()
+                is_unshared = now and entry.mark in now.was
+                old.problem = "its earlier versions were erased" if is_unshared else "it has been deleted for good"
             elif entry.state is not State.NEW or not isinstance(error, NoSuchVersionError | NotFoundError):
                 self._give_up(old, error)
 

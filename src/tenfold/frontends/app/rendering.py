@@ -1,5 +1,6 @@
 """Templates, and how addresses, places, times and errors are written in them. Every value is escaped."""
 
+import hashlib
 from urllib.parse import urlencode
 
 import jinja2
@@ -27,6 +28,11 @@ def link(page: str, /, **query: object) -> str:
         query["meant"] = place.pin
     given = {name: str(value) for name, value in query.items() if value}
     return f"./{page}?{urlencode(given, errors='backslashreplace')}".removesuffix("?")
+
+
+def mark_of(shown: object) -> str:
+    """For an address, so that the answer to a question holds only for what that showed."""
+    return hashlib.sha256(ascii(shown).encode()).hexdigest()[:16]
 
 
 def explained(error: Exception) -> str:

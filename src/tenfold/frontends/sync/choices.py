@@ -29,6 +29,8 @@ class Choices(msgspec.Struct):
     """By path, the directories to leave off. Each has its identity on the grid, once known, to follow it by."""
     unskipped: list[str] = []
     """Until a pass has taken them up. What they lack may have been deleted while they were skipped."""
+    deleted: list[str] = []
+    """In skipped directories, the deletions that the member wants sent first."""
     outdated: list[str] = []
     """Directories that have been put back to an earlier time, until a pass has taken that up. See `engine.py`."""
     codes: list[str] = []

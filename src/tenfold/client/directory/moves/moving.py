@@ -253,6 +253,8 @@ async def _move(
     await sealing.check_open(session, name, source.cap, target.cap)
     await carry_out(session, name, prepare, freeing)
     assert moved
+    if session.hints.is_automatic and (cap := moved[0].cap):  # A folder may know it from before an edit elsewhere.
+        session.hints.note_saved(cap)
     return moved
 
 

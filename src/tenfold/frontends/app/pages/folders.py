@@ -9,9 +9,9 @@ from aiohttp import web
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import fold, split_path
-from tenfold.errors import BadInputError
+from tenfold.errors import BadInputError, ConflictError
 from tenfold.frontends.app import desktop
-from tenfold.frontends.app.rendering import link, name_of
+from tenfold.frontends.app.rendering import link, mark_of, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.choices import changing_choices, directory_in, read_choices
 from tenfold.frontends.sync.grid.grid_tree import node_of
@@ -21,7 +21,7 @@ from tenfold.frontends.sync.releasing import mark_at, release
 from tenfold.frontends.sync.reporting.health import State, printable
 from tenfold.frontends.sync.reporting.status import SKIPPED, Status
 from tenfold.frontends.sync.running import check_top
-from tenfold.frontends.sync.trees import is_within, parent_of
+from tenfold.frontends.sync.trees import child_of, is_within, parent_of
 
 pages = Pages()
 
@@ -182,6 +182,18 @@ def _whereabouts(top: Path, path: str, mark: str, status: Status) -> str:
 
 @pages("GET", "skip")
 async def ask_to_skip(visit: Visit) -> web.Response:
+    if missing := await _missing_here(visit):
+        skipping = {"folder": visit.folder.top, "path": visit["path"], "meant": visit["meant"]}
+        return visit.page(
+            "ask",
+            question=f"Take “{visit['path']}” off this computer?",
+            effect=f"Tenfold has “{missing[0]}”{f' and {len(missing) - 1} more' * bool(missing[1:])}, which this"
+            " computer lacks. That stays in Tenfold, unless you have your deletions saved too."
+            " Your other changes are saved first.",
+            answer="Take it off",
+            other=(link("skip", **skipping, deleted=mark_of(missing)), "Save my deletions, and take it off"),
+            back=link("keep", **_listed_in(visit)),
+        )
     return visit.page(
         "ask",
         question=f"Take “{visit['path']}” off this computer?",
@@ -195,8 +207,12 @@ async def ask_to_skip(visit: Visit) -> web.Response:
 @pages("POST", "skip")
 async def skip(visit: Visit) -> web.Response:
     identity = node_of(await _listed(visit)).identity
+    deleted = await _missing_here(visit) if visit["deleted"] else []
+    if deleted and visit["deleted"] != mark_of(deleted):
+        raise ConflictError("the folder has changed since you looked, so nothing was done")
     with changing_choices(top := visit.folder.top) as choices:
         choices.skipped.setdefault(directory_in(top, visit["path"]), identity)
+        choices.deleted += deleted
     visit.device.note_skipped()
     return visit.go(
         "keep", f"“{visit['path']}” leaves this computer once all that it has is saved.", **_listed_in(visit)
@@ -210,6 +226,22 @@ async def unskip(visit: Visit) -> web.Response:
     with changing_choices(top := visit.folder.top) as choices:
         choices.unskip([directory_in(top, visit["path"])])
     return visit.go("keep", f"“{visit['path']}” is now kept on this computer.", **_listed_in(visit))
+
+
+async def _missing_here(visit: Visit) -> list[str]:
+    """What the grid has in a directory that is on the disk, and the disk lacks."""
+    top, entry, missing = visit.folder.top, await _listed(visit), []
+    waiting, entered = [(fold(visit["path"]), entry.cap)], set()
+    for directory, cap in waiting:
+        if cap and cap.directory and cap not in entered and (place := _on_disk(top, directory)).is_dir():
+            entered.add(cap)
+            names = set(map(fold, os.listdir(place)))
+            for one in await visit.grid.directory(cap).entries():
+                if (name := fold(one.name)) in names:
+                    waiting.append((child_of(directory, name), one.cap))
+                else:
+                    missing.append(child_of(directory, name))
+    return sorted(missing)
 
 
 async def _listed(visit: Visit) -> Entry:

@@ -1,6 +1,5 @@
 """Moving things into the trash, and out of it."""
 
-import hashlib
 import os
 from typing import Any
 
@@ -12,7 +11,7 @@ from tenfold.client.directory.trash.listing import Trashed
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.config.units import show_size
 from tenfold.errors import ConflictError
-from tenfold.frontends.app.rendering import link, name_of
+from tenfold.frontends.app.rendering import link, mark_of, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.acting.following import has_ended
 from tenfold.frontends.sync.grid.grid_tree import node_of
@@ -86,22 +85,18 @@ async def ask_to_empty(visit: Visit) -> web.Response:
         question=f"Empty the trash of “{name_of(place)}”?",
         effect=f"All that it has, {show_size(sum(one.size for one in found))}, is deleted for good, for everyone.",
         answer="Delete it for good",
-        action=link("empty-trash", at=place, seen=_mark_of(found)),
+        action=link("empty-trash", at=place, seen=mark_of(found)),
         back=link("trash", at=place),
     )
 
 
 @pages("POST", "empty-trash")
 async def empty(visit: Visit) -> web.Response:
-    if visit["seen"] != _mark_of(await visit.place.trash()):
+    if visit["seen"] != mark_of(await visit.place.trash()):
         raise ConflictError("the trash has changed since you looked, so nothing was deleted; look at it again")
     await visit.place.empty_trash()
     visit.device.retry()
     return visit.go("trash", "The trash has been emptied.", at=visit.place)
-
-
-def _mark_of(found: list[Trashed]) -> str:
-    return hashlib.sha256(ascii(found).encode()).hexdigest()[:16]
 
 
 async def _free_name(place: GridPath) -> str:

@@ -52,7 +52,7 @@ class Following:
             if not (parent and isinstance(cap := parent.cap, WriteCap) and cap.directory):
                 continue
             listed = self._remote.tree.open.get(parent_of(at))
-            for item in (await self._shared(listed, partial(self._removed_from, cap))).get(name_of(at), ()):
+            for item in (await self._shared((cap, listed), partial(self._removed_from, cap))).get(name_of(at), ()):
                 is_edited = partial(has_new_work, self._grid, item.entry, item.since_us)
                 if await self._has(item.entry, path[len(at) + 1 :], was) and await self._shared(item, is_edited):
                     with self._remote.changing(holder := self._grid.directory(cap)):

@@ -14,6 +14,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import AsyncExitStack, ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
 from functools import partial
+from pathlib import Path
 from typing import IO, cast
 
 from msgspec.structs import replace
@@ -47,6 +48,7 @@ from tenfold.frontends.sync.acting.undoing import Suspicion, Suspicions
 from tenfold.frontends.sync.acting.uploading import upload
 from tenfold.frontends.sync.acting.workers import LARGE_BYTES, is_small_addition, paths_of
 from tenfold.frontends.sync.disk import databases
+from tenfold.frontends.sync.disk.busy_databases import copy_between_commits
 from tenfold.frontends.sync.disk.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.disk.folder import Folder
 from tenfold.frontends.sync.disk.scanning import LocalTree
@@ -102,6 +104,9 @@ class Steps:
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
         self._suspicions, self._trashing = Suspicions(self._record), Trashing(self._record, remote)
         self._following = Following(remote)
+        self._overtaken: set[str] = set()
+        """The paths of the files that changed during the last try at sending them."""
+        self._copies: dict[str, str] = {}
         times = TimeSteps(folder, local, remote)
         self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
             Do.SEND: self._send,
@@ -134,10 +139,31 @@ class Steps:
             self._check.unmounted(path)
         try:
             with suppress(OutdatedError):
-                async with self.quota.spending(step):
-                    await self._methods[step.do](step)
+                async with self.quota.spending(step), self._copying_if_busy(step) as current:
+                    await self._methods[step.do](current)
         except MountsDatabaseError as error:
             await self._leave_to_mounts(error.step)
+
+    @asynccontextmanager
+    async def _copying_if_busy(self, step: Step) -> AsyncIterator[Step]:
+        """Around any step. Gives it as of the copy from which `_open` then reads."""
+        place = self._local.on_disk(step.path)
+        is_busy = step.path in self._overtaken and databases.is_database(place) and not databases.is_in_wal_mode(place)
+        self._overtaken.discard(step.path)
+        try:
+            if is_busy and step.local and step.do in (Do.SEND, Do.ADD_REMOTE):
+                copy = self._copies[step.path] = self._folder.new_incoming()
+                with self._disk.taking(step.local.size):
+                    self._check.place(step)
+                    step = step._replace(local=await asyncio.to_thread(copy_between_commits, place, copy, step.local))
+            yield step
+        except ChangedError:
+            if databases.is_database(place):
+                self._overtaken.add(step.path)
+            raise
+        finally:
+            if step.path in self._copies:
+                Path(self._copies.pop(step.path)).unlink(missing_ok=True)
 
     async def _leave_to_mounts(self, step: Step) -> None:
         """The path is forgotten, so the grid's database is fetched again, and the folder's is sent as a new file."""
@@ -194,7 +220,8 @@ class Steps:
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         self._suspicions.note_sent(step.remote.identity, saved.last_change.encode(), is_open=is_open)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
-        self._record.put_times({step.path: Times(mtime_ns, saved.modified_ns)})
+        # A save holds no time before 1970, so such a one is left to be sent as a change of time.
+        self._record.put_times({step.path: Times(max(0, mtime_ns), saved.modified_ns)})
 
     async def _send_apart(self, step: Step, entry: Entry, data: Data, mtime_ns: int) -> None:
         """The folder shows a hard link's names as separate files, so the edited one gets a file of its own."""
@@ -446,6 +473,10 @@ class Steps:
         A database that is unlocked now, and has not changed since it was scanned, was scanned between transactions.
         """
         assert step.local
+        is_wanted = partial(self._check.wanted, step.path)
+        if copy := self._copies.get(step.path):
+            checked = Checked(stack.enter_context(open_file(copy)), step.local.size, step.local.content, is_wanted)
+            return cast(IO[bytes], checked), os.lstat(copy).st_mtime_ns
         seen, place, deadline = step.local, self._local.on_disk(step.path), system.now() + WRITER_S
         is_database = databases.is_database(place)
         while (still_open := not is_database and self._may_be_open(place)) and system.now() < deadline:
@@ -460,7 +491,7 @@ class Steps:
         file = stack.enter_context(open_file(place, buffering=0))
         if stamp_of(found := os.lstat(place)) != seen.stamp and not still_open:
             raise ChangedError
-        checked = Checked(file, seen.size, seen.content, partial(self._check.wanted, step.path))
+        checked = Checked(file, seen.size, seen.content, is_wanted)
         return cast(IO[bytes], checked), found.st_mtime_ns
 
     def _may_be_open(self, place: str) -> bool:

@@ -27,11 +27,10 @@ from tenfold.client.directory.hints.change_log import (
     hints_since,
 )
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError
-from tenfold.format.caps import Cap, ReadCap, WriteCap
+from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
-from tenfold.frontends.masked_caps import CHANGE_LOG, masked, revealed
+from tenfold.frontends.change_logs import provide_log
 
 HINT_DIGITS = 2 * HINT_BYTES
 RETRY_S, REFUSED_S = 3.0, 30.0
@@ -45,12 +44,6 @@ class Position(NamedTuple):
 
 
 _UNKNOWN = Position(0, b"unknown")
-
-
-def log_of(directory: File) -> ReadCap | None:
-    """As of the directory's version that was last read."""
-    section = directory.latest.header.section(Tag.CHANGE_LOG) if directory.latest else b""
-    return revealed(CHANGE_LOG, section, directory.cap)
 
 
 class ChangeLogs:
@@ -132,16 +125,8 @@ class ChangeLogs:
                 await asyncio.sleep(REFUSED_S if isinstance(error, NotFoundError | RefusedError) else RETRY_S)
 
     async def _open(self, directory: Cap) -> File:
-        async def point(draft: Draft) -> None:
-            draft.sections[Tag.CHANGE_LOG] = masked(CHANGE_LOG, log.cap.read_cap().body, directory)
-            draft.modified_us = draft.base.modified_ns // 1000
-
         if directory not in self._logs:
-            await (file := self._grid.file(directory)).stat()
-            if not log_of(file) and isinstance(directory, WriteCap):
-                log = await self._grid.create(EMPTY, cap=change_log_cap(directory), history=False)
-                await file.edit(point)
-            if not (cap := log_of(file)):
+            if not (cap := await provide_log(self._grid, directory)):
                 raise NotFoundError("nobody who can write the directory has synced it")
             self._grid.hints.logged.add(directory)
             self._logs[directory] = self._grid.file(cap)

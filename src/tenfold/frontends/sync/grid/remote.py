@@ -22,9 +22,10 @@ from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.frontends.change_logs import log_of
 from tenfold.frontends.sides import Side, side_of
 from tenfold.frontends.sync.disk.content import ChangedError
-from tenfold.frontends.sync.grid.changes import ChangeLogs, log_of
+from tenfold.frontends.sync.grid.changes import ChangeLogs
 from tenfold.frontends.sync.grid.grid_tree import GridTree, Listed, identity_of, is_link, node_of
 from tenfold.frontends.sync.grid.share import ElsewhereError, Name, RemovedError, Share, lost_of, names_on
 from tenfold.frontends.sync.leaving_out.ignoring import IGNORE_FILE, Rules, is_list

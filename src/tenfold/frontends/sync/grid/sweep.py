@@ -32,6 +32,8 @@ RECENT = 150
 """In a tree too large for one lap, so many of each lap's files are those that changed last."""
 READ_REQUESTS = 10
 MOST_POINTERS = 8
+MOST_GLANCES = 4
+"""Three holders may be down. If no more answer, the file has not been checked."""
 KEPT_CONNECTIONS = 7
 """Besides those to the change log's holders, and those that the sweep has just used."""
 RETRY_S = 1.0, 20.0
@@ -172,9 +174,13 @@ class Sweep:
     async def _glance(self, cap: Cap) -> list[Header]:
         """The versions that one holder has."""
         holders = self._peers.groups.holders(cap.index)
-        key = self._random.choice([key for key in holders.servers if not self._peers.link(key).down] or holders.servers)
-        report = await self._peers.ask(key, Look(holders.stamp, cap.index), GLANCE_S)
-        if not isinstance(report, Report):
+        keys = [key for key in holders.servers if not self._peers.link(key).down] or holders.servers
+        for key in self._random.sample(keys, min(MOST_GLANCES, len(keys))):
+            if isinstance(report := await self._peers.ask(key, Look(holders.stamp, cap.index), GLANCE_S), Report):
+                break
+            await asyncio.sleep(GAP_S)
+        else:
+            self._pulse.spoil_round()
             return []
         if sum(not self._peers.link(holder).down for holder in holders.servers) >= WRITE_QUORUM:
             self._pulse.heard()

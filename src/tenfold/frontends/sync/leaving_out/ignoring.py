@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 
 from tenfold.frontends.sync.disk.content import open_file
-from tenfold.frontends.sync.leaving_out.patterns import SHOWN, Patterns, Rule
+from tenfold.frontends.sync.leaving_out.patterns import SHOWN, Patterns, Rule, has_mixed_encodings
 from tenfold.frontends.sync.trees import above, child_of, name_of, parent_of
 
 OWN_FOLDER = ".tenfold-sync"
@@ -97,6 +97,8 @@ def read_lists(directory: str, place: str, names: Iterable[str]) -> Lists:
                     with open_file(file) as opened:
                         data = opened.read(MAX_LIST_BYTES + 1)
                     lists[path] = data if len(data) <= MAX_LIST_BYTES else f"it is over {MAX_LIST_BYTES // 1000} kB"
+                    if len(data) <= MAX_LIST_BYTES and has_mixed_encodings(data):
+                        lists[path] = "its lines may have different encodings, so save it as UTF-8"
         except OSError as error:
             lists[path] = f"it cannot be read: {error.strerror or error}"
     return lists

@@ -33,6 +33,16 @@ _MEMBER = re.compile(rb"(\\.|[^\\])(?:-(\\.|[^\\\]]))?", re.DOTALL)
 _STAR = b"*"
 
 
+_LATIN_IN_UTF_16 = re.compile(rb"(?:^|(?<=\n))(?:(?:[^\0\n]\0)*(?:\n\0|\Z))+")
+
+
+def has_mixed_encodings(data: bytes) -> bool:
+    """Whether a shell has appended lines that cannot be read for certain, and so would match nothing."""
+    if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        return bool(len(data) % 2) or data.count(b"\n") != data.decode("utf-16", errors="replace").count("\n")
+    return b"\0" in _LATIN_IN_UTF_16.sub(b"", data)
+
+
 class Rule(NamedTuple):
     number: int
     line: str
@@ -80,13 +90,13 @@ class Patterns:
         if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
             data = data.decode("utf-16", errors="replace").encode()
         lines = []
-        for number, raw in enumerate(data.removeprefix(codecs.BOM_UTF8).replace(b"\0", b"").split(b"\n"), 1):
+        for number, raw in enumerate(re.split(rb"\r\r?\n|[\r\n]", data.replace(b"\0", b"")), 1):
             try:
-                line = raw.decode()
+                line = raw.decode("utf-8-sig")
             except UnicodeDecodeError:
                 line = raw.decode("cp1252", errors="replace")
                 self.faults.append(f"line {number} is not UTF-8, and is read as Windows-1252")
-            bare = (line := fold(line.removesuffix("\r"))).rstrip(" ")
+            bare = (line := fold(line)).rstrip(" ")
             is_escape = (len(bare) - len(bare.rstrip("\\"))) % 2
             lines.append(line[: len(bare) + is_escape])
         return lines

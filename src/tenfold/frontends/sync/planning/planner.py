@@ -144,6 +144,8 @@ def plan(
     ended: Container[str] = (),
     skipped: Collection[str] = (),
     unskipped: Collection[str] = (),
+    deleted: Collection[str] = (),
+    keeps_modes: bool = True,
     paths: Collection[str] | None = None,
 ) -> list[Step]:
     """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied.
@@ -151,22 +153,30 @@ def plan(
     `is_another` says, of the identity that a local directory had and the one it has, whether it must be a new one.
     `is_same` says whether it must be the old one. `is_shared` says whether someone may have been given a cap of the
     grid's directory at a path, or of one of its files. `is_heir` says whether `unshare` made it from the one with an
-    identity. The `unskipped` were skipped at some time since the last plan.
+    identity. The `unskipped` were skipped at some time since the last plan. The `deleted` are meant to go all the same.
     `paths` has at least those at which the trees differ.
     """
+
+    def is_new(was: str, now: str) -> bool:
+        """What is skipped would follow an old directory to its spare name. So one that holds any is never replaced."""
+        return was not in holding and is_another(was, now)
+
+    holding = {synced[at].local.identity for top in skipped if top in remote for at in above(top) if at in synced}
     paths = {*local, *remote, *synced} if paths is None else paths
-    planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_another, links, ended)
+    planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_new, links, ended)
     if lost := planning.revived() + planning.unmounted() + planning.superseded():
         return [Step(Do.MERGE, path) for path in lost]
     if followed := planning.followed():
         return followed
-    if forgotten := planning.missing_from({*skipped, *unskipped}):
+    if forgotten := planning.missing_from({*skipped, *unskipped}, {*deleted}):
         return [Step(Do.FORGET, path) for path in forgotten]
     if planning.is_emptied(arrivals):
         return [Step(Do.REFILL, TOP)]
     # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
     steps = planning.steps(hopeless=())
     steps = planning.steps(hopeless) if (hopeless := planning.hopeless(steps)) else steps
+    if not keeps_modes:  # Windows calls a file executable by its name.
+        steps = [step._replace(do=Do.RECORD) if step.do is Do.MODE_REMOTE else step for step in steps]
     steps = planning.sparing(doubted, steps) if (doubted := planning.in_doubt(is_shared, is_same, is_heir)) else steps
     for top in sorted(at for at in skipped if at in synced and not is_within(parent_of(at), skipped)):
         steps = planning.evicting(top, steps)
@@ -434,11 +444,11 @@ class _Planning:
             had += 1
         return had > 1 or (had == 1 and not has_any and not any(is_within(at, unseen) for at in here.was))
 
-    def missing_from(self, skipped: Collection[str]) -> list[str]:
+    def missing_from(self, skipped: Collection[str], deleted: set[str]) -> list[str]:
         """What has left a skipped directory, other than by a move of that, stays on the grid."""
         missing = [path for path in self._here.gone if is_within(path, skipped)] if skipped else []
-        moved = {source for source, _ in self._here.moves()} if missing else set()
-        return sorted(path for path in missing if not is_within(path, moved))
+        meant = deleted | {source for source, _ in self._here.moves()} if missing else set()
+        return sorted(path for path in missing if not is_within(path, meant))
 
     def evicting(self, top: str, steps: list[Step]) -> list[Step]:
         def is_inside(step: Step) -> bool:
@@ -550,6 +560,14 @@ class _Planning:
                 steps += [self._step(Do.LEAVE_LINK, path)] * (path in self._local and not is_within(path, held))
         held.update(step.path for step in steps)
         return steps
+
+    def _saved_across_links(self) -> set[str]:
+        """The files that were moved over a name beyond a link, and have yet to be sent as that file's content."""
+        here = self._here
+        sources = {here.was[at].identity: at for at in here.gone if self._links and here.was[at].kind is Kind.FILE}
+        saved = (at for at in here.unlike if at in here.was and at in here.kept and here.tree[at].identity)
+        moves = ((sources.get(here.tree[at].identity), at) for at in saved)
+        return {source for source, to in moves if source and self._crosses_link(source, to)}
 
     def _crosses_link(self, source: str, to: str) -> bool:
         return any(at in self._links for at in {*above(source)} ^ {*above(to)})
@@ -666,7 +684,7 @@ class _Planning:
         """Adds both ends of each move to `held`, whether it starts now or has to wait."""
         moving: set[str] = set()
         steps = self._vacating(moving)
-        unmatched, copied = [], set()
+        unmatched, copied = [], self._saved_across_links()
         found = [(source, to, side, other) for side, other in self._sides for source, to in side.moves()]
         own = [(source, to, self._here, self._there) for source, to in self._own_moves()]
         for source, to, side, other in own + sorted(found, key=lambda move: move[:2]):

@@ -8,11 +8,13 @@ import asyncio
 import enum
 import logging
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
+from tenfold.base.tasks import until_one_ends
 from tenfold.client.api.file import File
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.frontends.sync.choices import PausedError
@@ -24,10 +26,13 @@ log = logging.getLogger(__name__)
 
 QUIET_S = 25.0
 """The sweep hears from a server more often than this. When it has not, the directory is read, to learn why."""
+SILENCE_S = 5.0
+"""While something is being sent or fetched, so long with no answer at all means that the network is gone."""
 PROBE_PAUSE_S = 5.0
 BEAT_S, SILENT_S, LOST_S = 10.0, 30.0, 60.0
 """The file is written this often. It is not believed once it, or the last contact in it, is this old."""
 LOOKING = "it is looking for changes"
+_NO_ANSWER = "the servers do not answer"
 _FILE, _FILE_BYTES, _CAUSE_LETTERS = "health.json", 2048, 300
 
 
@@ -58,7 +63,7 @@ def read_health(top: Path, *, running: bool) -> Health:
         cause = "the process that syncs it has stopped reporting; it may be paused, or the disk full"
         return msgspec.structs.replace(health, state=State.BEHIND, cause=cause)
     if running and not health.cause and time.time() - health.contact_s > LOST_S:
-        return msgspec.structs.replace(health, state=State.OFFLINE, cause="the servers do not answer")
+        return msgspec.structs.replace(health, state=State.OFFLINE, cause=_NO_ANSWER)
     return health
 
 
@@ -82,17 +87,33 @@ class Pulse:
         """Of the sweep through all files. It counts only if the grid stays in reach until it ends."""
         self._round_s = 0.0 if self.error else time.time()
 
+    def spoil_round(self) -> None:
+        self._round_s = 0.0
+
     def end_round(self) -> None:
         self.swept_s = max(self.swept_s, self._round_s)
 
-    async def keep_contact(self, directory: File) -> None:
-        """For a process that goes on running, which also says when something goes wrong."""
+    async def keep_contact(
+        self, directory: File, is_at_work: Callable[[], bool], answered_at: Callable[[], float]
+    ) -> None:
+        """For a process that goes on running, which also says when something goes wrong.
+
+        `answered_at` is when any server last answered anything. A line that is only slow keeps that moving.
+        """
+
+        async def notice_silence() -> None:
+            while True:
+                before = answered_at()
+                await asyncio.sleep(SILENCE_S)
+                if answered_at() == before:
+                    self.error, self._round_s = self.error or UnavailableError(_NO_ANSWER), 0.0
+
         self._logs = True
         while True:
             await asyncio.sleep(PROBE_PAUSE_S if self.error else 1)
-            if abs(time.time() - self._contact_s) > QUIET_S:
+            if abs(time.time() - self._contact_s) > (SILENCE_S if is_at_work() else QUIET_S):
                 try:
-                    await directory.stat()
+                    await until_one_ends(directory.stat(), notice_silence())
                     self.heard()
                 except TenfoldError as error:
                     self.error, self._round_s = error, 0.0
