@@ -1,10 +1,11 @@
 """The trash gives way on real servers: as far as a save needs it, and in time for that save."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
-from tenfold.errors import RefusedError
+from tenfold.errors import OutcomeUnknownError, RefusedError
 from tests.operations.test_quotas import set_quota
 from tests.simulation.world import simulated
 
@@ -98,3 +99,29 @@ async def test_nothing_gives_way_if_the_servers_own_counts_hide_that_it_would_no
     with pytest.raises(RefusedError, match="over quota"):
         await device.run((root / "new").create(world.random.randbytes(PART)))
     assert len(await device.run(root.trash())) == 16
+
+
+@simulated(servers=13, group_bits=3, converges=False)
+@pytest.mark.parametrize("late", [0, 4])
+async def test_a_save_that_the_trash_has_given_way_to_is_not_refused_for_its_own_bytes(world, late):
+    async def save(grid):
+        root = grid.path(top)
+        with suppress(RefusedError, OutcomeUnknownError):
+            await grid.file(file.cap).replace(world.random.randbytes(9 * PART))
+            return True
+        return len(await root.trash()) == 9
+
+    device = world.device(timeout_s=60)
+    for _ in range(20):
+        await device.run(device.grid.create(world.random.randbytes(PART)))
+    file, top = await device.run(device.grid.create(b"")), await filled(world, 9)
+    for _ in range(3):  # The servers learn that the quota is full.
+        with suppress(RefusedError, OutcomeUnknownError):
+            await device.run(file.append(b"x" * 5000))
+        await asyncio.sleep(3)
+    saving = device.run(save(device.grid))
+    while late and not saving.done():
+        slow = world.hold(sources=[device], targets=world.holders(file)[:late])
+        await asyncio.sleep(1.2)
+        slow.release()
+    assert await saving

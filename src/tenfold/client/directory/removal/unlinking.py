@@ -4,11 +4,13 @@ from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
 from functools import partial
 
+from tenfold.client.directory import databases
 from tenfold.client.directory.background.chores import Chore, ended
 from tenfold.client.directory.background.upkeep import Upkeep
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import finishing
+from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import doubt_name, has_other_names
 from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.births import young_row
@@ -64,7 +66,7 @@ async def remove(
         hold = entry.kind is Kind.FILE and in_use(entry)
         if not final and (sequence := await _version_if_temporary(holder, entry)) is None:
             await trash(rows, entry.but(began_us=began_us), await fingerprint(entry), how)
-        elif not (final or hold) and how is not How.SPENT and await _would_be_lost(holder.session, entry):
+        elif not (final or hold) and how is not How.SPENT and await _would_be_lost(rows, entry):
             await rows.trash(entry.but(fingerprint=await fingerprint(entry)), how=How.SPENT, as_precaution=True)
         elif not final and entry.sole_name and entry.kind is Kind.FILE:
             nonce = holder.session.peers.host.random.randbytes(4)
@@ -130,8 +132,12 @@ async def _read_tree(session: Session, top: Entry) -> tuple[int, list[Cap]]:
     return UNKNOWN, []
 
 
-async def _would_be_lost(session: Session, entry: Entry) -> bool:
-    """Whether it is the only name of some content."""
+async def _would_be_lost(rows: Rows, entry: Entry) -> bool:
+    """Whether a temporary file is the only name of some content, and no log of a file beside it."""
+    session = rows.session
+    for ending in *databases.LOGS, databases.LOG_INDEX:
+        if entry.name.endswith(ending) and await rows.stored(fold(entry.name.removesuffix(ending))):
+            return False
     with suppress(NotFoundError):
         return not await has_other_names(session, entry) and bool((await session.file(entry.write_cap).stat()).size)
     return False

@@ -89,6 +89,8 @@ class MemberTrash:
         """When the servers will have counted the last room that was made, by the loop's clock."""
         self._tried_again: set[bytes] = set()
         """The files whose saves have had another try since."""
+        self._served = b""
+        """The index of the file for which that room was made."""
         self._too_little: dict[bytes, tuple[int, int]] = {}
         """By member, the last search that found too little, and how much that was."""
         self._has_withheld: dict[bytes, bool] = {}
@@ -226,7 +228,7 @@ class MemberTrash:
                 self._searches += 1
                 with suppress(TenfoldError):
                     if await self._free(refusal):
-                        self._rooms_made += 1
+                        self._rooms_made, self._served = self._rooms_made + 1, refusal.index
                         self._counted_at, self._tried_again = now() + self._session.quota_lag_s, set()
         if self._rooms_made == seen and self._has_withheld.get(refusal.owner) and _GUARDED not in str(refusal):
             refusal.args = (f"{refusal}. {_GUARDED}",)
@@ -249,8 +251,7 @@ class MemberTrash:
             async for item, size in entries:
                 if refusal.index in self.precautions and not (item.label and item.label.is_precaution):
                     return False
-                if found_bytes < refusal.short_bytes:
-                    chosen[item] = size
+                chosen[item] = size
                 if (found_bytes := found_bytes + size) >= enough_bytes:
                     break
             else:
@@ -268,9 +269,13 @@ class MemberTrash:
         return True
 
     async def _shortage(self, refusal: RefusedError) -> int:
-        """Of over ten servers, each may refuse by only those of the member's files that it holds."""
+        """Of over ten servers, each may refuse by only those of the member's files that it holds.
+
+        So the whole count decides. After a first try, that would have the save's own bytes in it.
+        """
         session = self._session
-        if session.quota_lag_s and refusal.owner == session.peers.identity.admission.key:
+        has_begun = refusal.index == self._served
+        if session.quota_lag_s and refusal.owner == session.peers.identity.admission.key and not has_begun:
             with suppress(UnavailableError):
                 return max(refusal.short_bytes, (await own_usage(session.peers)).used_bytes - refusal.fitting_bytes)
         return refusal.short_bytes
