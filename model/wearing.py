@@ -9,9 +9,8 @@ from typing import NamedTuple
 
 SERVERS, NEEDED, WRITES = 4, 2, 3
 RULES = {
-    "parent": "a write is taken only above a copy of its parent",
-    "unheard": "even by a disk that has never heard of the file",
-    "unsaved": "and even if the parent is not known to be saved, since the saved one may have been freed for it",
+    "parent": "a new disk takes a write only once it has caught up",
+    "unsaved": "even if the parent is not known to be saved, since the saved one may have been freed for it",
     "repair-first": "a parent is given up only once repair has brought the newest version that can be had",
 }
 
@@ -35,10 +34,11 @@ class State(NamedTuple):
 
 
 def takes(state, disk, version, without):
+    """A disk that has a version has caught up. It may have missed later ones, but has lost no share of them."""
     parent = state.parents[version]
-    is_excused = without == "parent" or (without == "unheard" and not disk) or (without == "unsaved" and parent)
+    is_excused = without == "parent" or (without == "unsaved" and parent)
     is_given_up = not state.can_get(parent) and (state.is_repaired(disk) or without == "repair-first")
-    return version > max(disk, default=0) and (parent in disk or is_given_up or is_excused)
+    return version > max(disk, default=0) and (disk or is_given_up or is_excused)
 
 
 def successors(state, without):

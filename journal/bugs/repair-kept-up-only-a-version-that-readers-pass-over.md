@@ -52,6 +52,8 @@ For the third, repair starts an empty copy of the saved version before it goes o
 
 `model/wearing.py` checks the rule. Its first form let a write in as soon as the parent could not be had, and the model lost the file: a sleeping writer's version barred the newer one that had replaced its parent. So repair comes first.
 
-**Cost.** A whole save over an unfinished one that fewer than seven hold waits until they have fetched it, as an append always did.
+An independent tester then found that the rule stalled whole saves while three holders were down and a seventh could not reach its fellows. So a witness without doubts is exempt: it has only missed the parent, which loses no share by that.
+
+**Cost.** A whole save that needs a new holder's vote waits until that has fetched an unfinished parent, as an append always did.
 
 **Test:** `tests/simulation/test_undecided.py`.

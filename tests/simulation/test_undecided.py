@@ -13,6 +13,7 @@ from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
 from tests.simulation.test_fences import empty
+from tests.simulation.test_staying import unfinished
 from tests.simulation.world import simulated
 
 
@@ -270,3 +271,11 @@ async def test_repair_keeps_a_place_for_a_saved_version_that_it_cannot_fetch_for
     unsupplied.lift()
     await asyncio.sleep(600)
     assert any(copy.header == saved and not copy.missing for copy in (await server.state(file.cap.index)).copies)
+
+
+@simulated()
+async def test_a_witness_that_has_only_missed_a_version_takes_a_whole_save_without_its_fellows(world):
+    file, hand, _, _ = await unfinished(world, 6)
+    for server in hand.holders[7:]:
+        server.kill()
+    await (await world.device().open(file.cap)).replace(b"whole")

@@ -78,7 +78,7 @@ class Bases:
                 return state
             has_room = await self._changed(index, min(busy_until, deadline) if busy_until > now else deadline)
 
-    async def get_replaced(self, request: Write | Commit, header: Header) -> FileState:
+    async def get_replaced(self, request: Write | Commit, header: Header, *, is_witness: bool) -> FileState:
         """Before a version that has no base is taken. Raises a refusal while repair may yet bring its parent."""
         shares, index, deadline = self._shares, header.index, self._now() + CATCH_UP_S
         (waiting := self._replacing.setdefault(index, [])).append(header)
@@ -91,7 +91,7 @@ class Bases:
                 is_given_up = self._replacing.get(index) is not waiting
                 if is_given_up or header.version <= state.floor():
                     return state
-                if not accept.would_bar_parent(state, header, request.share):
+                if (is_witness and not state.doubts) or not accept.would_bar_parent(state, header, request.share):
                     return state
                 shares.needs.put_nowait(Need(index, awaited=True))
                 if self._now() >= deadline or self._waiting >= MAX_CATCHING_UP:
