@@ -23,6 +23,8 @@ A holder of 0.6.0 gives no verdicts, so its list is checked against its digest. 
 | A full disk there is none | The version may fit later |
 | Under three shares on all that ever sat in the group end the wait, and free nothing | Holders stop cutting at different versions, so such leftovers are common |
 
+Random churn in the simulator then showed a stall: a server had a version under an old share but no mark for that, so it never handed it over, and its own giver waited. Settling now marks such a share.
+
 **Cost.** A successor reads a file's history back once. Four or more servers that have swapped slots in a ring wait until the versions expire, and say so.
 So does a leaver with a version that exactly three have and no header names.
 

@@ -216,3 +216,41 @@ async def test_a_new_holder_takes_more_of_a_members_history_than_it_had_at_its_l
     await until_left(leaver, 300)
     for file in had, coming:
         assert [await shelved(server, file) for server in world.holders(file)] == [2] * 10
+
+
+@pytest.mark.parametrize("is_marked", [True, False])
+@on_device(group_bits=3)
+async def test_a_server_that_has_changed_slots_keeps_new_versions_while_it_hands_old_ones_over(world, grid, is_marked):
+    def swappers():
+        cards = (
+            (one, file, one.server.store.archive.card(file.cap.index)) for file in files for one in world.holders(file)
+        )
+        return [(one, file) for one, file, card in cards if card and world.holders(file)[card.share] is not one]
+
+    async def unmark(server, index):
+        """As when a sweep has ended before an undecided copy was found to be kept."""
+        server.repair.surplus._unmark((server.membership.seat(index).group, server.store.archive.card(index).share))
+
+    files = [await grid.create(b"0") for _ in range(4)]
+    for file in files:
+        await file.replace(b"1")
+    await settled()
+    for server in world.servers:
+        server.server.repair.surplus.tick = lambda: None
+    await world.add_servers(1)
+    await asyncio.sleep(20)
+    await leave(leaver := world.servers[9])
+    await asyncio.sleep(30)
+    swapper, file = swappers()[0]
+    if not is_marked:
+        await swapper.run(unmark(swapper.server, file.cap.index))
+    for text in b"2", b"3":
+        await file.replace(text)
+    await settled()
+    listed = await swapper.run(swapper.server.history.reads.versions(None, GetKept(file.cap.index)))
+    assert len({version.share for version in listed.versions}) == 2
+    for server in world.servers[:10]:
+        del server.server.repair.surplus.tick
+    await until_left(leaver, 300)
+    await settled()
+    assert not swappers() and [await shelved(server, file) for server in world.holders(file)] == [3] * 10

@@ -97,6 +97,8 @@ class Keeper:
         """The most room that has been asked for since the last pass, and whether for repair."""
         self.unread: set[bytes] = set()
         """The files of which the disk has failed to read something, until repair has seen to it."""
+        self.on_surplus: Callable[[bytes, int], None] = lambda index, share: None
+        """Hears of a share that is not its slot's. An undecided copy can be kept long after the slot has moved."""
         self._wake = asyncio.Event()
         self._pass_ended = asyncio.Event()
         self._reviewed_at = -math.inf
@@ -442,6 +444,7 @@ class Keeper:
         own = [copy for copy in state.copies if copy.share == stored.share]
         behind = [copy for copy in reversed(own) if copy.header.version < state.floor()]
         current = state.copy(state.floor().id, stored.share) or next(iter(behind or own), None)
+        kept_shares = {copy.share for copy, ending in held if ending}
         staying = {copy.header.id for copy, ending in held if ending and copy.share != stored.share}
         held, needed_bytes = [one for one in held if one.copy.share == stored.share], math.inf
         with self.holding(current):
@@ -461,6 +464,8 @@ class Keeper:
                 kept.newest, stored.current_us = newest, newest.history.time_us
             await kept.tidy(erased_below)
             kept.put()
+        for share in sorted(kept_shares.union([stored.share] * bool(kept.entries)) - {seated}):
+            self.on_surplus(index, share)
         self._stuck.pop(index, None)
         if staying:
             self._stuck[index] = needed_bytes

@@ -89,12 +89,17 @@ class Surplus:
         self._task: asyncio.Task[None] | None = None
         for key, _ in self._store.meta_items(_MARK):
             self._restart((Group(key[-4], int.from_bytes(key[-2:])), key[-3]))
+        history.keeper.on_surplus = self._mark_history
 
     def mark(self, group: Group, share: int) -> None:
         self._store.put_meta(_key((group, share)), b"1")
         self._used[group, share] = None
         self._needed.pop((group, share), None)
         self._restart((group, share))
+
+    def _mark_history(self, index: bytes, share: int) -> None:
+        if (mark := (self._membership.seat(index).group, share)) not in self._marks:
+            self.mark(*mark)
 
     async def restore_marks(self) -> None:
         """A fresh store has kept its files and dropped the marks. Call it at a start, before anything is stored.
@@ -197,12 +202,13 @@ class Surplus:
         holdups: dict[bytes, Holdup | None] = {}
         if not self._membership.is_absent(seat.holders[share]):
             await self._free_all(mark, seat.view, holdups)
-        left = await self._with_history(mark)
+        left = []
         async for index, _ in table.scan(self._store, group):
             if share in self._store.shares(index):
                 left.append(index)
                 if seat.slot != NO_SLOT and await self._is_behind(index, seat.slot, share):
                     self._jobs.want(index, seat.slot, LAST_SHARE)
+        left += await self._with_history(mark)
         jobs = self._jobs.jobs.values()
         arriving = any(job.share == share and job.running and group.holds(job.index) for job in jobs)
         if self._membership.departing and not (arriving or mark in self._used) and mark in self._marks:
