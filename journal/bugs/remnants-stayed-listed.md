@@ -45,3 +45,6 @@ Repair now shares the readers' rule, `Lists.believed`. It takes the lowest of th
 Three liars could list such a version and withhold it. So after three tries it holds up neither `repair` nor readiness, and the next comparison tries again.
 
 Test: `tests/versions/test_mending.py::test_a_version_on_three_holders_gets_ten_shares_again`.
+
+A listing tried only the first 4 MiB of a version on three holders. It now tries all if a holder says that its share is damaged, which scrubbing and `repair` find out.
+Test: `tests/versions/test_rot.py::test_a_version_on_three_holders_is_not_listed_once_one_has_found_rot_near_its_end`.

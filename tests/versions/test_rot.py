@@ -2,16 +2,20 @@
 
 import asyncio
 import random
+from unittest import mock
 
 import pytest
 
+from tenfold.client.history import listing
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.store import slips
 from tenfold.store.archive import Card
 from tests.simulation.disk import SECTOR_BYTES
 from tests.store.machine import simulate
 from tests.versions.helpers import contents, on_device, settled, shelved
+from tests.versions.test_full_lists import give_way
 from tests.versions.test_mending import edited, spoil
+from tests.versions.test_read_errors import scrub
 
 
 def zero_sectors(drive, rate):
@@ -82,3 +86,17 @@ async def test_versions_outlast_bad_sectors_on_every_shelf_again_and_again(world
         assert await contents(file) == texts
         await asyncio.sleep(200)
         assert [await shelved(server, file) for server in world.servers] == [len(texts) - 1] * 10
+
+
+@on_device()
+async def test_a_version_on_three_holders_is_not_listed_once_one_has_found_rot_near_its_end(world, grid):
+    world.patches.enter_context(mock.patch.object(listing, "_TRIED_CHUNKS", 8))
+    file = await grid.create(b"0")
+    for text in world.random.randbytes(64 * CHUNK_BYTES), b"2":
+        await file.replace(text)
+    await settled()
+    spoil(world.servers[0], "kept-0", 0.8)
+    await give_way(world.servers[3:], file, (await file.history())[1])
+    await scrub(world.servers)
+    await settled()
+    assert await contents(file) == [b"0", b"2"]
