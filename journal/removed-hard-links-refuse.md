@@ -60,3 +60,6 @@ A link that has got a copy comes back as a file of its own.
 - `unshare` and a final removal say that a copy stays. It has the file's last content, and whoever can write the link's directory can restore it, until `tenfold trash empty` is run there.
 - No trash gives way to it. One copy may pass the quota by 0.5 MB, if it takes the place of the member's own file. Without room for the copies, the command is refused and the file stays. `rm` of the file's cap needs no room.
 - Whoever could write the other name's directory can work out the copy's key. So a restore copies it once more, to a fresh key. Without room for that it keeps the key, and says so.
+
+A review proposed drawing the copy's key at random. That was not built: whoever ends the file must learn the key without reaching the link's trash, so it would have to be in the register, which the writers who are shut out have read too.
+A cure needs the ender to draw the key, seal it to a public key of the link, and publish that in a final deletion. `test_known_limits.py` shows a forged copy being restored.

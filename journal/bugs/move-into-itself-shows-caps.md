@@ -19,3 +19,5 @@ So moving a directory to another reads its directories twice. `test_a_move_into_
 
 The last sentence holds for every save: `ln`, or a cap pasted into a file, can be read from three holders and still not be saved. So no design on this grid makes
 giving a cap and deciding to give it one step. It stays among the known issues. `unshare` takes the caps back.
+
+A later review proposed the third option again, since any writer of the source could reveal the caps. It was not built. The source is private in just the case that matters, so its only writer is the mover who died, and the colleague's replaced file would stay unavailable until that member returns.

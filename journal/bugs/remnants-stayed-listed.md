@@ -48,3 +48,8 @@ Test: `tests/versions/test_mending.py::test_a_version_on_three_holders_gets_ten_
 
 A listing tried only the first 4 MiB of a version on three holders. It now tries all if a holder says that its share is damaged, which scrubbing and `repair` find out.
 Test: `tests/versions/test_rot.py::test_a_version_on_three_holders_is_not_listed_once_one_has_found_rot_near_its_end`.
+
+## A missing version is an error
+
+A review found that `--at` still gave the version before a lost one, with only a warning. If a header names a kept version that is not listed and cannot have expired, that time is now unavailable, and `history` says so.
+A device cannot tell lost from given way, so a restore after a burst may need `--partial`. Three tests in `versions/test_gaps.py` and `test_full_lists.py` demanded the warning, and now demand the error.

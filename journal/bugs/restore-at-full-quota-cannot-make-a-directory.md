@@ -7,3 +7,5 @@ If nothing else had been added, each waited for the other.
 would then not come back from the trash whole, so we did not build that. The overdraft is bounded, so very many such directories can still be refused until an added file is removed.
 
 **Test.** `test_a_restore_at_a_full_quota_makes_a_directory_before_what_was_added_can_go`.
+
+**Very many.** If the overdraft runs out, the old files now leave the added directory under passing names. That then goes to the trash whole, and gives way. That test's second case shows it, and failed before.

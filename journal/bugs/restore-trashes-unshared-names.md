@@ -10,3 +10,11 @@
 They are now one only if nothing lies between them, or their signed times are equal.
 
 Tests: `tests/versions/test_hidden_gaps.py`.
+
+## A tree that was also renamed
+
+A review of the journal listed that as open. The closed pointer cannot help, since `unshare` deletes it. An entry now says what it was made from, and a directory that 0.6.0 unshared is known by its header's ancestors.
+It gets its old name back. A first version also moved it back between directories, which would have shown a share the very keys that were taken from it. It now stays where it is.
+A file that 0.6.0 unshared, and that was then renamed, still goes to the trash.
+
+Tests: `test_what_was_unshared_and_renamed_gets_its_name_back` and `test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share` in `tests/versions/test_by_name.py`.

@@ -105,9 +105,13 @@ async def test_a_search_that_too_few_servers_answer_does_not_pass_for_one_that_f
     assert await shown_as_directory(home, grid, "b/d")
 
 
-async def test_the_command_takes_a_directorys_move_onto_its_own_other_name_for_a_repeat():
+@pytest.mark.parametrize("is_settled", [False, True])
+async def test_the_command_takes_a_directorys_move_onto_its_own_other_name_for_a_repeat(is_settled):
     homes = [home for home in left_by("directory") if {"a/d", "b/d"} <= {*await home.entries()}]
     for home in homes:
+        if is_settled:
+            await home.do("alias top .")
+            await shown_as_directory(home, home.session(), "a/d")
         grid = home.session()
         places = SimpleNamespace(path=partial(home.path, grid))
         await dirs._mv(places, SimpleNamespace(sources=["a/d"], target="b/d", force=False))

@@ -2,8 +2,10 @@
 
 from contextlib import suppress
 
+import msgspec
 import pytest
 
+from tenfold.client.directory.entry import Entry
 from tenfold.errors import BadInputError, RefusedError, UnavailableError
 from tests.members.household import Household
 from tests.members.test_skipping_the_trash import one_program
@@ -102,3 +104,9 @@ async def test_a_value_that_could_not_be_read_back_is_not_stored(wrong):
     with pytest.raises(BadInputError):
         await home.path(home.session(), "f").set_attributes(**wrong)
     assert await home.files() == {"f": "text"}
+
+
+async def test_a_float_that_an_earlier_release_has_stored_as_a_time_is_read():
+    home = await Household.make("put f text")
+    fields = msgspec.msgpack.decode((await home.entries())["f"].pack(home.top)) | {"w": 1.8e18}
+    assert Entry.parse("f", msgspec.msgpack.encode(fields), home.top).mtime_ns == 18 * 10**17

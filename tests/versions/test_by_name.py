@@ -8,7 +8,8 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.history import rewinding
 from tenfold.errors import RefusedError
-from tests.versions.helpers import contents, later, moment, on_device, texts, tree
+from tenfold.protocol.file import keeping
+from tests.versions.helpers import contents, later, moment, on_device, settled, texts, tree
 from tests.versions.test_keeping import publish
 
 
@@ -103,7 +104,12 @@ async def test_a_hard_link_that_has_parted_keeps_its_saves_and_its_history_to_it
     assert await contents(private) == [b"2", b"secret", b"later"]
 
 
-@pytest.mark.parametrize(("name", "is_noted"), [("d", True), ("d", False), ("f", True)])
+UNNOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what the file was made from")
+
+
+@pytest.mark.parametrize(
+    ("name", "is_noted"), [("d", True), ("d", False), ("f", True), pytest.param("f", False, marks=UNNOTED)]
+)
 @on_device()
 async def test_what_was_unshared_and_renamed_gets_its_name_back(world, grid, name, is_noted, monkeypatch):
     if not is_noted:  # As by release 0.6.0.
@@ -239,3 +245,31 @@ async def test_what_a_fast_clock_made_is_dated_by_when_it_got_its_name(world, gr
         await (root / name).put(b"spoilt")
     await (root / path).restore_to(then)
     assert await texts(root / path) == before
+
+
+NO_START = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing leads to the first of those files")
+
+
+@pytest.mark.parametrize("first_days", [2, pytest.param(0, marks=NO_START)])
+@on_device()
+async def test_a_final_removal_also_erases_the_files_whose_turns_have_given_way(world, grid, first_days, monkeypatch):
+    monkeypatch.setattr(keeping, "MAX_VERSIONS", 3)
+    path, caps = await tree(grid, "f") / "f", []
+    for number in range(8):
+        await save(path, b"%d" % number)
+        caps.append((await path.entry()).cap)
+        await later(world, 0 if number else first_days, reviewed=False)
+        await asyncio.sleep(5)
+    await settled()
+    await path.remove(final=True)
+    assert not [one for cap in caps for one in await grid.file(cap).past.own() if one.has_content]
+
+
+@on_device()
+async def test_the_copy_of_a_link_keeps_its_once_counts(world, grid):
+    root, ledger = await tree(grid, "d/f"), await grid.create(b"")
+    await ledger.append(b"paid", once="till:1")
+    await (root / "d/ledger").link(grid.path(ledger.cap))
+    await (root / "d").unshare(links="copy")
+    await (await (root / "d/ledger").open()).append(b"paid", once="till:1")
+    assert (await texts(root))["d/ledger"] == b"paid"

@@ -109,9 +109,15 @@ async def test_a_restore_makes_its_room_from_what_was_added(world, grid, into):
     assert await read(root, texts) == texts
 
 
+@pytest.mark.parametrize("more", [0, 12], ids=["one", "more than the overdraft covers"])
 @on_device()
-async def test_a_restore_at_a_full_quota_makes_a_directory_before_what_was_added_can_go(world, grid):
+async def test_a_restore_at_a_full_quota_makes_a_directory_before_what_was_added_can_go(world, grid, more, monkeypatch):
     root, texts, before = await two_days_old(world, grid, ["d/a", "b"])
+    if more:
+        monkeypatch.setattr(quota, "OVERDRAFT_BYTES", 40_000)
+        for number in range(more):
+            await (root / f"d/{number}").mkdir()
+        before = await moment(root.grid)
     await (root / "new").mkdir()
     await (root / "d/a").rename(root / "new/a")
     await root.grid.aliases.create("away")
@@ -120,22 +126,7 @@ async def test_a_restore_at_a_full_quota_makes_a_directory_before_what_was_added
     await root.restore_to(before)
     assert await read(root, texts) == texts
     assert [entry.name for entry in await root.entries()] == ["b", "d"]
-
-
-@on_device()
-async def test_so_it_does_with_more_directories_than_the_overdraft_covers(world, grid, monkeypatch):
-    monkeypatch.setattr(quota, "OVERDRAFT_BYTES", 40_000)
-    root, texts, _ = await two_days_old(world, grid, ["d/a", "b"])
-    for number in range(12):
-        await (root / f"d/{number}").mkdir()
-    before = await moment(root.grid)
-    await (root / "new").mkdir()
-    await (root / "d/a").rename(root / "new/a")
-    await root.grid.aliases.create("away")
-    await (root / "d").rename(root.grid.path("away:d"))
-    await fill_quota(root / "new/note")
-    await root.restore_to(before)
-    assert await read(root, texts) == texts and len(await (root / "d").entries()) == 13
+    assert len(await (root / "d").entries()) == 1 + more
 
 
 @on_device()

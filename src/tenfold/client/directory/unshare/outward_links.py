@@ -21,8 +21,11 @@ from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.walking import Item, Place, Walk
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.copying import copy_content
+from tenfold.client.write.draft import Draft
+from tenfold.client.write.once import rekeyed
 from tenfold.errors import DeletedError, UnavailableError
 from tenfold.format.caps import WriteCap
+from tenfold.format.sections import Tag
 
 log = logging.getLogger(__name__)
 
@@ -123,9 +126,14 @@ class _Copying:
             await holder.edit(receive)
 
     async def _copy_file(self, source: Entry, copy: Entry) -> Entry:
+        async def fill(version: Snapshot, draft: Draft) -> None:
+            await copy_content(version, draft)
+            keys = original.content_cap.read_cap().read_key, copy.write_cap.read_cap().read_key
+            draft.sections[Tag.ONCE] = rekeyed(version.header.section(Tag.ONCE), *keys)
+
         async def copy_version(version: Snapshot) -> Entry:
             with original.pinned(version):
-                saved = await self._session.file(copy.write_cap).commit(lambda draft: copy_content(version, draft))
+                saved = await self._session.file(copy.write_cap).commit(partial(fill, version))
             return copy.timed(source.modified_ns(version.stat), saved)
 
         original = self._session.file(source.write_cap)
