@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.register import Register
 from tenfold.client.history import rewinding
 from tenfold.errors import RefusedError
 from tenfold.protocol.file import keeping
@@ -273,3 +274,22 @@ async def test_the_copy_of_a_link_keeps_its_once_counts(world, grid):
     await (root / "d").unshare(links="copy")
     await (await (root / "d/ledger").open()).append(b"paid", once="till:1")
     assert (await texts(root))["d/ledger"] == b"paid"
+
+
+@pytest.mark.parametrize("change", ["rm w/a/f", "rm w/a", "rm w/b", "final w/a", "final w/b", "mv w/a a, mv w/b b"])
+@on_device()
+async def test_a_directory_to_which_an_earlier_release_gave_a_second_name_is_restored_once(world, grid, change):
+    root = await tree(grid, "w/a/f")
+    holder, first = await (root / "w/a").holder(), (await (root / "w/a").entry()).but(register=5)
+    await Register(grid, first).add(7)
+    await holder.edit(lambda rows: rows.set("a", first))
+    await holder.edit(lambda rows: rows.set("b", first.but(owned=False, token=7)))
+    then = await moment(grid)
+    for name in "w/a/f", "w/a/new":
+        await (root / name).put(b"spoilt")
+    for verb, name, *target in map(str.split, change.split(", ")):
+        path = root / name
+        await (path.rename(root / target[0]) if target else path.remove(recursive=True, final=verb == "final"))
+    await (root / "w").restore_to(then)
+    assert await texts(root / "w/a") == await texts(root / "w/b") == {"f": b"w/a/f"}
+    assert await (root / "w").restore_to(then) == []

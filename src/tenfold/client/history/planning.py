@@ -154,6 +154,8 @@ class Plan:
         """Where matches are, or have been."""
         self._beside: set[str] = set()
         """If the path is a database's, the folded names of its logs."""
+        self._entered: dict[Cap | None, Old] = {}
+        """Up to release 0.5.0, a directory could get a second real name. It is read under only one."""
         self._left_out: list[Change] = []
         self.versions: dict[Cap | None, str] = {}
         """Of the files that are to get their old content."""
@@ -187,6 +189,8 @@ class Plan:
                 old.revision = self._terms.version or await self._names.content(entry, self._time_us)
                 old.doubt = self._accept(old.revision)
             elif entry.kind is Kind.DIRECTORY and (entry.counted or old is self.top):
+                if self._entered.setdefault(entry.cap, old) is not old:
+                    return
                 entries, version = await self._names.entries(entry.write_cap, self._time_us)
                 doubt = self._accept(version)
                 old.children, old.doubt = [Old(old.path / one.name, one) for one in entries], doubt or old.doubt
@@ -295,6 +299,9 @@ class Plan:
                     if stands and files.setdefault(old.entry.cap, item.entry.cap) == item.entry.cap:
                         self.take(old, item)
         await self._match_unshared(unmatched)
+        for _, old in list(self.top.under()):
+            if old.match and (first := self._entered.get(old.entry.cap)) and not first.match:
+                first.children, old.children, self._entered[old.entry.cap] = [], first.children, old
         for parent, old in self.top.under():  # These only stay, and nothing is saved to them in another's stead.
             here = self._items.get(spot := (parent.cap, fold(old.entry.name)))
             stays = here and (old.only or old.problem) and here.entry.kind is old.entry.kind
@@ -370,7 +377,8 @@ class Plan:
             self._give_up(old, error)
 
     def added(self) -> Iterator[tuple[Old, Item]]:
-        olds = self.top, *(old for _, old in self.top.under() if old.entry.counted)
+        olds = [self.top, *(old for _, old in self.top.under() if old.entry.counted)]
+        olds = [old for old in olds if self._entered.get(old.entry.cap, old) is old]
         whole = {old.cap: old for old in olds if old.entry.kind is Kind.DIRECTORY and not (old.only or old.problem)}
         on_way = {(old.cap, fold(old.only[0].name)): old for old in olds if old.only and not old.children[0].problem}
         on_way |= {(old.cap, key): old for old in on_way.values() if not old.only[1:] for key in self._beside}
@@ -430,4 +438,6 @@ def _identities(entry: Entry) -> list[bytes | str]:
 
 
 def _is_alike(old: Entry, new: Entry) -> bool:
-    return old.kind is new.kind and old.counted == bool(new.counted or new.former_register)
+    """A directory's second real name can come back only as a link."""
+    is_second = old.kind is Kind.DIRECTORY and bool(old.register)
+    return old.kind is new.kind and (is_second or old.counted == bool(new.counted or new.former_register))

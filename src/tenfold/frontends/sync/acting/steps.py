@@ -29,6 +29,7 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.listing import remove_unless_changed
+from tenfold.client.history.former_keys import check_arrival
 from tenfold.client.local.source import Data
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
@@ -413,6 +414,9 @@ class Steps:
         trail = (self._grid.path(self._remote.top) / parent_of(to)).trail
         ends = {step.path: entry, parent_of(to): self._remote.entries[parent_of(to)]}
         await self._check.no_log_to_meet(step.to)
+        if source.cap != target.cap:
+            place = (top := self._grid.path(self._remote.top)) / step.path
+            await check_arrival(place, await place.parent.trail(), top / to, await trail())
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
             old, new = await self._remote.find([(source.cap, entry.name), (target.cap, name)])
