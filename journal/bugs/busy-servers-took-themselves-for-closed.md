@@ -10,4 +10,6 @@
 
 **Not checked.** The run on 1,000 servers was not repeated, and neither was a power cut of all of them under load.
 
+**A second tester** found that a firewall which passes only handshakes was then never noticed. The excuse now holds for six tries in a row.
+
 **Test.** `tests/protocol/test_port_check.py`

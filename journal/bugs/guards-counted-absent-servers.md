@@ -10,4 +10,6 @@
 
 **Cost.** `publish` first brings its copy of the present roster up to date.
 
+**A second tester** found that servers which had left, and still ran, were counted on to hold shares. They no longer are.
+
 **Test.** `tests/operations/test_rosters.py::test_so_is_a_roster_that_shuts_out_the_seventh_running_server`, `tests/keepers/test_handover.py`

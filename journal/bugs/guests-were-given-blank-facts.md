@@ -9,4 +9,6 @@ Likewise, a device's first `check`, `repair` or `--salvage` after a succession s
 
 **Fix.** The census turns a guest's status into a refusal, but for the callers that want only serials. A guest's status names one group, for the sake of commands of 0.6.0. `leave` reads the folder's roster again at each poll. An inquiry that is turned away waits for the new roster and asks again.
 
+**A second tester** found that `doctor` told a member whom the succession had shut out that all servers were down. The census now asks again once it has the new roster.
+
 **Test.** `tests/keepers/test_handover.py`

@@ -12,4 +12,6 @@
 
 **Cost.** A new request, `ShareEnrolments`, and one more field in an enrolment. Once trustees are named, each start fetches the enrolments of the server's councils from all their members: by reckoning, about 5 MB with 40,000 members and 1,000 servers. Servers of 0.6.0 neither give nor take copies.
 
+**A second tester** kept a server from leaving, as a member with more keys than a registrar has room for. A leaver no longer waits for such members, or for revoked ones.
+
 **Test.** `tests/keepers/test_handover.py`

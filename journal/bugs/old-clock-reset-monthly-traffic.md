@@ -10,4 +10,6 @@
 
 **Cost.** `traffic.json` has one more field.
 
+**A second tester** found that the first fix filed a count under the wrong month too, from where a second wrong start carried it into the next. A count now remembers its own month.
+
 **Test.** `tests/operations/test_traffic.py::test_a_long_run_with_a_wrong_date_does_not_erase_the_count`

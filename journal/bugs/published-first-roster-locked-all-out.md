@@ -11,4 +11,6 @@ A grid that is locked out opens when `take-over` is repeated. If that folder is 
 
 **Cost.** `Status` has one more field. The successor's folder names its list by its digest, and has a file `taking-over` meanwhile.
 
+**A second tester** found that the first fix wrote keyless servers' invitations before the list had been sent, and that `publish` of 0.6.0 still began a succession. Invitations now come last, and servers take a new term's roster from no ordinary member. Servers of 0.6.0 still do.
+
 **Test.** `tests/keepers/test_cut_off.py`, which also kills the keeper's commands after each step. Writing it showed that `coop found` could not be repeated to write the rest of its invitations; it now can.

@@ -12,4 +12,6 @@
 
 **Cost.** Such tables need their heading changed.
 
+**A second tester** found that the first fix took a bare row for whichever namesake no other row named, and let `--id` overrule a mail address. Both are refused.
+
 **Test.** `tests/keepers/test_namesakes.py`

@@ -17,7 +17,10 @@ from tenfold.config.proposal import read_proposal
 from tenfold.config.server import load_server
 from tenfold.errors import UnavailableError
 from tests.keepers.test_commands import name_trustees, run  # noqa: F401
-from tests.keepers.test_live import coop  # noqa: F401
+from tests.keepers.test_live import (
+    NAMES,
+    coop,  # noqa: F401
+)
 from tests.live_grid import tenfold, wait_for
 
 
@@ -183,3 +186,18 @@ def test_a_grid_whose_servers_lack_the_list_of_members_is_opened_again(coop, is_
     assert "take-over' again" in tenfold("doctor", "--dir", coop.grid.settings_folder(0), code=1).text
     coop.take_over(*(coop.propose("third", new / "roster", "--not-stolen") if is_folder_lost else (new, codes)))
     assert tenfold(*get).text == "minutes"
+
+
+def test_neither_an_invitation_nor_an_older_device_begins_a_succession(coop):  # noqa: F811
+    coop.grid.kill(9)
+    sleeper = coop.join("sleeper", coop.run("invite", "Rip").text)
+    coop.run("trustees", *coop.trustees(NAMES))
+    coop.publish()
+    coop.enrol(coop.grid.home)
+    new, codes = coop.propose("new", coop.keeper / "roster", "--not-stolen")
+    cut_off(new, codes)
+    assert not (new / "invitations").exists()
+    with mock.patch("tenfold.cli.publish._check_taken_over"):
+        assert main(["publish", str(new / "roster"), "--force", "--home", str(coop.grid.home)]) == 5
+    assert "server-9.txt" in coop.take_over(new, codes, range(9))
+    assert "former keeper" in tenfold("doctor", "--home", sleeper, code=1).text

@@ -5,19 +5,22 @@ import asyncio
 from msgspec.structs import replace
 
 from model.keepers import FIRST, NAMED, SERVERS, signer
+from tenfold.admin.foresight import missed_under
 from tenfold.client.api.health import check
 from tenfold.format.deed import Pass, Role
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.enrolment import Enrolment, Inherited, believed, copied
 from tenfold.protocol.membership.keepers import NO_TERM, Succession, first_serial
 from tenfold.protocol.membership.takeover import Estate, first_roster, with_key
+from tenfold.protocol.wire.keeper_messages import Enrol
 from tenfold.protocol.wire.messages import Refused
 from tenfold.protocol.wire.status_messages import GetStatus
 from tenfold.server.keepers.enrolments import _CELL_BYTES
 from tenfold.server.membership.key_notes import framed
 from tests.keepers.test_simulated import ask, device_of, enrol, prepare, publish, spread, take_over
 from tests.repair.test_leaving import status
-from tests.simulation.world import simulated
+from tests.simulation.test_spreading import with_census
+from tests.simulation.world import identity, simulated
 
 ENROLMENT = Enrolment(Pass.issue(FIRST, Role.MEMBER, signer("member").key).raw, signer("own").key, b"", 0, 50)
 
@@ -114,3 +117,34 @@ async def test_a_command_that_has_missed_a_succession_is_not_told_that_its_serve
     assert isinstance(await ask(volunteer, before.servers[0], GetStatus()), Refused)
     told = await volunteer.run(volunteer.census.all_serials(AddressBook(before)))
     assert all(status.groups and status.roster == world.roster.serial for status in told.values())
+
+
+@simulated(servers=11, packets=True, group_bits=0, converges=False)
+async def test_a_member_with_too_many_keys_does_not_keep_a_server_from_leaving(world):
+    await prepare(world)
+    hostile, leaver = device_of(world, replace(identity("hostile", Role.MEMBER), own=None)), world.servers[0]
+    for at, server in enumerate(world.roster.servers):
+        for number in range(8):
+            await ask(hostile, server, Enrol(signer(f"{at % 2} {number}").key, b""))
+    await leaver.run(leaver.server.membership.leave())
+    await status(leaver)
+    await asyncio.sleep(120)
+    assert not (await status(leaver)).groups
+
+
+@simulated(servers=14, group_bits=0, converges=False)
+async def test_servers_that_have_left_are_not_counted_on_to_hold_shares(world):
+    await world.device().create(b"minutes")
+    for server in world.servers[:4]:
+        await server.run(server.server.membership.leave())
+    await asyncio.sleep(200)
+    for server in world.servers[4:7]:
+        server.kill()
+    rekeyed = world.roster.servers[7]
+
+    async def missed(census, book):
+        return await missed_under(world.roster, census, await census.all_statuses(book) | {rekeyed: None}, [rekeyed])
+
+    assert rekeyed in await with_census(world.device(), missed)
+    running = {server.key: server.key for server in (*world.servers[:4], *world.servers[8:])}
+    assert Estate(running, left=frozenset(list(running)[:4])).missed_under(world.roster)

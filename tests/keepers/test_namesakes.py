@@ -113,3 +113,10 @@ def test_the_present_passphrase_is_not_taken_for_a_new_one(coop, monkeypatch):
     monkeypatch.setenv(key_file.PASSPHRASE_FILE, "words")
     coop("passphrase")
     assert "--new FILE" in coop("passphrase", code=2)
+
+
+def test_neither_a_bare_row_nor_an_id_is_taken_for_one_whose_mail_is_another(coop):
+    for name in "jun", "ito":
+        coop("invite", f"Jun Ito <{name}@example.org>")
+    assert "say which" in coop("revoke", *table("name,mail\nJun Ito,jun@example.org\nJun Ito,"), code=2)
+    coop("rekey", "Jun Ito <jun@example.org>", "--id", opened().member("ito@example.org").key.hex(), code=2)

@@ -252,3 +252,5 @@ async def test_a_long_run_with_a_wrong_date_does_not_erase_the_count(tmp_path, m
     await used_after_a_run(at(2026, 12, 20) + wrong_days * 86400)
     assert await used_after_a_run(at(2026, 12, 21)) >= 50
     assert await used_after_a_run(at(2027, 1, 1)) == 0
+    await used_after_a_run(at(2026, 12, 21) + wrong_days * 86400)
+    assert await used_after_a_run(at(2027, 1, 2)) == 0

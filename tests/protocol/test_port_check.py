@@ -110,9 +110,10 @@ async def test_a_peer_that_fell_behind_as_it_knocked_gives_no_verdict(world):
         assert (await asking).reason == Reason.BUSY
 
 
-async def test_a_server_that_accepts_every_try_and_answers_too_late_is_not_closed():
+async def test_a_server_that_accepts_every_try_and_answers_too_late_is_closed_only_if_that_lasts():
     peers = Peers()
     peers.port.accepted = lambda: peers.tries
-    for _ in range(2 * FAILURES):
-        await peers.port.check()
-    assert not peers.port.is_closed
+    for has_lasted in False, True:
+        for _ in range(2 * FAILURES):
+            await peers.port.check()
+        assert peers.port.is_closed == has_lasted

@@ -210,11 +210,14 @@ class Census:
 
     async def exchange_news(self, book: AddressBook) -> None:
         """Brings the book up to date."""
-        servers = self._open_first(book)
+        servers, term = self._open_first(book), book.roster.term
         for start in range(0, len(servers), ENOUGH_FOR_NEWS):
             if statuses := await self._newest_first(servers[start : start + ENOUGH_FOR_NEWS]):
                 await self._catch_up(book, statuses)
-                return await self._take_moves(book, statuses)
+                await self._take_moves(book, statuses)
+                if book.roster.term > term:  # So far it was a guest, and may yet be turned away.
+                    await self._newest_first(self._open_first(book)[:ENOUGH_FOR_NEWS])
+                return
             self._check_names()
         raise UnavailableError(f"none of the {len(servers)} servers answered")
 

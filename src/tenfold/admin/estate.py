@@ -72,6 +72,7 @@ class Heir:
             undone=await self.later_rosters(trusting=stolen_at_s is None),
             in_views=frozenset(key for answer in self._answers.values() for key in answer.in_views),
             bits=self.bits,
+            left=frozenset(key for key, answer in self._answers.items() if answer.has_left),
         )
 
     @property

@@ -34,18 +34,19 @@ async def missed_under(
     """The servers, silent or shut out, for lack of which reads or saves that work now would fail."""
     up = {server.key: server for server, status in statuses.items() if status}
     up_now = up | {server.key: server for server in shut_out}
+    leaving = {server.key for server, status in statuses.items() if status and status.leaving}
 
     async def missed(group: Group) -> set[bytes]:
         asked = [key for key in roster.placement.councillors(group) if key in up]
         asked += (server.key for server in shut_out if roster.has_sat(server.key, group))
         replies = await census.ask_all([up_now[key] for key in asked], Poll(group))
         views = [seen.view for seen in replies if isinstance(seen, Seen) and seen.view]
-        harmed = [keys for view in views if (keys := relied_on(view, group, roster, up_now, up))]
+        harmed = [keys for view in views if (keys := relied_on(view, group, roster, up_now, up, leaving))]
         return {key for keys in harmed for key in keys} if 2 * len(harmed) > len(views) else set()
 
     if not roster.founded:
         return []
-    short = short_councils(roster, up)
+    short = short_councils(roster, up, leaving)
     groups = (
         group
         for group in Group(0, 0).at(roster.placement.bits)

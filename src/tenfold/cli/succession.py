@@ -137,12 +137,14 @@ async def _take_over(arguments: argparse.Namespace) -> None:
             cooperative.keep_split(heir.bits)
             if estate:
                 _say_estate(cooperative, base, estate)
-            _invite_keyless(cooperative)
             await heir.deliver(cooperative.inherited())
             if estate and proposal.is_trusting and not arguments.force:  # The former keeper is still in office.
                 _check_none_undone(await heir.later_rosters(trusting=True), proposal)
             takers = await heir.publish(cooperative.book)
+            if cooperative.roster.serial > first_serial(cooperative.roster.term):
+                await heir.deliver(cooperative.inherited())  # Servers with an earlier run's roster have ignored it.
             if len(takers) > LIARS or (takers and arguments.force):
+                _invite_keyless(cooperative)  # Not before: an invitation carries the roster.
                 cooperative.finish_taking_over()
     if len(takers) <= LIARS:
         raise OutcomeUnknownError("too few servers confirmed that they took the new roster; run this again")
@@ -224,7 +226,7 @@ def _check_whole(estate: Estate, proposal: Proposal) -> None:
         ended = [one.name for one in missed if any(one.key in roster.ends for roster in estate.undone)]
         retired = f" The rosters that this undoes had retired {some(ended)}." if ended else ""
         raise RefusedError(
-            "nothing was changed: saves would fail without these servers, which are down or have no known own key:"
+            "nothing was changed: saves would fail without these servers, which are down, have left or lack an own key:"
             f" {some([one.name for one in missed])}.{retired} To go on at that price, add --force"
         )
     if not estate.enrolments:

@@ -279,7 +279,7 @@ class Cooperative:
     def adopt(self, member: Member) -> Member:
         """The member of that id. It lists one whom a former keeper invited, and of whom nobody had told."""
         if listed := self.members.find(member.key.hex()):
-            if listed not in self.members.fitting(without_mail(member.name)):
+            if listed not in self.members.fitting(member.name if listed.has_mail else without_mail(member.name)):
                 raise BadInputError(f"that is the id of {listed.name!r}")
             return listed
         if not self.roster.term:

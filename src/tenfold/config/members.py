@@ -151,7 +151,7 @@ class Members:
                 return member
             others = [one for one in self.fitting(name) if one not in certain]
             if name == full:
-                return _only(full, others or self.fitting(name))
+                return _only(full, self.fitting(name) if all(one.has_mail for one in others) else others)
             return None if all(one.has_mail for one in others) else _only(full, others)
 
         found = list(map(of_row, full_names))

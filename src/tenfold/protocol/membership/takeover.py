@@ -39,6 +39,7 @@ class Estate(msgspec.Struct, frozen=True):
     undone: tuple[Roster, ...] = ()
     in_views: frozenset[bytes] = frozenset()
     bits: int = 0
+    left: frozenset[bytes] = frozenset()
 
     @property
     def inherited(self) -> Inherited:
@@ -60,8 +61,8 @@ class Estate(msgspec.Struct, frozen=True):
 
     def missed_under(self, base: Roster) -> list[ServerEntry]:
         """The servers without which some group could not save: silent, or with no own key and so to be shut out."""
-        short = short_councils(base, self.own_keys).values()
-        missed = {key for council in short for key in council.members if key not in self.own_keys}
+        short = short_councils(base, self.own_keys, self.left).values()
+        missed = {key for council in short for key in council.members if key not in self.own_keys or key in self.left}
         keyless = {server.key for server in base.servers if not (server.keys.own or server.key in self.own_keys)}
         for keys in councils_of(base):
             if len(lost := keyless.intersection(keys[:TOTAL_SHARES])) > TOTAL_SHARES - WRITE_QUORUM:

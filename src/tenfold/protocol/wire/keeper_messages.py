@@ -34,6 +34,7 @@ class OwnKeys(Message):
     bits: Number
     in_views: tuple[Key, ...]
     """Every server that its groups' views and their certificates name."""
+    has_left: bool = False
 
 
 class GetNews(Message):

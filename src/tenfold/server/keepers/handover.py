@@ -6,16 +6,18 @@ leaves. A leaver asks likewise, to see that those who stay have all that it has.
 
 import asyncio
 import logging
+from collections import Counter
 from collections.abc import Collection
 from contextlib import suppress
 
+from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.membership.enrolment import MAX_MEMBERS, Enrolment, believed, copied, is_handed_over
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.keeper_messages import PAGE_ENROLMENTS, Enrolments, ShareEnrolments
 from tenfold.protocol.wire.messages import Message, Refused
-from tenfold.server.keepers.enrolments import EnrolmentFile
+from tenfold.server.keepers.enrolments import KEYS_PER_MEMBER, EnrolmentFile
 from tenfold.server.keepers.inheritance import FETCH_S, Inheritance
 from tenfold.server.membership import Membership
 
@@ -83,7 +85,7 @@ class Handover:
             try:
                 if due := self._due():
                     await self._compare(due)
-            except (OSError, Refusal) as error:
+            except OSError as error:
                 log.warning("cannot take over members' enrolments", extra={"cause": str(error)})
             retry_s = min(2 * retry_s, LEAVERS_RETRY_S if self._is_departing else RETRY_S[1])
             with suppress(TimeoutError):
@@ -118,12 +120,17 @@ class Handover:
         held = {key: {one.pair for one in report if one.counts(roster, inherited)} for key, report in reports.items()}
         if departing:
             excused = self._too_old | {key for key, answer in heard.items() if answer.leaving}
-            owed = (one for one in counting if one.pair in held[self._key])
+            # A registrar has room for only so many keys of one member, so the rest could never be handed over.
+            keys = Counter((key, pair[:KEY_BYTES]) for key, pairs in held.items() for pair in pairs)
+            unfit = roster.barred | {member for (_, member), count in keys.items() if count >= KEYS_PER_MEMBER}
+            owed = (one for one in counting if one.pair in held[self._key] and one.member not in unfit)
             lacking = (one for one in owed if not is_handed_over(one, roster, held, excused))
             unfinished = {Group.of(one.member, roster.placement.bits) for one in lacking}
         else:
             now_s, unfinished = self._membership.contacts.host.wall_us() // 10**6, set()
-            await self._file.add(*(copied(one, roster, now_s) for one in counting if one.pair not in held[self._key]))
+            copies = [copied(one, roster, now_s) for one in counting if one.pair not in held[self._key]]
+            with suppress(Refusal):
+                await self._file.add(*reversed(copies))  # A member's last key first.
         silent = [key for key in shared if key not in heard]
         for group in {*groups} - unfinished:
             council = roster.placement.councillors(group)

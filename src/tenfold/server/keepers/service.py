@@ -69,6 +69,9 @@ class Keepers:
         """A roster counts only if it comes whole. With patches, 500 bytes from anyone would be 16 MB to check."""
         if request.changes:
             request.changes = replace(request.changes, roster=(), quotas=())
+        admission = peer.admission
+        if peer.welcome is Welcome.STRANGER and admission.role == Role.MEMBER and not admission.is_from(admission.key):
+            request.roster = b""  # `publish` of release 0.6.0 would begin a succession that `take-over` has not.
         reply = await self._connections.handlers[News](peer, request)
         return News(self._membership.roster.serial) if peer.welcome is Welcome.STRANGER else reply
 
@@ -114,7 +117,10 @@ class Keepers:
         self._check_keeper(peer, request.successions)
         membership, own = self._membership, self._identity.own
         roster, in_views = membership.roster, tuple(membership.in_views())
-        return asked.OwnKeys(own.key if own else None, roster.serial, roster.mark, roster.placement.bits, in_views)
+        has_left = membership.leaving and not membership.held()
+        return asked.OwnKeys(
+            own.key if own else None, roster.serial, roster.mark, roster.placement.bits, in_views, has_left
+        )
 
     async def _get_news(self, peer: Connection, request: asked.GetNews) -> News:
         self._check_keeper(peer, request.successions)

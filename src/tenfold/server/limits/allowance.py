@@ -54,15 +54,19 @@ class Used(msgspec.Struct):
     stream_bytes: Count = 0
     others: "tuple[Used, ...]" = ()
     """The last few months that the clock has shown. It may have been wrong, and return to one."""
+    left_s: float = 0
+    """If the clock has since gone back to an earlier month, when it was last added to in its own."""
 
     def in_month(self, month: Month, now_s: float) -> "Used":
         """The count to go on with. Only a later month than the last can begin at zero."""
         if month.start_s <= self.counted_s < month.end_s:
             return self
-        known = [one for one in self.others if month.start_s <= one.counted_s <= now_s]
-        count = max([self if known or now_s < self.counted_s else Used(), *known], key=lambda one: one.total_bytes)
-        others = (*(one for one in self.others if one not in known), replace(self, others=()))
-        return replace(count, others=others[-_OTHER_MONTHS:])
+        counts = [one for one in (*self.others, replace(self, others=())) if one.total_bytes or one.counted_s]
+        if own := [one for one in counts if month.start_s <= (one.left_s or one.counted_s) <= now_s]:
+            count = replace(max(own, key=lambda one: one.total_bytes), left_s=0)
+        else:
+            count = replace(self, left_s=self.left_s or self.counted_s) if now_s < self.counted_s else Used()
+        return replace(count, others=tuple(one for one in counts if one not in own)[-_OTHER_MONTHS:])
 
     @property
     def total_bytes(self) -> int:

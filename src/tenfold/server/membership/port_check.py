@@ -26,6 +26,8 @@ CHECK_S = 60.0
 RECHECK_S = 15.0
 CLOSED_CHECK_S = 900.0
 """A try in vain costs the line 4 kB, so a server that stays closed asks for them ever less often."""
+LATE_TRIES = 6
+"""So many in a row are put down to this server being busy. A firewall may let only handshakes through."""
 FAILURES = 3
 """A try can also fail because a machine or a name server is busy, so it takes this many in a row."""
 
@@ -59,6 +61,7 @@ class PortCheck:
         """How many connections have come in so far."""
         self._local, self._address, self._on_verdict = local, address, on_verdict
         self._wake = asyncio.Event()
+        self._late_tries = 0
 
     def check_soon(self) -> None:
         self._wake.set()
@@ -73,7 +76,9 @@ class PortCheck:
             self._wake.clear()
             was_closed = self.is_closed
             await self.check()
-            if not self.doubts:
+            if 0 < self._late_tries <= LATE_TRIES:
+                gap_s = RECHECK_S
+            elif not self.doubts:
                 gap_s, is_hasty = CHECK_S, False
             elif self.is_closed:
                 gap_s = min(max(2 * gap_s * was_closed, RECHECK_S), CLOSED_CHECK_S)
@@ -103,5 +108,8 @@ class PortCheck:
         """If a connection came in for each that tried, those that failed have only waited too long for an answer."""
         before = self.accepted()
         replies = await reach(self._local, peers, Reach(self._address()))
-        have_come = self.accepted() - before >= len(replies) > LIARS
+        if len(replies) > LIARS:
+            is_late = self.accepted() - before >= len(replies) and not all(one.by_tcp for one in replies.values())
+            self._late_tries = self._late_tries + 1 if is_late else 0
+        have_come = 0 < self._late_tries <= LATE_TRIES
         return {key: reply.by_tcp for key, reply in replies.items() if reply.by_tcp or not have_come}
