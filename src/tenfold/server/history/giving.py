@@ -1,6 +1,6 @@
 """A former holder's part in handing earlier versions over. `protocol/file/handing.py` has the rule."""
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 
 from tenfold.format.refusal import Refusal
 from tenfold.peers.inquiry import Inquiry
@@ -45,7 +45,12 @@ class _MovedError(Exception):
 
 
 class Giver:
-    def __init__(self, shares: Shares, membership: Membership, keeper: Keeper) -> None:
+    """`on_gap` hears of a file whose shelf has come free for the share of this server's own slot."""
+
+    def __init__(
+        self, shares: Shares, membership: Membership, keeper: Keeper, on_gap: Callable[[bytes], object]
+    ) -> None:
+        self._on_gap = on_gap
         self.freed = 0
         """How many versions."""
         self._shares, self._membership, self._keeper = shares, membership, keeper
@@ -126,7 +131,7 @@ class Giver:
     async def _fates(self, index: bytes, view: View, verdicts: dict[bytes, Custody]) -> dict[bytes, Fate]:
         current = {copy.header.id for copy in (await self._store.peek(index)).copies}
         has_other_slot, spreads = self._has_other_slot(index), dict[bytes, Spread]()
-        if {Custody.LACKING, Custody.NO_ROOM, Custody.SWAPPING}.intersection(verdicts.values()):
+        if {Custody.LACKING, Custody.NO_ROOM, *[Custody.SWAPPING] * has_other_slot}.intersection(verdicts.values()):
             roster, group, lists = (
                 self._membership.roster,
                 self._membership.seat(index).group,
@@ -158,3 +163,5 @@ class Giver:
             await self._keeper.settle(kept, needless=held)
         self.freed += len(shelved) + len(held)
         self._keeper.sync_soon()
+        if self._has_other_slot(index) and share not in self.shares(index):
+            self._on_gap(index)

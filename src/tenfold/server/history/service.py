@@ -24,7 +24,7 @@ class History:
         self.keeper = Keeper(shares, membership, space, lambda index: self.mender.want(index))
         self.mender: Mender = Mender(shares, membership, self.keeper, space)
         self.reads = KeptReads(shares, membership, self.keeper, self.mender.is_behind_with)
-        self.giver = Giver(shares, membership, self.keeper)
+        self.giver = Giver(shares, membership, self.keeper, self.mender.want)
         self._archive = shares.store.archive
         self._tasks: list[asyncio.Task[None]] = []
         shares.store.ask_for_room = self.keeper.ask_for_room

@@ -52,6 +52,8 @@ RETURN_S = 3600.0
 _MARK = b"repair/held/"
 _SAMPLES = 2
 _AT_ONCE = 4
+_MARKS_AT_ONCE = 4
+"""One slow successor must not keep the other groups waiting."""
 _VERIFY_S = 30.0
 
 Mark = tuple[Group, int]
@@ -183,23 +185,26 @@ class Surplus:
         return not returning or self._peers.host.now() - self._marks[mark][0] > RETURN_S
 
     async def _sweep_all(self, marks: list[Mark]) -> None:
-        for mark in marks:
-            freed, left = self.freed + self._giver.freed, True
-            self._used.pop(mark, None)
-            with suppress(Refusal, StoreError, DiskFullError):
-                left = await self._sweep(mark)
-                if not left and mark not in self._used and self._is_surplus(mark):
-                    self._unmark(mark)
-            if mark in self._marks:
-                now = self._peers.host.now()
-                since = now if self.freed + self._giver.freed > freed else self._marks[mark][0]
-                self._marks[mark] = self._marks[mark][0], now + min(RETRY_S[0] + (now - since) / 4, RETRY_S[1])
+        await together(map(self._sweep_and_rest, marks), _MARKS_AT_ONCE)
 
-    async def _sweep(self, mark: Mark) -> bool:
+    async def _sweep_and_rest(self, mark: Mark) -> None:
+        freed, left, holdups = self.freed + self._giver.freed, True, dict[bytes, Holdup | None]()
+        self._used.pop(mark, None)
+        with suppress(Refusal, StoreError, DiskFullError):
+            left = await self._sweep(mark, holdups)
+            if not left and mark not in self._used and mark in self._marks and self._is_surplus(mark):
+                self._unmark(mark)
+        if mark in self._marks:
+            now = self._peers.host.now()
+            since = now if self.freed + self._giver.freed > freed else self._marks[mark][0]
+            # Servers that have changed slots wait for each other in a chain, so their rests add up.
+            part = 4 if {Holdup.COPYING, Holdup.SWAPPING}.isdisjoint(holdups.values()) else 64
+            self._marks[mark] = self._marks[mark][0], now + min(RETRY_S[0] + (now - since) / part, RETRY_S[1])
+
+    async def _sweep(self, mark: Mark, holdups: dict[bytes, Holdup | None]) -> bool:
         """Whether any copies are left, or may be about to arrive."""
         group, share = mark
         seat = self._membership.seat_of(group)
-        holdups: dict[bytes, Holdup | None] = {}
         if not self._membership.is_absent(seat.holders[share]):
             await self._free_all(mark, seat.view, holdups)
         left = []
