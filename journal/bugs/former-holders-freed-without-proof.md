@@ -21,9 +21,18 @@ A holder of 0.6.0 gives no verdicts, so its list is checked against its digest. 
 |---|---|
 | Giving way to the owner's allowance on the successor is proof | Some member's allowance is always full, so no `leave` would end otherwise |
 | A full disk there is none | The version may fit later |
-| Under three shares on all that ever sat in the group end the wait, and free nothing | Holders stop cutting at different versions, so such leftovers are common |
+| Under three shares on all who may have one end the wait, and free nothing | Holders stop cutting at different versions, so such leftovers are common |
 
 Random churn in the simulator then showed a stall: a server had a version under an old share but no mark for that, so it never handed it over, and its own giver waited. Settling now marks such a share.
+
+The outside check with churn failed next: leavers finished up to 48 s after its two minutes. Four groups are now swept at once, with short rests in a chain of changed slots. The rerun took 83 s.
+
+An independent tester of the fix found two more:
+
+| What showed | Fix |
+|---|---|
+| A held version was listed at its whole file's size, so successors said that it had given way | It is listed with no size |
+| Two servers that had left long before kept a leaver waiting with a leftover | Only holders and former holders count as silent, and not retired ones that lost their slots before the giver. The model does not cover that exception |
 
 **Cost.** A successor reads a file's history back once. Four or more servers that have swapped slots in a ring wait until the versions expire, and say so.
 So does a leaver with a version that exactly three have and no header names.

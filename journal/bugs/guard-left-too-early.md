@@ -33,5 +33,6 @@ A review of the known bugs pointed out that a burst could take every version of 
 
 Guarding it outright was weighed and not built: a member could then not save a new file of over half the quota twice in a day. So if the first versions themselves pass the allowance, the oldest of them still go.
 The cost is that first versions can push older, unguarded history out for a day.
+An independent tester of the fix found that they did so even if they could not stay themselves. Versions that fit once such a one has gone now stay.
 
 Tests: `tests/versions/test_young_files.py`.

@@ -29,6 +29,8 @@ What is left is two expected failures in `tests/simulation/test_server_limits.py
 
 A review proposed that no era begin until the volunteer has said that the old disk is gone. Nothing would then be carried, which would end [the failed copy](failed-copy-is-confirmed.md) and
 [the refusals](replaced-disks-pass-for-substitutes.md), but not the two waves above. A trial refused a new era while a missing folder was noted.
-Twelve of the 20 tests in `test_eras.py` failed, since the manual promises that new files work unaided after seven lost disks. It was not kept, and all of these stay open.
+Twelve of the 20 tests in `test_eras.py` failed, since the manual promises that new files work unaided after seven lost disks.
+So did three of four scripts of earlier bugs on real servers, each of which passes without it: `putting-disks-back-loses-new-files`, `revive-with-copy-as-documented` and `missing_disks_pass_for_a_deletion`.
+It was not kept, and all of these stay open.
 
 The advice of `status` and `doctor` now says to delete none of the folders that were used meanwhile, and a server whose disk is back logs the same.

@@ -17,6 +17,7 @@ from tests.repair.scripts import offers
 from tests.repair.test_leaving import has_left, leave, publish, status, until_left
 from tests.simulation.test_meddling_servers import always
 from tests.versions.helpers import contents, kept_bytes, later, on_device, settled, shelved
+from tests.versions.test_full_lists import give_way
 from tests.versions.test_mending import edited, spoil, until_up
 
 
@@ -254,3 +255,28 @@ async def test_a_server_that_has_changed_slots_keeps_new_versions_while_it_hands
     await until_left(leaver, 300)
     await settled()
     assert not swappers() and [await shelved(server, file) for server in world.holders(file)] == [3] * 10
+
+
+@on_device(group_bits=0)
+async def test_a_small_change_to_a_large_file_moves_although_it_is_only_held(world, grid):
+    world.amend(quotas={grid.peers.key: 1_000_000})
+    await publish(world)
+    file = await grid.create(text := world.random.randbytes(570_000))
+    await file.replace(b"!" + text[1:])
+    await see_off(await replace_all(world, file))
+    assert await read_anew(world, file.cap) == [text, b"!" + text[1:]]
+
+
+@on_device(servers=13, group_bits=0)
+async def test_a_leaver_with_a_leftover_does_not_wait_for_servers_that_left_before_it(world, grid):
+    file, _ = await edited(world, grid)
+    world.retire(*(gone := world.holders(file)[:2]))
+    await publish(world)
+    await see_off(gone)
+    await settled()
+    leaver, *others = world.holders(file)
+    oldest = (await file.history())[-1]
+    await asyncio.gather(*(give_way([server], file, oldest) for server in others))
+    await leave(leaver)
+    await until_left(leaver, 120)
+    assert await shelved(leaver, file) == 1

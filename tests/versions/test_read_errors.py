@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.client.api.health import repair
+from tenfold.errors import UnavailableError
 from tenfold.store.errors import StoreError
 from tenfold.store.store import Store
 from tests.simulation.disk import SECTOR_BYTES, SimDisk
@@ -102,3 +103,17 @@ async def test_a_server_that_can_read_neither_table_does_not_start(world, grid):
     server.start()
     await world.until(lambda: server.server)
     assert await shelved(server, file) == 3
+
+
+@on_device()
+async def test_errors_that_pass_cost_no_version_that_is_replaced_meanwhile(world, grid):
+    file = await grid.create(text := world.random.randbytes(400_000))
+    await asyncio.sleep(20)
+    failing = fail_reads(world.servers[:8], "pack")
+    with pytest.raises(UnavailableError):
+        await (device := world.device()).run(device.grid.file(file.cap).read())
+    await file.replace(b"new")
+    await asyncio.sleep(1)
+    heal(failing)
+    await settled()
+    assert await contents(file) == [text, b"new"]

@@ -1,12 +1,17 @@
 """Putting a version on the shelf needs room, and so does taking it off. Neither may cost a version, or stay undone."""
 
 import asyncio
+import errno
 from unittest import mock
 
 import pytest
 
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.store import volume
+from tenfold.store.archive import Card
+from tenfold.store.errors import DiskFullError
+from tests.simulation.disk import SimDisk
+from tests.store.machine import simulate
 from tests.versions.helpers import contents, later, on_device, settled
 
 DISK_BYTES = 12 << 20
@@ -98,3 +103,23 @@ async def test_so_is_one_that_was_uploaded_just_before_the_disk_filled(world, gr
     await file.delete()
     await asyncio.sleep(90)
     assert stored_bytes(full) < 300_000
+
+
+def test_a_pack_that_could_not_be_made_is_not_synced_once_it_is_dead():
+    async def put(archive, index):
+        place = await archive.append(index, b"list")
+        archive.put(Card(index, *place), {place.pack: place.size})
+        return place
+
+    async def script(archive):
+        place = await put(archive, first := bytes(32))
+        with mock.patch.object(SimDisk, "write", side_effect=OSError(errno.ENOSPC, "")), pytest.raises(DiskFullError):
+            await archive.sync()
+        archive.put(Card(first, 0), {place.pack: -place.size})
+        await archive.sync()
+        assert not archive.shelf.sizes
+
+    async def scenario(machine):
+        await machine.run(script((await machine.start()).archive))
+
+    simulate(scenario)

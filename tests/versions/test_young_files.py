@@ -32,3 +32,14 @@ async def test_a_young_files_first_version_outlasts_a_burst(world, grid):
 @on_device()
 async def test_so_it_does_if_the_first_versions_alone_pass_the_allowance(world, grid):
     await check_burst(world, grid, 180_000)
+
+
+@on_device()
+async def test_nothing_gives_way_to_a_first_version_that_cannot_stay(world, grid):
+    await publish(world, grid, quotas={grid.peers.key: 1_000_000})
+    note = await grid.create(b"0")
+    for text in b"1", b"2":
+        await note.replace(text)
+    await (await grid.create(world.random.randbytes(550_000))).replace(b"other")
+    await settled()
+    assert await contents(note) == [b"0", b"1", b"2"]

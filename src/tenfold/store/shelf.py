@@ -170,7 +170,8 @@ class Shelf:
             at += _FRAME.size + length
 
     def discard_unwritten(self, pack: int) -> None:
-        """Of a pack that is dead."""
+        """Of a pack that is dead. Its file may never have been made."""
+        self._unsynced.pop(pack, None)
         size = len(self._buffers.pop(pack, b""))
         self.sizes[pack] -= size
         self.size -= size

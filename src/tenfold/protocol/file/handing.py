@@ -11,7 +11,8 @@ The *giver* names its versions, and the slot's holder gives a verdict on each. A
 
 A holder that lies costs only its own share. Silence, an empty list, a full disk and any number of failed tries prove
 nothing, so the giver keeps the version and says what it waits for. It stops waiting, and still keeps the version,
-once fewer than three shares can be left on all the servers that ever sat in the group.
+once fewer than three shares can be left: on those that list it, and on silent holders and former holders. Retired
+ones that lost their slots before the giver do not count, so of those who have a version only the last two can misjudge.
 """
 
 import enum

@@ -57,7 +57,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     age_s: Amount
     """How long ago it was replaced."""
     size: Amount
-    """The bytes that keeping it takes there."""
+    """The bytes that keeping it takes there, or 0 while it is only held, and that is not known."""
     is_whole: bool = False
     """No damage to it is known. Release 0.6.0 does not say."""
     earlier_s: Amount = 0

@@ -1,6 +1,7 @@
 """A former holder's part in handing earlier versions over. `protocol/file/handing.py` has the rule."""
 
 from collections.abc import Callable, Container
+from itertools import takewhile
 
 from tenfold.format.refusal import Refusal
 from tenfold.peers.inquiry import Inquiry
@@ -139,7 +140,7 @@ class Giver:
             )
             others = [key for key in roster.by_key if key not in roster.barred and roster.has_sat(key, group)]
             await lists.ask_all(others)
-            silent = len(set(others) - {*lists.clocks_s, self._peers.key})
+            silent = len(self._may_have_shares(index) - {*lists.clocks_s, self._peers.key})
             for version in verdicts:
                 listers = offer.by_server if (offer := lists.offers.get(version)) else {}
                 seated = sum(one.is_whole and view.servers[one.share] == key for key, one in listers.items())
@@ -148,6 +149,13 @@ class Giver:
             one: handing.fate(custody, spreads.get(one), is_current=one in current, has_other_slot=has_other_slot)
             for one, custody in verdicts.items()
         }
+
+    def _may_have_shares(self, index: bytes) -> set[bytes]:
+        """A retired server that lost its slot before this one has left, or else does its own waiting."""
+        seat, roster = self._membership.seat(index), self._membership.roster
+        later = takewhile(lambda key: key != self._peers.key, seat.former)
+        staying = (key for key in seat.former if key in roster.by_key and not roster.by_key[key].retired)
+        return {key for key in (*seat.holders, *later, *staying) if key not in roster.barred}
 
     async def _free(self, index: bytes, share: int, view: View, freed: Container[bytes]) -> None:
         async with KeptList.changing(self._shares, index) as kept:

@@ -23,6 +23,8 @@ from itertools import accumulate, islice, takewhile
 from operator import and_
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tenfold.base.waiting import wait
 from tenfold.format.chunks import MAX_CHUNKS, RECORD_BYTES
 from tenfold.format.history import NO_NAME, WHOLE
@@ -34,11 +36,13 @@ from tenfold.protocol.file.chunk_set import NO_CHUNKS, ChunkSet, first_chunks
 from tenfold.protocol.file.keeping import Ending, Kept, Rank
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.server.history.lists import NEVER, KeptList, UnreadError, digest_of, source_of
 from tenfold.server.history.space import NoRoomError, Space
 from tenfold.server.history.undo import difference
 from tenfold.server.limits.reserve import reserved_bytes
 from tenfold.server.membership import Membership
+from tenfold.server.serving import rot
 from tenfold.server.serving.shares import Shares
 from tenfold.store.arm import urgency
 from tenfold.store.store import DiskFullError, StoreError, Urgency
@@ -529,6 +533,15 @@ class Keeper:
             base, lacking = (copy, lost) if ending else (base, lacking)
         kept.stored.anchor = current.header.id if current else b""
 
+    async def _read_again(self, copy: Copy) -> Copy:
+        """The chunks that it lacks may only have given read errors, and repair looks at no copy that is superseded."""
+        for at in range(0, copy.header.chunks * bool(copy.missing), MAX_RUN_CHUNKS):
+            for span in list(copy.missing.spans(at, MAX_RUN_CHUNKS)):
+                with suppress(KeyError):
+                    found = await rot.examine(self._host, self._store, copy, span)
+                    copy = replace(copy, missing=copy.missing - ChunkSet.of(found.sound))
+        return copy
+
     async def _undo(self, kept: KeptList, held: Held, base: Copy | None, lacking: ChunkSet) -> ChunkSet:
         """Returns the chunks that the shelf lacks of this copy, given those of its base."""
         header, base_id, wanted = held.copy.header, base.header.id if base else b"", first_chunks(MAX_CHUNKS)
@@ -538,8 +551,10 @@ class Keeper:
             with suppress(Refusal):
                 wanted -= reduce(and_, [(await kept.undo(entry)).covered() for entry in based])
         side, read_errors = self._shares.side(base) if base else None, self._store.read_errors
-        undo = await difference(source_of(self._shares, held.copy), side, wanted, self._space.moving(kept), lacking)
-        if self._store.read_errors > read_errors and undo.lost() - held.copy.missing and not kept.is_replaceable:
+        undo = await difference(
+            source_of(self._shares, await self._read_again(held.copy)), side, wanted, self._space.moving(kept), lacking
+        )
+        if self._store.read_errors > read_errors and undo.lost() and not kept.is_replaceable:
             raise UnreadError
         if held.ending:
             await kept.add(header, held.ending, base_id, undo)

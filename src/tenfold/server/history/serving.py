@@ -4,7 +4,6 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from tenfold.format import chunks
-from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import height
 from tenfold.protocol.file import keeping
@@ -53,7 +52,7 @@ class KeptReads:
             listed[one.id] = Listed(one.sequence, one.id, share, age_s, size, is_whole, one.earlier_s, is_seen)
 
         for copy, ending in held:
-            add(Kept.of(copy.header, *ending), copy.share, copy.added_chunks * RECORD_BYTES, not copy.missing)
+            add(Kept.of(copy.header, *ending), copy.share, 0, not copy.missing)
         for entry in entries:
             add(entry.kept, kept.stored.share, entry.size, entry.kept.id in whole)
         former = self._membership.former(request.index) if is_behind or not listed else ()
