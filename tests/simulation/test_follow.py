@@ -43,7 +43,19 @@ async def test_an_amended_row_ends_it_with_an_error(world, ledger, amended, from
         assert isinstance(await part(), TenfoldError)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an edit in place and an append give the same version")
+@pytest.mark.parametrize("first", [b"0", b"9"])
+@simulated(converges=False)
+async def test_after_a_whole_save_it_goes_on_only_if_all_that_it_gave_is_still_there(world, first):
+    content = LEDGERS["long"]
+    file = await created(world, content)
+    async with following(world, file, 0) as part:
+        assert await part() == content
+        await file.update(lambda old: first + old[1:] + ROW)
+        await file.append(ROW)
+        given = await part()
+        assert given == 2 * ROW if content.startswith(first) else isinstance(given, TenfoldError)
+
+
 @simulated(converges=False)
 async def test_a_replacement_that_leaves_the_end_in_place_ends_it_with_an_error(world):
     content = LEDGERS["long"]

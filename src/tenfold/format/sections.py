@@ -41,6 +41,7 @@ class Tag(IntEnum):
     APPENDERS = 144
     COPIED = 145
     REMOVED = 146
+    REWRITTEN = 149
     LEASE = 150
     SIDE = 151
 
