@@ -22,6 +22,12 @@ Two tests had saves with fewer, seven of 11 in `test_lost_notices.py` and eight 
 **A bug in the first fix.** Reads needed the spare answer too. A second tester stopped six of 13 servers: the seven others took every slot, and from then on nothing could be read,
 although six witnesses would have done. Reads now take a plain poll.
 So one liar can still give an old read if the split halves the council, since it answers both halves. Asking seven witnesses for the spare answer would not end that while six need none.
-`test_one_liar_gets_no_old_read_although_the_split_halves_the_council` is an expected failure.
+
+**Reads pay too.** An old read is worse than none, so a read now needs all ten holders or a poll with answers to spare, however many witnesses it has. That ends both old reads.
+It spares three, but never needs more than all but six of the council. So seven of 13 still read, and four of ten. A save needs ten servers of a grid of 13 or more, so in a clean split the two share four.
+
+That costs a large grid's read its tenth holder or 14 councillors, where eight holders did. With 11 to 13 of 21 up, a file is unavailable until its absent holders are replaced, which the reader asks for. With fewer it is unavailable unless all ten answer.
+
+**Left.** On 11 to 17 servers the poll spares under three. A save's poll does not make those who answer it record the new holders, so if devices reach servers that cannot reach each other, liars can still hide a replacement.
 
 **Test.** `tests/simulation/test_two_grids.py`.

@@ -32,7 +32,7 @@ what was saved when the read began. That is why a read ends even while the file 
 
 A version is also passed over if a lower one under the same claim may have been saved in its place: see `twins.py`.
 Two things can still overrule the choice. A version from before the witnesses' era is never the one, because later ones
-may have been lost without trace (`membership/eras.py`). And up to seven witnesses may be a liar and replaced ones, so
+may have been lost without trace (`membership/eras.py`). And up to nine witnesses may be liars and replaced ones, so
 their word holds only once a poll of the council shows that none was: `needs_poll`.
 
 `witnesses.py` says whose answers count, and `format/validate.py` why the version's bytes can be trusted.
@@ -240,7 +240,7 @@ def final_deletion(answers: Collection[Answer]) -> Header | None:
 
 
 def needs_poll(witnesses: int) -> bool:
-    return READ_QUORUM <= witnesses <= WRITE_QUORUM
+    return READ_QUORUM <= witnesses < TOTAL_SHARES
 
 
 def _choose(
