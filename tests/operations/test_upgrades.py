@@ -21,6 +21,7 @@ from tenfold.protocol.membership.placement import Group
 from tests.frozen.archive import ARCHIVES, unpack
 from tests.live_grid import LiveGrid, is_alive, tenfold, wait_for
 
+WITHOUT_FEATURES = next(one for one in ARCHIVES if "0.5.0" in one.name)
 ADDITIONS = {
     "protocol/wire/features.py": 'FEATURES |= {"wave"}',
     "protocol/wire/status_messages.py": "class Wave(Message): pass\nStatusRequest |= Wave",
@@ -157,7 +158,7 @@ def test_an_upgraded_grid_serves_devices_of_protocol_4_until_its_keeper_shuts_th
             return not file.stat()
         return True
 
-    unpack(ARCHIVES[-1], folder := tmp_path / "grid")
+    unpack(WITHOUT_FEATURES, folder := tmp_path / "grid")
     with LiveGrid(folder) as servers:
         with speaking(4), api.connect_blocking(servers.home) as older:
             file = older.create(b"text")
@@ -173,7 +174,7 @@ def test_an_upgraded_grid_serves_devices_of_protocol_4_until_its_keeper_shuts_th
 
 
 def test_an_older_grid_is_told_what_waiting_costs_and_needs_one_switch_for_history(tmp_path):
-    unpack(next(one for one in ARCHIVES if "0.5.0" in one.name), folder := tmp_path / "grid")
+    unpack(WITHOUT_FEATURES, folder := tmp_path / "grid")
     with LiveGrid(folder) as servers:
         assert all("every overwrite is final" in servers.cli(verb, code=None).text for verb in ("status", "doctor"))
         assert "history on" in tenfold("coop", "enable", "protocol-5", "--dir", folder / "cooperative").text
