@@ -38,6 +38,6 @@ So "only a save can end that" was wrong: no fence can, but the rival's header is
 
 **Left.** With only the read cap, a file stays unavailable if the version in the way is known to four and held by fewer. It may have been shown, so it cannot be passed over, and holders that have a later one must refuse its shares.
 
-**Cost.** A read with the write cap may save a version, which settles an unknown outcome either way.
+**Cost.** A read with the write cap may save a version, which settles an unknown outcome either way. If that save fails, the read fails after two timeouts. At first the save had its full patience, and such a read took a minute.
 
 **Tests.** `tests/simulation/test_open_limits.py`: `test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file`; `tests/simulation/test_deciding_reads.py`; and the two about a rival's version in `tests/protocol/test_staying_model.py`.

@@ -67,6 +67,14 @@ async def test_a_reader_saves_nothing_while_under_seven_holders_answer(world):
 
 
 @simulated(converges=False)
+async def test_a_save_that_cannot_be_confirmed_costs_the_reader_only_one_more_timeout(world):
+    file = await undecided(world)
+    world.hold(Write, targets=world.holders(file)[:4])
+    reader = await world.device(timeout_s=10).open(file.cap)
+    assert isinstance(await outcome(asyncio.wait_for(reader.read(), 24)), UnavailableError)
+
+
+@simulated(converges=False)
 async def test_follow_says_so_if_it_can_give_nothing(world):
     """Ten acknowledgements without a notice have freed the version before, and six holders cannot show them."""
     file, hand, _, starved = await unfinished(world, 10)

@@ -40,7 +40,11 @@ CAUGHT_BY = {
 
 # Seeds that have caught a bug which only one or two schedules in a hundred meet. They are tried before the others.
 # A change to what the product sends may spoil them: `python -m tests.simulation 150 --plant BUG` finds new ones.
-LIKELY_SEEDS = {"acknowledge-when-overtaken": range(4, MAX_SEEDS, 10), "no-record-of-grants": (61,)}
+LIKELY_SEEDS = {
+    "acknowledge-when-overtaken": range(4, MAX_SEEDS, 10),
+    "no-record-of-grants": (61,),
+    "read-unchecked": (28,),
+}
 
 
 def assert_caught(bug, check, only, likely=(), seeds=range(MAX_SEEDS)):
