@@ -12,6 +12,9 @@ the same messages as with no move. Only the mover could stop it, by changing eac
 does. For every move that would be a save of each file in the tree, and would make colleagues' pending edits conflicts.
 Undoing the save needs the overwritten content, and a second change in the new place. The manual of 0.4.0 names this one save as its exception.
 
+Both were weighed again for 0.7.0, and neither was built. A save by the mover would cover single files only, and would fail every program's
+`if_version` after a move. And the folder cannot tell whether its save came before the move, in which case undoing it would destroy what the mover meant to take.
+
 The folder does check again afterwards, so the edit also stays in the directory.
 
-**Test:** `tests/sync/test_limits.py`, `test_a_save_follows_a_file_that_is_moved_out_after_the_last_check`, asserts what is left, which the manual lists as a limit.
+**Test:** `tests/sync/test_limits.py`, `test_no_save_follows_a_file_that_is_moved_out_after_the_last_check`, is expected to fail.

@@ -96,10 +96,11 @@ def test_a_new_cap_of_the_same_share_takes_the_waiting_edits(a, root, shared):
 
 
 @pytest.mark.parametrize("how", ["unshared", "in the trash"])
-def test_an_ended_share_that_is_renamed_is_saved_as_the_members_own(a, shared, on_grid, how):
+def test_an_ended_share_that_is_renamed_is_saved_as_the_members_own(a, root, shared, on_grid, how):
     shared.unshare() if how == "unshared" else shared.remove(recursive=True)
     a.shell("mv ledgers mine && echo new > mine/new"), a.once()
     assert a.files() == on_grid() and on_grid().keys() == {"notes", "mine/sums", "mine/2026/old", "mine/new"}
+    assert (root / "mine").entry().counted
 
 
 @pytest.mark.parametrize(

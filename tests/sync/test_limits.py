@@ -53,13 +53,21 @@ def test_a_file_that_is_moved_to_a_left_out_directory_renamed_and_saved_at_once_
 
 
 def test_a_running_folder_tells_that_from_a_deletion_during_a_build(a, on_grid):
-    a.write({"f": b"f", "deleted": b"deleted", "other": b"other", "old.tmp/x": b"x"})
+    a.write({"d/f": b"f", "deleted": b"deleted", "other": b"other", "old.tmp/x": b"x"})
     a.start(), a.wait_until_synced(3)
     a.shell(
-        f"kill -STOP {a.process.pid}; rm deleted; mv f old.tmp/g; sed -i s/f/F/ old.tmp/g; kill -CONT {a.process.pid}"
+        f"kill -STOP {a.process.pid}; rm deleted; mv d/f old.tmp/g; rmdir d; sed -i s/f/F/ old.tmp/g;"
+        f" kill -CONT {a.process.pid}"
     )
-    wait_for(lambda: a.status()["waiting"].keys() == {"f"})
-    assert on_grid().keys() == {"f", "other"}
+    wait_for(lambda: a.status()["waiting"].keys() == {"d/f"})
+    assert on_grid().keys() == {"d/f", "other"}
+
+
+@pytest.mark.xfail(strict=True, reason="asking would take a question for each file of any directory that is deleted")
+def test_such_a_file_stays_though_its_directory_is_removed_while_stopped(a, on_grid):
+    a.write({"d/f": b"f", "other": b"other"}), a.once()
+    a.shell("mkdir old.tmp && mv d/f old.tmp/g && sed -i s/f/F/ old.tmp/g && rmdir d"), a.once(code=None)
+    assert "d/f" in on_grid()
 
 
 @pytest.mark.xfail(strict=True, reason="the disk shows the same as after an edit of it and any new file")

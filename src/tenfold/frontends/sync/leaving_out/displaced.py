@@ -24,10 +24,12 @@ from tenfold.frontends.sync.memory.record import RECORD_FILE
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     OTHER_DISK,
+    TOP,
     TWINS,
     Local,
     Remote,
     Synced,
+    above,
     birth_of,
     child_of,
     footing_of,
@@ -168,13 +170,13 @@ class Displaced:
 
     def _gone_ns(self, path: str, *, is_first: bool) -> float:
         """The earliest time at which a file may have been moved, if at all. That changed its directory."""
-        was, holder = self._synced.get(path), self._nodes.get(parent_of(path))
-        if was and holder and was.local.kind is Kind.FILE and not is_unknown(was.local.content):
+        was, holder = self._synced.get(path), next((at for at in above(path) if at in self._nodes), TOP)
+        if was and was.local.kind is Kind.FILE and not is_unknown(was.local.content):
             with suppress(OSError):
-                if is_first:
+                if is_first and holder == parent_of(path):
                     return os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns
-                if self.may_have_moved(path):
-                    return os.lstat(self._on_disk(parent_of(path))).st_mtime_ns - STIRRING_NS
+                if not is_first and self.may_have_moved(path):
+                    return os.lstat(self._on_disk(holder)).st_mtime_ns - STIRRING_NS
         return math.inf
 
     def _may_have_received(self, place: str) -> bool:
