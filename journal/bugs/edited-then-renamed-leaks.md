@@ -12,7 +12,7 @@ file by hashes of a sample of its first lines. Comments do not count, or a licen
 Nor does one shared heading, which a tester found to keep an unrelated table out.
 
 With `sync` stopped, a file that got a new inode, a new name and new lines was still sent, until 0.7.0. The disk then shows the same as after
-deleting it and writing another. Now every new file stays out if a left-out one has vanished since the last run. That costs a question after
+deleting it and writing another. Now every new file around it stays out if a left-out one has vanished since the last run. That costs a question after
 `make clean`, and not a secret. Two tests had asserted the guess, and were changed. It is still sent if its old name is in use again, which looks like any edit beside a new file.
 A copy that the member makes is still synced: nothing is guessed there. `tests/sync/test_limits.py` has the tests.
 

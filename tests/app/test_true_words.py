@@ -57,7 +57,8 @@ def test_a_deleted_share_is_named_and_its_copy_outlasts_the_link(ann, bo):
     bo.click("Files", "Delete: garden"), bo.sees("Stop sharing"), bo.click("Move to the trash")
     ann.click("Status"), ann.sees("“garden” has been deleted by its owner")
     bo.click("Trash", "Empty the trash", "Delete it for good"), bo.sees("The trash is empty")
-    ann.click("Files", "Delete: garden"), ann.sees("as your own"), ann.click("Move to the trash")
+    ann.click("Files", "Delete: garden"), ann.sees("as your own")
+    ann.click("Move to the trash", "Status", "Sync it", "Sync it")
     wait_for(lambda: ann.cli("get", "home:garden/beans", code=None).stdout == b"beans", PATIENCE_S)
 
 
@@ -89,8 +90,10 @@ def test_going_back_undoes_what_a_paused_folder_has_not_sent(ann):
     then = a_moment()
     pause(ann), (ann.top / "second").write_bytes(b"scrambled"), (ann.top / "third").unlink()
     ann.page.goto(f"{ann.address}rewind?at=home:&when={then}")
-    ann.sees("have not been sent"), ann.click("Put it back", "Status", "Resume")
-    [ann.has(*file) for file in files.items()]
+    ann.sees("have not been sent"), ann.click("Put it back"), ann.sees("have been put back")
+    (ann.top / "first").write_bytes(b"later work"), ann.click("Status", "Resume")
+    wait_for(lambda: ann.cli("get", "home:first").stdout == b"later work", PATIENCE_S)
+    ann.has("second", b"good"), ann.has("third", b"good")
     assert [path.read_bytes() for path in ann.top.glob("second (conflict*")] == [b"scrambled"]
 
 

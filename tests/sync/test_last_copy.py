@@ -1,6 +1,10 @@
 """A folder never deletes the last copy that its member can reach, and an edit always beats a deletion."""
 
+import asyncio
+from contextlib import closing
+
 import pytest
+from msgspec.structs import replace
 
 import tenfold
 from model import removal_notices as model
@@ -9,7 +13,9 @@ from tenfold.client.directory.removal.removing import Removal
 from tenfold.client.directory.trash import emptying
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.frontends.sync.choices import changing_choices
+from tenfold.frontends.sync.memory.record import Record
 from tenfold.frontends.sync.planning.planner import Do
+from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.sync.conftest import files_under
 from tests.sync.test_races import Killed, planned
@@ -53,7 +59,8 @@ def test_a_running_folder_is_told(a, shared):
 
 
 @pytest.mark.parametrize("has_expired", [False, True])
-async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, shared, monkeypatch, has_expired):
+@pytest.mark.parametrize("is_told", [True, False])
+async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, shared, monkeypatch, has_expired, is_told):
     async def free_after_a_pass(removal, row, *arguments, **options):
         if row.kind is tenfold.Kind.FILE and not passes:
             passes.append(a.once(code=None))
@@ -64,6 +71,7 @@ async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, sha
 
     free, passes, work = Removal.free, [], shared.parent.entry().cap
     monkeypatch.setattr(notices, "post", nothing)
+    monkeypatch.setattr(notices, "add", notices.add if is_told else nothing)
     shared.remove(recursive=True)
     monkeypatch.setattr(Removal, "free", free_after_a_pass)
     async with tenfold.connect(live.home) as grid:
@@ -86,7 +94,39 @@ def test_the_copy_of_an_ended_share_outlasts_its_link(a, root, shared, on_grid, 
     if then == "replaced":
         (root / "ledgers").mkdir()
     a.once()
+    assert a.files() == ALL and on_grid().keys() == {"notes"} and a.status()["kept_out"].keys() == {"ledgers"}
+    run("sync", "--release", a / "ledgers"), a.once()
     assert a.files() == on_grid() == ALL
+
+
+def test_so_does_one_that_had_ended_before_links_were_recorded(a, root, shared):
+    with closing(Record(a / ".tenfold-sync/synced.db")) as record:
+        record.put({"ledgers": replace(was := record.synced["ledgers"], remote=replace(was.remote, is_link=False))})
+    shared.unshare(), a.once(code=3), (root / "ledgers").remove(recursive=True), a.once()
+    assert a.files() == ALL
+
+
+def test_a_share_that_is_moved_out_of_a_removed_tree_is_synced_again(a, live, shared):
+    work, top = shared.parent.entry().cap, shared.parent.parent.entry().cap
+    shared.parent.remove(recursive=True), a.once(code=4)
+    live.cli("mv", f"{work}/ledgers", f"{top}/rescued"), a.once()
+
+
+def test_a_notice_that_was_never_lifted_does_not_stop_the_owners_folder(b, shared, monkeypatch):
+    shared.remove(recursive=True)
+    monkeypatch.setattr(notices, "_lift", lambda *_: asyncio.sleep(0))
+    shared.restore()
+    b.cap = f"{shared.parent.entry().cap}/ledgers"
+    b.once()
+    assert b.files() == THEIRS
+
+
+@pytest.mark.xfail(strict=True, reason="only directories get a notice")
+def test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced(a, root, shared):
+    (root / "ledgers").remove(recursive=True)
+    run("ln", (shared / "sums").cap(), f"{a.cap}/sums", "--home", a.home), a.once()
+    shared.remove(recursive=True), a.write({"sums": b"mine"}), a.once(code=None)
+    assert a.status()["state"] != "synced"
 
 
 def test_a_new_cap_of_the_same_share_takes_the_waiting_edits(a, root, shared):

@@ -70,11 +70,12 @@ def test_such_a_file_stays_though_its_directory_is_removed_while_stopped(a, on_g
     assert "d/f" in on_grid()
 
 
-@pytest.mark.xfail(strict=True, reason="the disk shows the same as after an edit of it and any new file")
-def test_a_rewritten_left_out_file_stays_out_though_its_old_name_is_in_use_again(a, on_grid):
-    a.write({LIST: b".env", ".env": SECRET}), a.once()
-    a.shell("sed -i s/secret/another/ .env && mv .env settings && echo next > .env"), a.once()
-    assert "settings" not in on_grid()
+@pytest.mark.xfail(strict=True, reason="the disk shows the same as after an edit or deletion of it, and any new file")
+@pytest.mark.parametrize("command", ["mv .env settings && echo next > .env", "mkdir ../far && mv .env ../far/settings"])
+def test_a_rewritten_left_out_file_stays_out_though_nothing_has_vanished_around_it(a, on_grid, command):
+    a.write({LIST: b".env", "d/.env": SECRET}), a.once()
+    a.shell(f"cd d && sed -i s/secret/another/ .env && {command}"), a.once()
+    assert on_grid().keys() == {LIST}
 
 
 @pytest.mark.xfail(strict=True, reason="the disk shows the same as when the member has read the change and replaces it")
@@ -101,3 +102,13 @@ def test_asking_whether_a_file_is_open_fails_no_other_programs_open(tmp_path, mo
     monkeypatch.setattr(fcntl, "fcntl", call_and_open)
     is_open_for_writing(str(place))
     assert not failures
+
+
+def test_no_question_lets_half_of_a_change_through(a, on_grid):
+    a.write({LIST: b"*.o\nbuild/", "x.o": b"x", "draft": b"draft", ".git/refs/main": b"1", "other": b"other"}), a.once()
+    a.shell("rm x.o && mv draft final && sed -i s/draft/final/ final"), a.write({".git/objects/new": b"new"})
+    a.once(code=1)
+    assert {"draft", ".git/objects/new"} <= on_grid().keys()
+    run("sync", "--release", a / "final"), a.once()
+    a.shell("rm .git/refs/main"), a.write({"build/new": b"new"}), a.once()
+    assert on_grid().keys() == {LIST, "final", ".git/objects/new", "other"}

@@ -191,3 +191,9 @@ def test_handing_out_a_read_cap_gives_the_directory_a_change_log(live, theirs, b
 def test_what_is_moved_over_a_name_in_a_read_only_one_stays_on_the_grid(a, theirs, link, on_grid):
     link(theirs.cap().read_cap()), a.shell("mv notes work/ledgers/sums"), a.once(code=4)
     assert on_grid() == ALL
+
+
+def test_work_in_a_directory_that_a_colleague_has_made_anew_within_it_is_sent(a, theirs, link):
+    link(), (theirs / "2026").remove(recursive=True), (theirs / "2026").mkdir()
+    a.write({"work/ledgers/2026/new": b"new"}), a.once()
+    assert files_under(theirs)["2026/new"] == b"new"

@@ -104,3 +104,8 @@ def test_one_that_still_has_its_record_is_released_only_once_it_has_stopped(a, b
     run("sync", "--release", a / "Mine", code=2), b.kill()
     run("sync", "--release", a / "Mine"), a.once()
     assert inner() == {"minutes", "Mine/diary"}
+
+
+def test_nor_while_it_has_something_that_it_would_keep_out(a, b, inner):
+    b.write({LIST: b".env", ".env": SECRET}), b.once(), a.once(), b.shell("mv .env .env.old")
+    assert b".env.old" in run("sync", "--release", a / "Mine", code=2).stderr

@@ -18,6 +18,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.config.units import parse_rate, show_size
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync.choices import Choices, changing_choices, directory_in
+from tenfold.frontends.sync.leaving_out.exclusions import LAST_COPY
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.releasing import release
 from tenfold.frontends.sync.reporting.health import LOST_S, State
@@ -212,7 +213,7 @@ def _details(status: Status, *, left_out: bool) -> Iterator[str]:
         "failed": by_path(dict(problem for problem in status.problems.items() if problem != said_above)),
         "warning": list(map(shown, status.warnings)),
         "kept out": [
-            f"{line} ({'no longer applies; ' * (STRANDED not in line)}see --release)"
+            f"{line} ({'no longer applies; ' * (STRANDED not in line and LAST_COPY not in line)}see --release)"
             for line in by_path(status.kept_out)
         ],
         "left out": by_path(status.left_out) if left_out else [],

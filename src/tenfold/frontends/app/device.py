@@ -23,7 +23,7 @@ from tenfold.frontends.app.folder import RunningFolder
 from tenfold.frontends.app.listings import Listings
 from tenfold.frontends.app.needs import Notifier, needs_of
 from tenfold.frontends.app.space import Space
-from tenfold.frontends.sync.choices import changing_choices, has_choices, read_choices
+from tenfold.frontends.sync.choices import changing_choices, choices_file, read_choices
 from tenfold.frontends.sync.trees import TOP
 
 _SETTINGS_FILE = "app.json"
@@ -139,7 +139,7 @@ class RunningDevice:
         for top, folder in self.folders.items():
             with suppress(TenfoldError, OSError):
                 skipped = read_choices(folder.top).skipped
-                if has_choices(folder.top) and skipped != self.settings.skipped.get(top, {}):
+                if choices_file(folder.top).exists() and skipped != self.settings.skipped.get(top, {}):
                     self.settings.skipped[top] = skipped
                     self.save()
 

@@ -13,7 +13,7 @@ from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, sentence
 from tenfold.frontends.app.wording import UNSHARE
 from tenfold.frontends.sync.grid.share import REMOVED
-from tenfold.frontends.sync.leaving_out.exclusions import INNER
+from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY
 from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT, OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError
 from tenfold.frontends.sync.reporting.health import State
@@ -55,6 +55,9 @@ def needs_of(top: Path, status: Status) -> Iterator[Need]:
         if rule.startswith(STRANDED):
             advice = f"You have taken it off this computer, so nothing is saved of{rule.removeprefix(STRANDED)}."
             yield Need(f"“{path}” has files that may be only on this computer", advice, "", "Keep here", address)
+        elif rule == LAST_COPY:
+            advice = f"It is no longer shared with you. Sync it to save it as your own, or delete it in {top}."
+            yield Need(f"“{path}” is only on this computer", advice, "", "Sync it", address)
         else:
             advice = "It is, or may be, something that a rule has kept private. It is not synced until you say so."
             yield Need(f"“{path}” is still left out", advice, "", "Sync it", address)

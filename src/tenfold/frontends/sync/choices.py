@@ -31,8 +31,8 @@ class Choices(msgspec.Struct):
     """Until a pass has taken them up. What they lack may have been deleted while they were skipped."""
     deleted: list[str] = []
     """In skipped directories, the deletions that the member wants sent first."""
-    outdated: list[str] = []
-    """Directories that have been put back to an earlier time, until a pass has taken that up. See `engine.py`."""
+    outdated: dict[str, int] = {}
+    """When directories were put back to an earlier time, until a pass has taken that up. See `engine.py`."""
     codes: list[str] = []
     """The files that the member wants synced though they hold a recovery code."""
     retries: int = 0
@@ -67,13 +67,13 @@ def directory_in(top: Path, text: str) -> str:
     return fold(place.relative_to(top).as_posix())
 
 
-def has_choices(top: Path) -> bool:
-    return (top / OWN_FOLDER / _FILE).exists()
+def choices_file(top: Path) -> Path:
+    return top / OWN_FOLDER / _FILE
 
 
 def read_choices(top: Path) -> Choices:
     try:
-        return msgspec.json.decode((file := top / OWN_FOLDER / _FILE).read_bytes(), type=Choices)
+        return msgspec.json.decode((file := choices_file(top)).read_bytes(), type=Choices)
     except (FileNotFoundError, NotADirectoryError):
         return Choices()
     except msgspec.DecodeError:
@@ -85,4 +85,4 @@ def changing_choices(top: Path) -> Iterator[Choices]:
     """Two commands take turns."""
     with system.locked(top / OWN_FOLDER):
         yield (choices := read_choices(top))
-        write_durably(top / OWN_FOLDER / _FILE, msgspec.json.encode(choices))
+        write_durably(choices_file(top), msgspec.json.encode(choices))

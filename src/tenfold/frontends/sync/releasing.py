@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import closing
 from pathlib import Path
 
 from tenfold.base import system
@@ -10,19 +11,21 @@ from tenfold.client.directory.names import fold
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync.choices import changing_choices
 from tenfold.frontends.sync.disk.content import stamp_of
+from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.disk.system import identity_at, write_durably
 from tenfold.frontends.sync.leaving_out.exclusions import ask_to_release
 from tenfold.frontends.sync.leaving_out.ignoring import HANDED_OVER, OWN_FOLDER, Rules, has_own_record, read_lists
+from tenfold.frontends.sync.memory.record import RECORD_FILE, Record
 from tenfold.frontends.sync.reporting.status import (
     IN_DOUBT,
     MAYBE_MOVED,
     STRANDED,
     Status,
+    describe,
     is_running,
-    read_running_status,
     read_status,
 )
-from tenfold.frontends.sync.trees import HOLDS_CODE, above
+from tenfold.frontends.sync.trees import HOLDS_CODE, TOP, above
 
 RELEASE_S = 10.0
 """A running folder that is busy for longer takes a release up after the command has ended."""
@@ -96,8 +99,9 @@ def _releasable(given: Path, statuses: dict[Path, Status]) -> tuple[Path, str, b
 def _check_can_hand_over(inner: Path) -> None:
     if is_running(inner):
         raise BadInputError(f"{inner} is being synced as a folder of its own; stop that first")
-    status = read_running_status(inner)
-    if kept := [path for path in (status.kept_out if status else ()) if os.path.lexists(inner / path)]:
+    with closing(Record(inner / OWN_FOLDER / RECORD_FILE)) as record:
+        (tree := LocalTree(inner, record.synced)).scan([TOP])
+    if kept := list(describe(tree, {}, record.synced, {}, {}).kept_out):
         raise BadInputError(f"{inner} has kept {kept[0]!r} out, which would now be sent; move that away first")
 
 

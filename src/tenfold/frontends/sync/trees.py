@@ -26,6 +26,8 @@ UNKNOWN = b"\0"
 """A content that nothing has."""
 DELETED = b"\0deleted:"
 """Before the digest of a file whose deletion has been noted. Nothing has that content either."""
+ENDED = b"\0ended"
+"""The recorded content of a link that has left the grid after its share ended, until a scan has kept its copy out."""
 MOUNTED = ":mounted"
 """How a local identity ends if something is mounted at that very place."""
 _Node = TypeVar("_Node")
@@ -152,6 +154,11 @@ class Attempt(msgspec.Struct, frozen=True, gc=False):
 
 def is_unknown(content: bytes) -> bool:
     return content == UNKNOWN or content.startswith(DELETED)
+
+
+def is_gits(path: str) -> bool:
+    """No member moves files into or out of a repository's own directory, and half of a change there breaks it."""
+    return "/.git/" in f"/{path}"
 
 
 def footing_of(identity: str) -> tuple[str, bool]:

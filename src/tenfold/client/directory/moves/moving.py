@@ -42,7 +42,7 @@ from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.moves import tickets
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import doubt_name
-from tenfold.client.directory.removal import unlinking
+from tenfold.client.directory.removal import notices, unlinking
 from tenfold.client.directory.removal.closing import has_nothing_to_restore, stop_closing
 from tenfold.client.directory.removal.unlinking import release
 from tenfold.client.directory.renames import pointers, pointing
@@ -253,6 +253,7 @@ async def _move(
     await sealing.check_open(session, name, source.cap, target.cap)
     await carry_out(session, name, prepare, freeing)
     assert moved
+    await notices.lift_after_move(session, source.cap, moved[0])
     if session.hints.is_automatic and (cap := moved[0].cap):  # A folder may know it from before an edit elsewhere.
         session.hints.note_saved(cap)
     return moved

@@ -59,6 +59,14 @@ async def lifted(session: Session, top: Entry) -> AsyncIterator[None]:
         await _lift(session, top, _TRASHED, _ENDING)
 
 
+async def lift_after_move(session: Session, source: Cap, moved: Entry) -> None:
+    """Caps work in the trash, so a plain move may have taken a directory out of a removed tree."""
+    seen = session.file(source).last_seen
+    if moved.given or (seen and seen.header and is_removed(Header.parse(seen.header))):
+        with suppress(TenfoldError):
+            await _lift(session, moved, _TRASHED)
+
+
 async def _lift(session: Session, top: Entry, *notices: bytes) -> None:
     """From the entry and all that lives under it."""
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from aiohttp import web
@@ -13,10 +14,11 @@ from tenfold.errors import BadInputError, ConflictError
 from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, mark_of, name_of
 from tenfold.frontends.app.visit import Pages, Visit
-from tenfold.frontends.sync.choices import changing_choices, directory_in, read_choices
+from tenfold.frontends.sync.choices import changing_choices, choices_file, directory_in, read_choices
 from tenfold.frontends.sync.grid.grid_tree import node_of
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError, check_not_bare
+from tenfold.frontends.sync.memory.record import DamagedError
 from tenfold.frontends.sync.releasing import mark_at, release
 from tenfold.frontends.sync.reporting.health import State, printable
 from tenfold.frontends.sync.reporting.status import SKIPPED, Status
@@ -305,8 +307,11 @@ async def ask_to_mend(visit: Visit) -> web.Response:
 async def mend(visit: Visit) -> web.Response:
     """The device's own folder has a copy of what was left out."""
     async with visit.device.stopped(folder := visit.folder):
-        own = folder.top / OWN_FOLDER
-        for file in filter(Path.is_file, list(own.iterdir())):
+        files = set(filter(Path.is_file, (folder.top / OWN_FOLDER).iterdir()))
+        with suppress(DamagedError):
+            read_choices(folder.top)
+            files.discard(choices_file(folder.top))
+        for file in files:
             file.unlink()
         _make_anew(visit)
     return visit.go("")

@@ -34,7 +34,7 @@ async def ask_to_delete(visit: Visit) -> web.Response:
     elif await has_ended(visit.grid, node_of(entry)):
         effect = (
             "It is no longer shared with you, so the trash cannot bring its files back. A computer that has a copy"
-            " keeps that, and saves it here as your own. To be rid of it, delete it in your synced folder instead."
+            " keeps that, and asks on Status whether to save it as your own."
         )
     else:
         effect = f"It was shared with you, and its owner keeps it. {undoing}"

@@ -6,28 +6,38 @@ version in the trash does that, instead of deleting its own.
 """
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Hashable
 from functools import partial
 from typing import Any, TypeVar
 
 from tenfold.base.waiting import ignore_failure
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.removal.notices import is_removed
 from tenfold.client.directory.trash.fingerprints import UNKNOWN, has_new_work
 from tenfold.client.directory.trash.listing import put_back
-from tenfold.client.directory.trash.trashed import is_bound_for_trash
+from tenfold.client.directory.trash.trashed import How, is_bound_for_trash
 from tenfold.client.directory.trees.walking import Item, Place, Walk, listing, unfiled_item
 from tenfold.errors import DeletedError, NotFoundError
 from tenfold.format import pointer
 from tenfold.format.caps import VerifyCap, WriteCap
+from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.grid.grid_tree import node_of
 from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
-from tenfold.frontends.sync.trees import DELETED, Remote, above, name_of, parent_of
+from tenfold.frontends.sync.trees import DELETED, Remote, above, is_within, name_of, parent_of
+
+log = logging.getLogger(__name__)
 
 _T = TypeVar("_T")
 _MOST_READS = 512
+
+
+async def _put_back(holder: Directory, item: Item) -> None:
+    await put_back(holder, item.entry)
+    log.warning("%r was changed as it was deleted, so it has been put back", item.name)
 
 
 async def has_ended(grid: Grid, node: Remote) -> bool:
@@ -38,6 +48,12 @@ async def has_ended(grid: Grid, node: Remote) -> bool:
     except NotFoundError:
         return True
     return is_removed(header) or pointer.is_closed(header)
+
+
+def _may_have_been_conditional(item: Item) -> bool:
+    """`rm -r` removes a tree whatever it has, and colleagues may go on working in that."""
+    is_tree = item.entry.kind is Kind.DIRECTORY
+    return item.entry.counted and item.entry.fingerprint > UNKNOWN and (item.how is How.EMPTIED or not is_tree)
 
 
 class Following:
@@ -52,20 +68,24 @@ class Following:
             if not (parent and isinstance(cap := parent.cap, WriteCap) and cap.directory):
                 continue
             listed = self._remote.tree.open.get(parent_of(at))
-            for item in (await self._shared((cap, listed), partial(self._removed_from, cap))).get(name_of(at), ()):
+            for item in (await self._shared((cap, listed), partial(self._removed_from, cap, at))).get(name_of(at), ()):
                 is_edited = partial(has_new_work, self._grid, item.entry, item.since_us)
                 if await self._has(item.entry, path[len(at) + 1 :], was) and await self._shared(item, is_edited):
                     with self._remote.changing(holder := self._grid.directory(cap)):
                         await self._remote.check_shared(parent_of(at), parent)
-                        await self._shared(item.entry, partial(put_back, holder, item.entry))
+                        await self._shared(item.entry, partial(_put_back, holder, item))
                     raise OutdatedError
 
-    async def _removed_from(self, directory: WriteCap) -> dict[str, list[Item]]:
+    async def _removed_from(self, directory: WriteCap, path: str) -> dict[str, list[Item]]:
         """By name. A row is dropped only once it is filed, so this order misses none."""
         place, found = Place.of(directory), dict[str, list[Item]]()
-        rows = filter(is_bound_for_trash, (await listing(self._grid, directory)).hidden)
+        version, entries, hidden = await listing(self._grid, directory)
+        is_being_freed = not entries and (not version or any(row.state is State.DISCARDED for row in hidden))
+        if is_being_freed and is_within(path, self._remote.tree.links):  # Release 0.6.0 gives no notice of that.
+            raise ChangedError("all of its directory is being deleted for good")
+        rows = filter(is_bound_for_trash, hidden)
         for item in [*(unfiled_item(place, row) for row in rows), *await Walk(self._grid).in_trash(place)]:
-            if item and item.entry.fingerprint > UNKNOWN and item.entry.counted:
+            if item and _may_have_been_conditional(item):
                 found.setdefault(fold(item.name), []).append(item)
         return found
 

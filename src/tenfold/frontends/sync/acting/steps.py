@@ -73,6 +73,7 @@ from tenfold.frontends.sync.planning.planner import (
 )
 from tenfold.frontends.sync.reporting.progress import Meter
 from tenfold.frontends.sync.trees import (
+    ENDED,
     LITTER,
     TOP,
     UNKNOWN,
@@ -771,13 +772,12 @@ class Steps:
         self._record.put({step.path: after_comparing(step.synced, theirs.content, remote)})
 
     async def _leave_link(self, step: Step) -> None:
-        """What is forgotten is sent as the member's own. Otherwise the link's files go as any that were deleted."""
+        """Unless its share has ended, the link's files then go as any that were deleted."""
         assert step.synced
-        was = step.synced.remote
-        if self._remote.tree.is_heir(step.path, was.identity) or not await has_ended(self._grid, was):
-            return self._record.put({step.path: Synced(step.synced.local, replace(was, is_link=False))})
-        self._record.move(step.path, None)
-        log.warning("%r is no longer shared with you, so the copy here is kept as your own", step.path)
+        was = replace(step.synced.remote, is_link=False)
+        if not self._remote.tree.is_heir(step.path, was.identity) and await has_ended(self._grid, was):
+            was = replace(was, content=ENDED)
+        self._record.put({step.path: Synced(step.synced.local, was)})
 
     async def _move_record(self, step: Step) -> None:
         self._record.move(step.path, step.to)

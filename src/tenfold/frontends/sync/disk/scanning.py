@@ -17,7 +17,7 @@ from tenfold.frontends.sync.disk.system import identity_of, is_open_for_writing,
 from tenfold.frontends.sync.disk.watching import Watcher
 from tenfold.frontends.sync.leaving_out.codes import holds_recovery_code
 from tenfold.frontends.sync.leaving_out.displaced import Displaced
-from tenfold.frontends.sync.leaving_out.exclusions import INNER, PRIVATE, Exclusions, Spare
+from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY, PRIVATE, Exclusions, Spare
 from tenfold.frontends.sync.leaving_out.ignoring import (
     CONFLICT,
     IGNORE_FILE,
@@ -28,6 +28,7 @@ from tenfold.frontends.sync.leaving_out.ignoring import (
     read_lists,
 )
 from tenfold.frontends.sync.trees import (
+    ENDED,
     HOLDS_CODE,
     LEFT_OUT,
     OTHER_DISK,
@@ -191,6 +192,7 @@ class LocalTree:
         for path in list(self._watcher.renames) if TOP in wanted else ():
             if not os.path.lexists(self.on_disk(path)):
                 self._watcher.renames.pop(path, None)
+        self.displaced.kept_out = self.rules.kept
         hideouts = self.displaced.show(self.exclusions.hideouts, self.exclusions.given_up, afresh=TOP in wanted)
         self.exclusions.keep_hideouts(hideouts)
         self._watcher.left -= {path for path in left if is_within(path, wanted)}
@@ -321,11 +323,13 @@ class LocalTree:
             if kind is Kind.DIRECTORY and self._is_private(place, found):
                 self.exclusions.keep_out(path, identity := identity_of(place, found), self.nodes, PRIVATE)
                 return Local(kind, identity=identity, skip=LEFT_OUT)
+            if (was := self._synced.get(path)) and was.remote.content == ENDED:
+                identity = identity_of(place, found)
+                self.exclusions.keep_out(path, identity, self.nodes, LAST_COPY, is_directory=kind is Kind.DIRECTORY)
+                return Local(kind, identity=identity, skip=LEFT_OUT)
             if kind is Kind.DIRECTORY and path in self.off:
                 return Local(kind, identity=identity_of(place, found), skip=LEFT_OUT)
-            known = self.nodes.get(path) or (
-                was.local if (was := self._synced.get(path)) and self._trusts_record else None
-            )
+            known = self.nodes.get(path) or (was.local if was and self._trusts_record else None)
             is_same = known and known.settled and known.stamp == stamp_of(found) and path not in self._written
             known = known if is_same else None
             identity = known.identity if known else identity_of(place, found)

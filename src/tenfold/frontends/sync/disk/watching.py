@@ -133,7 +133,11 @@ class Watcher:
         return self._scanned_at is not None and system.now() > self._scanned_at + pause_s
 
     def _on_rename(self, old: str, new: str) -> None:
-        self.left.update([old] * (old.partition("/")[0] != OWN_FOLDER))
+        paths = {old, *self.renames.get(old, ())} if old.partition("/")[0] != OWN_FOLDER else set()
+        if new != ELSEWHERE and old in self.left:  # Its other end has turned up in a watched directory.
+            self.left -= paths
+        else:
+            self.left |= paths
         if new == ELSEWHERE:
             return
         earlier = self.renames.pop(old, ())

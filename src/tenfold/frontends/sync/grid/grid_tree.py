@@ -115,8 +115,7 @@ class GridTree:
 
     def is_shared(self, path: str) -> bool:
         """Whether someone may have been given a cap of this directory, or of one of its files."""
-        entry, listed = self.directories.get(path), self.open.get(path)
-        return bool(entry and (_is_marked(entry) or (listed and listed.has_shared_file) or is_within(path, self.links)))
+        return path in self.directories and (self._has_marks(path) or is_within(path, self.links))
 
     def is_heir(self, path: str, identity: str) -> bool:
         """Whether `unshare` has made this directory from the one with that identity."""
@@ -127,9 +126,19 @@ class GridTree:
 
     @property
     def ended(self) -> set[str]:
-        """The links whose directories have been deleted, unshared or moved to a trash."""
-        failures = ((path, self.failures.get(self.nodes[path].identity)) for path in self.links)
-        return {path for path, failure in failures if isinstance(failure, DeletedError | RemovedError)}
+        """The links whose targets have been deleted, unshared or moved to a trash."""
+        failed = (one for one, failure in self.failures.items() if isinstance(failure, DeletedError | RemovedError))
+        return {
+            at for one in failed for at in self.paths_of(one) if at in self.entries and not self.entries[at].counted
+        }
+
+    def may_succeed(self, path: str, identity: str) -> bool:
+        """Whether this directory is the heir of that one, or has no readers but those of the directory above."""
+        return self.is_heir(path, identity) or not (path in self.links or self._has_marks(path))
+
+    def _has_marks(self, path: str) -> bool:
+        entry, listed = self.directories.get(path), self.open.get(path)
+        return bool(entry and (_is_marked(entry) or (listed and listed.has_shared_file)))
 
     def is_closed(self, path: str) -> bool:
         node = self.nodes.get(path)

@@ -72,6 +72,8 @@ class RemoteTree:
         self.find = self._share.find
         self._above = {identity_of(name.holder): name.holder for name in self._way_in}
         self._above_stats = dict.fromkeys(self._above, Stat(0, 0, ""))
+        self._named_above: set[str] = set()
+        """Those on the way in, and the top, that are reached by names of their own and not by links."""
         self.tree = GridTree(self.top, synced, attempted)
         self.nodes, self.failures = self.tree.nodes, self.tree.failures
         self.logs = ChangeLogs(grid, self.top, self._on_hints)
@@ -388,7 +390,9 @@ class RemoteTree:
         with suppress(TenfoldError):
             with suppress(NotFoundError):
                 stat = await self.grid.file(cap).stat()
-            lost = await self._share.lost(self._way_in)
+            found = await self._share.find([(name.holder, name.entry.name) for name in self._way_in])
+            lost = lost_of(self._way_in, found)
+            self._named_above = {identity_of(one.cap) for one in found if one and one.cap and one.counted}
             self._above_stats[identity_of(cap)] = stat
         if lost:
             raise ElsewhereError
@@ -437,9 +441,10 @@ class RemoteTree:
 
     def _check_not_removed(self, directory: Cap, header: Header | None) -> None:
         """One that has a name of its own in the tree is as present as the directory above it."""
-        headers = [header] if header else []
+        headers = [header] if header and identity_of(directory) not in self._named_above else []
         if directory == self.top:
-            headers += [Header.parse(stat.header) for stat in self._above_stats.values() if stat.header]
+            stats = (stat for identity, stat in self._above_stats.items() if identity not in self._named_above)
+            headers += [Header.parse(stat.header) for stat in stats if stat.header]
         names = (entry for listed in self.tree.listings.values() for entry in listed.directories.values())
         if any(map(is_removed, headers)) and not any(entry.counted and entry.cap == directory for entry in names):
             raise RemovedError

@@ -59,10 +59,6 @@ class Share:
         self._next: dict[Cap, tuple[list[str], asyncio.Task[dict[str, Entry | None]]]] = {}
         self._turns = WeakValueDictionary[Cap, asyncio.Lock]()
 
-    async def lost(self, names: list[Name]) -> list[Name]:
-        """Those that are gone, or lead to something else. All are read at once."""
-        return lost_of(names, await self.find([(name.holder, name.entry.name) for name in names]))
-
     async def find(self, names: Iterable[tuple[Cap, str]]) -> list[Entry | None]:
         """What each directory has under that name."""
         asked = [(name, self._ask(holder, name)) for holder, name in names]

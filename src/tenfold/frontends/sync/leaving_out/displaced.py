@@ -33,6 +33,7 @@ from tenfold.frontends.sync.trees import (
     birth_of,
     child_of,
     footing_of,
+    is_gits,
     is_unknown,
     is_within,
     name_of,
@@ -65,6 +66,7 @@ class Displaced:
         """Gives at least the paths at which the record is unlike the folder."""
         self.may_have_moved: Callable[[str], bool] = lambda _: True
         """For a path that has gone since the last scan. The system's notices may tell that it was deleted."""
+        self.kept_out: frozenset[str] = frozenset()
         self._not_found: set[str] = set()
         self._has_looked = False
         self._covered: dict[str, Local] = {}
@@ -154,8 +156,15 @@ class Displaced:
             likeliest = namesakes.get(name_of(gone[one])), latest
             if saved := next((at for at in likeliest if at and later[at] >= since[one]), ""):
                 yield one, saved
+            elif beside := self._kept_beside(gone[one], since[one]):
+                yield one, beside
             elif closed:
                 yield one, child_of(closed, gone[one])
+
+    def _kept_beside(self, path: str, since_ns: float) -> str:
+        """It may have been saved under a new name, which is kept out in case it is something else."""
+        nodes = ((at, self._nodes.get(at)) for at in self.kept_out if parent_of(at) == parent_of(path))
+        return min((at for at, one in nodes if one and one.identity and birth_of(one.identity) >= since_ns), default="")
 
     def _successor(self, hideout: Hideout) -> str:
         """No scan may have seen it saved there, and then given a longer name, such as `doc.old`."""
@@ -171,7 +180,7 @@ class Displaced:
     def _gone_ns(self, path: str, *, is_first: bool) -> float:
         """The earliest time at which a file may have been moved, if at all. That changed its directory."""
         was, holder = self._synced.get(path), next((at for at in above(path) if at in self._nodes), TOP)
-        if was and was.local.kind is Kind.FILE and not is_unknown(was.local.content):
+        if was and was.local.kind is Kind.FILE and not (is_unknown(was.local.content) or is_gits(path)):
             with suppress(OSError):
                 if is_first and holder == parent_of(path):
                     return os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns

@@ -53,6 +53,7 @@ So are as many identities whose paths have been taken by others.
 """
 PRIVATE = "it is the folder of a device, which has its keys"
 INNER = "it is a synced folder of its own"
+LAST_COPY = "it is no longer shared with you, so this copy may be the last"
 _FILE, _RELEASES = "left-out", "release-*"
 _ENDINGS = {"directory": True, "file": False}
 """Of a request's name, with whether it is for a directory."""
@@ -271,10 +272,12 @@ class Exclusions:
     def keep_hideouts(self, hideouts: dict[str, Hideout]) -> None:
         self.hideouts, self._unsaved = hideouts, self._unsaved or hideouts != self.hideouts
 
-    def keep_out(self, path: str, identity: str, nodes: Mapping[str, Local], rule: str) -> None:
-        """For a directory that no list names. It stays out even when the `rule` has ceased to be true of it."""
+    def keep_out(
+        self, path: str, identity: str, nodes: Mapping[str, Local], rule: str, *, is_directory: bool = True
+    ) -> None:
+        """For something that no list names. It stays out even when the `rule` has ceased to be true of it."""
         self._elsewhere.update({self._by_identity.get(identity, path)} - {path})
-        self._note(path, Exclusion(identity, nodes[parent_of(path)].identity, True, rule))
+        self._note(path, Exclusion(identity, nodes[parent_of(path)].identity, is_directory, rule))
 
     def judge(
         self,

@@ -5,7 +5,7 @@ own stays out, such as `.env.old`. So does one anywhere that starts with much th
 use again.
 
 While no folder ran, nothing at all may be left to know it by. So if a left-out file is then nowhere to be found, every
-new file stays out until the member releases it.
+new file around it stays out until the member releases it.
 
 Other identities are *fickle*. On a disk with no time of birth, such as exFAT, each write changes them. So does a copy,
 FAT's next mount, or overlayfs as it copies something up from a lower layer. There much less of a likeness is enough.
@@ -22,7 +22,7 @@ from pathlib import Path
 
 from tenfold.frontends.sync.disk.content import open_file
 from tenfold.frontends.sync.disk.system import identity_at, may_exist
-from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, name_of, parent_of
+from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, is_gits, is_within, name_of, parent_of
 
 MOST_MARKS, MARKED_BYTES = 16, 16 << 10
 _COMMENTS = b"#", b"/", b"*", b"%", b";"
@@ -80,11 +80,16 @@ class Likeness:
                     continue
                 if self._has_left(former, path, before, trait[0]) and not self._is_other(trait):
                     return former
-        return "" if is_directory else self._former_by_lines(path) or self._vanished
+        return "" if is_directory else self._former_by_lines(path) or self._vanished_near(path, before)
+
+    def _vanished_near(self, path: str, before: str) -> str:
+        """One whose directory holds this path, or lies under this path's own."""
+        near = (at for at in self._vanished if is_within(before, [at]) or is_within(at, [parent_of(before)]))
+        return "" if is_gits(path) else next(map(self._vanished.__getitem__, near), "")
 
     @cached_property
-    def _vanished(self) -> str:
-        """A left-out file that has gone unwatched, and has not just been moved with or without its directory."""
+    def _vanished(self) -> dict[str, str]:
+        """By directory, a left-out file that has gone unwatched, and has not just been moved."""
         files = ((path, identity) for path, (identity, is_directory) in self._noted.items() if not is_directory)
         gone = {
             identity: path for path, identity in files if self._was_stopped and not may_exist(str(self._top / path))
@@ -94,7 +99,7 @@ class Likeness:
                 break
             for name in names:
                 gone.pop(identity_at(os.path.join(directory, name)), None)
-        return min(gone.values(), default="")
+        return {parent_of(path): path for path in gone.values()}
 
     def _former_by_lines(self, path: str) -> str:
         """Half of a left-out file's marks are enough, since it has been edited. One or two may be just a heading."""

@@ -27,8 +27,8 @@ The same doubt arises if a shared directory has taken the name on the grid, unle
 
 A *link* leads to a directory that lives elsewhere, and is synced like one. But if the folder has removed it, only the
 link goes, and what is moved into or out of it is copied and only then removed, so that no key changes hands.
-If a link has left the grid and its share has ended, the folder's copy may be the last, and becomes the member's own.
-So does what the member moves out of a link that has *ended*, or that link's directory under a new name.
+If a link has left the grid and its share has ended, the folder's copy may be the last, and is kept out.
+What the member moves out of a link that has *ended* is sent as their own, as is that link's directory under a new name.
 
 A directory that the member has *skipped* is left out, unless it is in the record. Then it first sends its changes, but
 for deletions, and after that its files are *evicted* from the folder.
@@ -152,7 +152,7 @@ def plan(
 
     `is_another` says, of the identity that a local directory had and the one it has, whether it must be a new one.
     `is_same` says whether it must be the old one. `is_shared` says whether someone may have been given a cap of the
-    grid's directory at a path, or of one of its files. `is_heir` says whether `unshare` made it from the one with an
+    grid's directory at a path, or of one of its files. `is_heir` says whether it may have the work on the one with an
     identity. The `unskipped` were skipped at some time since the last plan. The `deleted` are meant to go all the same.
     `paths` has at least those at which the trees differ.
     """
