@@ -9,6 +9,8 @@ Merely checking at each open would have been a new bug: a query opens its file s
 
 The hooks that dropped copies are gone. They rested on fsspec's insides, so an untested release can now write through these caches too.
 
+At first each copy had one label, written after it. An independent tester of the fix found that threads which fetched one file at once failed each other. Labels are now added, and before the copy takes its place.
+
 **Cost.** Each open takes a round trip, and fails in an outage. A cache's own `compression` is refused.
 
 **Tests.** In `members/test_fsspec_caching.py`: `test_a_cache_never_gives_old_content` and the next two.

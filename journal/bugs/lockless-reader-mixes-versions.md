@@ -12,6 +12,11 @@
 
 A reader that came first is already on the cache. It is failed wherever the kernel asks through its handle: at a page that is not cached, at the file's end, and at `close`.
 
-**Left.** One that came first, reads only cached pages and ignores `close` hears nothing. Nor does a program that has the file open for writing and only reads.
+**The fix bred two bugs,** which an independent tester of it found.
+
+- `{ flock 9; cat; } 9<file <file` read the old version under its lock, and then overwrote a colleague's save. `flock` is a child, so the lock did not seem to cover the shell's other descriptor. It now covers all that the locked descriptor's opener has, and one that has read nothing simply moves.
+- `tail -f` saw the file shrink, started again, and got the old lines. A read now fails once the file has shrunk.
+
+**Left.** A mapping shows the new version. One that came first, reads only cached pages and ignores `close` hears nothing. Nor does a program that has the file open for writing and only reads.
 
 **Tests.** `mount/test_lockless_readers.py`.

@@ -12,7 +12,8 @@
 | Sign one more version when the handle is released | An extra save, after the program has gone |
 | **A flag for a step, which is kept unless the next is one too** | Chosen. Only writers read it: holders keep what a header names, as before |
 
-Only the handle that last emptied or made the file sets it, and only until another device saves. So no step drops another program's version.
+Only the handle that last emptied or made the file sets it, and only until any other changes the file. So no step drops another program's version.
+At first only another device's save ended it. An independent tester of the fix then got 101 versions from 200 commits of two SQLite connections.
 
 **Cost.** A new flag in the header's section on history. A device of 0.6.0 ignores it, so its edit within the hour still drops such a version.
 

@@ -3,7 +3,8 @@
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import cycle
 from pathlib import Path
 
 import fsspec
@@ -11,6 +12,7 @@ import pytest
 from fsspec.core import OpenFile, OpenFiles
 
 from tenfold.errors import BadInputError
+from tenfold.frontends.fsspec import local_copies
 from tenfold.frontends.fsspec.files import VersionReader
 from tests.members.test_fsspec import filesystem, top  # noqa: F401
 from tests.members.test_fsspec_saving import fs, path  # noqa: F401
@@ -213,3 +215,22 @@ def test_a_local_copy_is_fetched_once_for_each_version(fs, path, tmp_path, kind)
     assert fetch()[0] == b"new"
     fsspec.url_to_fs(f"{kind}::tenfold://{path}", **options)[0].pop_from_cache(path)
     assert not os.listdir(tmp_path / "cache")
+
+
+def test_a_rival_that_keeps_fetching_the_same_version_fails_no_reader(fs, path, monkeypatch):  # noqa: F811
+    """Each of its copies takes the place of the reader's, and it gets no further before the reader looks."""
+
+    @contextmanager
+    def overtaken(place):
+        with plain_output(place) as file:
+            yield file
+        if next(is_rivals):
+            raise InterruptedError
+        os.unlink(place)
+        with suppress(InterruptedError):
+            cache.cat_file(path)
+
+    cache, is_rivals = fsspec.filesystem("simplecache", fs=fs, skip_instance_cache=True), cycle([False, True])
+    plain_output = local_copies.open_output
+    monkeypatch.setattr(local_copies, "open_output", overtaken)
+    assert cache.cat_file(path) == b"old"

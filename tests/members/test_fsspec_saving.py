@@ -17,7 +17,6 @@ from fsspec.generic import GenericFileSystem
 
 import tenfold
 from tenfold.client.api import blocking
-from tenfold.client.directory.databases import SQLITE_MAGIC
 from tenfold.client.directory.path import GridPath
 from tests.members.test_fsspec import filesystem, top  # noqa: F401
 
@@ -335,7 +334,8 @@ def test_put_keeps_a_symlink_to_a_directory_that_it_does_not_enter(fs, top, tmp_
     (tmp_path / "tree/real").mkdir(parents=True)
     (tmp_path / "tree/real/file").write_bytes(b"text")
     (tmp_path / "tree/link").symlink_to("real")
-    fs.put(str(tmp_path / "tree"), f"{top}/tree", recursive=True)
+    fs.mkdir(f"{top}/tree/link")  # As release 0.6.0 left it.
+    fs.put(f"{tmp_path}/tree/", f"{top}/tree", recursive=True)
     fs.put(str(tmp_path / "tree/link"), f"{top}/entered", recursive=True)
     assert fs.info(f"{top}/tree/link").get("destination") == "real"
     assert fs.cat(f"{top}/entered/file") == b"text"
@@ -345,10 +345,3 @@ def test_compressed_text_begins_with_its_byte_order_mark(fs, path):
     with fs.open(path, "wt", encoding="utf-16", compression="gzip") as file:
         file.write("new")
     assert gzip.decompress(fs.cat(path)) == "new".encode("utf-16")
-
-
-def test_no_file_is_moved_over_a_database_whose_log_stays(fs, path):
-    fs.pipe(files := {path: SQLITE_MAGIC + b"old", f"{path}-wal": b"log", f"{path}.new": SQLITE_MAGIC + b"new"})
-    with pytest.raises(tenfold.RefusedError, match="has the log"):
-        fs.mv(f"{path}.new", path)
-    assert fs.cat(list(files)) == files

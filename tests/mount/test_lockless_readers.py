@@ -3,8 +3,11 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 import subprocess
+import tempfile
+from functools import partial
 
 import pytest
 
@@ -16,44 +19,87 @@ pytestmark = needs_fuse
 OLD = b"o" * 1_000_000
 
 
-def take_a_turn(locker):
-    """From another process, since a lock covers all of its process's descriptors."""
-    subprocess.run("flock 0 && flock -u 0", shell=True, stdin=locker, check=True)
+@pytest.fixture
+def locker(here):
+    """`locker(name)` has another program take a turn under a lock. It keeps the file open."""
+    script = 'read name; exec 9<> "$0/$name"; while flock 9 && flock -u 9 && echo done && read; do :; done'
+    pipe = subprocess.PIPE
+    with subprocess.Popen(["bash", "-c", script, here.path], stdin=pipe, stdout=pipe, bufsize=0) as program:
+
+        def take_a_turn(name):
+            program.stdin.write(f"{name}\n".encode())
+            assert program.stdout.readline() == b"done\n"
+
+        yield take_a_turn
 
 
 @pytest.mark.parametrize("mover", ["a lock", "an open"])
-def test_a_reader_that_comes_after_a_locker_keeps_its_version(here, root, opened, mover):  # noqa: F811
+def test_a_reader_that_comes_after_a_locker_keeps_its_version(here, root, locker, mover):
     stored = (root / "file").create(OLD)
-    take_a_turn(locker := opened(here / "file"))
-    with open(here / "file", "rb", buffering=0) as reader:
+    locker("file")
+    with open(here / "file", "rb", buffering=0) as reader, open(here / "file", "rb") as unread:
         start = reader.read(10)
         stored.replace(new := b"n" * len(OLD))
-        take_a_turn(locker) if mover == "a lock" else sh("wc file", here.path)
+        locker("file") if mover == "a lock" else sh("wc file", here.path)
         assert start + reader.readall() == OLD
-    assert locker.read() == new
+        assert unread.read() == new
 
 
 @pytest.mark.parametrize("is_cached", [False, True])
-def test_one_that_came_first_is_told_that_it_has_lost_it(here, root, opened, is_cached):  # noqa: F811
+def test_one_that_came_first_is_told_that_it_has_lost_it(here, root, opened, locker, is_cached):  # noqa: F811
     stored = (root / "file").create(OLD)
     (reader := opened(here / "file", "rb")).read(10)
-    take_a_turn(locker := opened(here / "file"))
+    locker("file")
     stored.replace(new := b"n" * len(OLD))
-    take_a_turn(locker)
-    assert not is_cached or locker.read() == new
+    locker("file")
+    assert not is_cached or opened(here / "file").read() == new
     for step in reader.readall, reader.close:
         with pytest.raises(OSError, match=STALE):
             step()
 
 
-def test_a_reader_that_locks_after_all_gets_the_newest_version(here, root, opened):  # noqa: F811
+def test_a_reader_that_locks_after_all_gets_the_newest_version(here, root, locker):
     stored = (root / "file").create(b"old")
-    take_a_turn(locker := opened(here / "file"))
+    locker("file")
     with open(here / "file", "rb") as reader:
+        reader.read()
         stored.replace(b"new")
-        take_a_turn(locker)
+        locker("file")
         fcntl.flock(reader, fcntl.LOCK_SH)
-        assert reader.read() == b"new"
+        assert os.pread(reader.fileno(), 3, 0) == b"new"
+
+
+def test_so_does_one_whose_shell_locks_another_descriptor(here, root, opened):  # noqa: F811
+    stored = (root / "file").create(b"old")
+    take_a_turn = partial(subprocess.check_call, "flock 0 && flock -u 0", shell=True, stdin=opened(here / "file"))
+    take_a_turn()
+    (reader := opened(here / "file", "rb")).read()
+    stored.replace(b"new")
+    take_a_turn()
+    assert os.pread(reader.fileno(), 3, 0) == b"new"
+
+
+def test_a_follower_that_starts_again_because_the_file_has_shrunk_gets_no_old_lines(here, root, opened, locker):  # noqa: F811
+    stored = (root / "file").create(b"old lines")
+    locker("file")
+    (follower := opened(here / "file", "rb")).read()
+    stored.replace(b"new")
+    locker("file")
+    with pytest.raises(OSError, match=STALE):
+        os.pread(follower.fileno(), 100, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mapping shares the kernel's cache with all who lock")
+def test_a_reader_that_maps_the_file_gets_one_version(here, root, opened, locker):  # noqa: F811
+    stored = (root / "file").create(OLD)
+    locker("file")
+    with mmap.mmap(opened(here / "file", "rb").fileno(), 0, prot=mmap.PROT_READ) as memory:
+        stored.replace(b"n" * len(OLD))
+        locker("file")
+        opened(here / "file").read()
+        with contextlib.suppress(OSError), tempfile.TemporaryFile(buffering=0) as copy:
+            copy.write(memory)  # The kernel reads it, so that a missing page is an error and not a signal.
+            assert os.pread(copy.fileno(), 3, 0) == OLD[:3]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares the kernel's cache with all who write")

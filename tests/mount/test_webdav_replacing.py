@@ -1,5 +1,6 @@
 """WebDAV erases nothing that it replaces, and removes nothing for a request that it refuses."""
 
+import fcntl
 import os
 import random
 import resource
@@ -7,6 +8,7 @@ import threading
 from contextlib import ExitStack
 from http.client import HTTPConnection
 
+import fsspec
 import pytest
 
 import tenfold
@@ -16,6 +18,7 @@ from tenfold.client.directory.path import GridPath
 from tenfold.frontends.webdav.gate import Gate
 from tenfold.frontends.webdav.listener import Listener
 from tenfold.frontends.webdav.serve import _application
+from tests.mount.mounting import needs_fuse
 from tests.mount.test_webdav import Dav, start_dav  # noqa: F401
 from tests.operations.test_cooperative import Member
 
@@ -102,10 +105,27 @@ def test_an_upload_is_confirmed_while_over_a_thousand_files_are_open(dav, root):
     assert contents(root) == {"file": b"text"}
 
 
-@pytest.mark.parametrize("method", ["PUT", "COPY", "MOVE"])
-def test_a_database_is_not_replaced_while_its_log_stays(dav, root, method):
-    files = {"db": SQLITE_MAGIC + b"old", "db-wal": b"log", "backup": SQLITE_MAGIC + b"new"}
+@needs_fuse
+@pytest.mark.parametrize("method", ["PUT", "COPY", "MOVE", "fsspec"])
+def test_a_database_that_a_mount_has_locked_is_not_replaced(dav, root, here, shared_grid, method):
+    files = {"db": SQLITE_MAGIC + b"old", "backup": SQLITE_MAGIC + b"new"}
     for name, content in files.items():
         (root / name).create(content)
-    answer = dav("PUT", "db", files["backup"]) if method == "PUT" else dav(method, "backup", Destination=f"{dav.url}db")
-    assert (answer.status, contents(root)) == (403, files)
+    with open(here / "db", "rb") as database:
+        fcntl.flock(database, fcntl.LOCK_EX)
+        if method == "fsspec":
+            with pytest.raises(tenfold.RefusedError, match="on a mount"):
+                fsspec.filesystem("tenfold", home=str(shared_grid.home)).mv(f"{root.cap()}/backup", f"{root.cap()}/db")
+        else:
+            request = ("db", files["backup"]) if method == "PUT" else ("backup",)
+            assert dav(method, *request, Destination=f"{dav.url}db").status == 403
+    assert contents(root) == files
+
+
+def test_a_database_is_copied_over_its_backup_together_with_its_log(dav, root):
+    for folder in "live", "backup":
+        (root / folder).mkdir()
+        for name in "db", "db-wal":
+            (root / folder / name).create(SQLITE_MAGIC + folder.encode())
+    assert dav("COPY", "live", Destination=f"{dav.url}backup").status == 204
+    assert set(contents(root).values()) == {SQLITE_MAGIC + b"live"}

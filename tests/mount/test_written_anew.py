@@ -35,6 +35,12 @@ def test_a_program_that_still_has_its_file_open_drops_no_others_version(here, th
     assert {b"a", b"theirs", b"theirsb"} <= set(history(root / "file")[0])
 
 
+def test_edits_in_turn_with_the_files_maker_are_no_steps(here, root):
+    sh("exec 3>> file; for turn in {1..10}; do env printf a >&3; printf b >> file; done", here.path)
+    kept, is_one_hour = history(root / "file")
+    assert len(kept) <= 2 + (not is_one_hour)
+
+
 def test_a_file_whose_save_failed_gets_no_other_name_until_it_is_opened_for_writing(shared_grid, start_mount):
     member = Member(shared_grid, "scripting", quota="1 MB")
     member("alias", "create", "home")

@@ -1,7 +1,7 @@
 """The whole files that `filecache::` and `simplecache::` keep on the local disk.
 
-A label beside each copy names the version, and the very local file that has it. So programs that share a cache may
-replace each other's copies and labels in any order, and no copy passes for another version.
+Before a copy takes its place, a label is added beside it, which names the version and that very local file. So programs
+that share a cache may replace each other's copies in any order, and no copy passes for another version.
 """
 
 import io
@@ -23,7 +23,7 @@ def open_copy(place: Path, version: Reader) -> io.FileIO:
     for _ in range(_TRIES):
         with suppress(FileNotFoundError), ExitStack() as stack:
             copy = stack.enter_context(io.FileIO(os.fspath(place)))
-            if _place_of_label(place).read_bytes() == _label(version, copy.fileno()):
+            if _label(version, copy.fileno()) in _place_of_label(place).read_bytes():
                 stack.pop_all()
                 return copy
         place.parent.mkdir(parents=True, exist_ok=True)
@@ -31,8 +31,8 @@ def open_copy(place: Path, version: Reader) -> io.FileIO:
         with open_output(os.fspath(place)) as new:
             shutil.copyfileobj(version, new, WINDOW_BYTES)
             new.flush()
-            label = _label(version, new.fileno())
-        _place_of_label(place).write_bytes(label)
+            with _place_of_label(place).open("ab") as labels:
+                labels.write(_label(version, new.fileno()))
     raise ConflictError("other programs keep replacing the cache's copy of this file")
 
 
@@ -43,7 +43,7 @@ def remove(place: Path) -> None:
 
 def _label(version: Reader, descriptor: int) -> bytes:
     local = os.fstat(descriptor)
-    return f"{version.stat.last_change} {local.st_ino} {local.st_size} {local.st_mtime_ns}".encode()
+    return f"{version.stat.last_change} {local.st_ino} {local.st_size} {local.st_mtime_ns}\n".encode()
 
 
 def _place_of_label(place: Path) -> Path:

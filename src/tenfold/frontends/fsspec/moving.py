@@ -3,7 +3,7 @@
 import asyncio
 import posixpath
 from collections import Counter
-from contextlib import AsyncExitStack
+from contextlib import nullcontext
 from itertools import compress, groupby
 from typing import NamedTuple
 
@@ -56,20 +56,13 @@ async def rename(source: GridPath, target: GridPath) -> None:
     """A directory that meets another is merged into it, as copying and removing would do."""
     entry, old = await asyncio.gather(source.entry(), target.find())
     if not _merges(entry, old):
-        async with AsyncExitStack() as stack:
-            if old and not await _has_log(source):
-                await stack.enter_async_context(databases.replacing(target.grid, await target.holder(), old, old.name))
+        async with databases.unused(target.grid, old, old.name) if old else nullcontext():
             await source.rename(target)
         return
     if await lies_in(source.grid, await target.trail(), entry):
         raise IntoItselfError(source.name)
     await each(await source.entries(), lambda child: rename(source / child.name, target / child.name))
     await source.remove()
-
-
-async def _has_log(place: GridPath) -> bool:
-    """Then that may be moving at the same time, and refusing its database alone would part the two."""
-    return any(await (await place.holder()).get_each([place.name + ending for ending in databases.LOGS]))
 
 
 def _merges(entry: Entry, old: Entry | None) -> bool:

@@ -85,7 +85,7 @@ class _Copying:
             raise PathError(f"{entry.name!r} is no longer a file")
         source, holder, versions = target.grid.path(entry.cap), await target.holder(), self._terms.versions
         mtime_ns = (await source.info(entry)).mtime_ns
-        guard = databases.replacing(target.grid, holder, old, old.name) if old else nullcontext()
+        guard = databases.unused(target.grid, old, old.name) if old else nullcontext()
         async with source.downloaded() as data, guard if databases.may_be_database(data) else nullcontext():
             if not old:
                 upload = Upload(target.name, partial(replacing.rewound, data), entry.mode, mtime_ns)
