@@ -180,7 +180,7 @@ def test_a_query_reads_one_version_or_fails(fs, top, monkeypatch, reader, ending
 
 @pytest.fixture
 def pause(monkeypatch):
-    """Lets a day go by, as far as the checks on queries can tell."""
+    """Lets a day go by, should the checks on queries ever look at a clock."""
     later = SimpleNamespace(monotonic=lambda: time.monotonic() + 86_400)
     return lambda: monkeypatch.setattr(queries, "time", later, raising=False)
 

@@ -53,10 +53,10 @@ def test_the_size_from_stat_is_that_of_the_content_that_an_open_then_gets(here, 
     """`git add` and `tarfile` read as much as `stat` says."""
     (root / "work").mkdir()
     stored = (root / "work/file").create(b"")
-    for size in range(1, 10):
+    for size in range(1, 30):
         with open(here / "work/file", "rb") if "open" in how else contextlib.nullcontext():
             (root / "new").mkdir(exist_ok=True)
-            (root / "new/file").put(content := b"%d" % size * size)
+            (root / "new/file").put(content := bytes([size]) * size)
             assert (here / "work/file").stat().st_size == size - 1
             if "written" in how:
                 stored.replace(content)

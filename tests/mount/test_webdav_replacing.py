@@ -129,3 +129,11 @@ def test_a_database_is_copied_over_its_backup_together_with_its_log(dav, root):
             (root / folder / name).create(SQLITE_MAGIC + folder.encode())
     assert dav("COPY", "live", Destination=f"{dav.url}backup").status == 204
     assert set(contents(root).values()) == {SQLITE_MAGIC + b"live"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the request does not show whether the log will follow")
+def test_a_database_is_not_replaced_while_its_log_stays(dav, root):
+    files = {"db": SQLITE_MAGIC + b"old", "db-wal": b"log", "backup": SQLITE_MAGIC + b"new"}
+    for name, content in files.items():
+        (root / name).create(content)
+    assert (dav("MOVE", "backup", Destination=f"{dav.url}db").status, contents(root)) == (403, files)
