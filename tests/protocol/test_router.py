@@ -22,9 +22,9 @@ def start(wire, monkeypatch, own="192.168.1.2", listen="0.0.0.0:7", address="192
     monkeypatch.setattr(mapping, "default_router", lambda: "192.168.1.1")
     monkeypatch.setattr(udp, "source_host", lambda _: own)
     router = Router(
-        SimpleNamespace(host=None, identity=SimpleNamespace(signer=Signer(bytes(32)))),
+        SimpleNamespace(host=wire, identity=SimpleNamespace(signer=Signer(bytes(32)))),
         names.numeric(listen),
-        lambda: address,
+        SimpleNamespace(address=address, public_address=lambda: address),
         bool,
     )
     return router, asked_at, asyncio.create_task(router.run())
