@@ -8,7 +8,7 @@
 | A backdated save before a power cut cost the replaced version its last hours | The signed time chose the date of expiry | Expiry and the guard count from the restart. The guess serves only `--at` |
 | One silent lister upheld a backdated save | It took seven listers to overrule | Four that saw it do |
 | The version before a backdated save was not repaired from six | The signed time made it seem to be lapsing | The date that four saw comes first |
-| A fast clock's time was believed once it had passed | Only the version's own end bounded it | Its parent's end does too |
+| A fast clock's time was believed once it had passed | Only the version's own end bounded it | Its parent's end does too. If the parent is not kept, a time within five minutes of one that holders saw to be ahead is moved back by as much, with a warning |
 | A slow clock's later edit was dated to its first | Unkept versions lay between | No holder knows that time, so `--at` warns |
 | Four servers with an old date hid all history | They gave ages of zero | A holder whose clock has gone back does not say that it saw the date |
 | Setting the holders' clocks made a version expire | It was dated by the wrong clock | If its days are up and the clock has passed the next version's signed time, they count from that |

@@ -1,6 +1,7 @@
 """Servers that were down must not make a version seem to have lasted until they came back."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
@@ -159,6 +160,17 @@ async def test_a_fast_clocks_save_keeps_its_date_when_time_has_caught_up_with_it
     time = await moment(grid)
     await later(world, 1, reviewed=False)
     assert await read_at(file, time) == (b"new", "")
+
+
+@on_device()
+async def test_so_does_one_whose_parent_is_not_kept(world, grid):
+    file = await grid.create(b"0")
+    for text in b"1", b"2":
+        await save_with_skew(world, partial(file.append, text), 3600)
+    await asyncio.sleep(5)
+    time = await moment(grid)
+    await later(world, 1, reviewed=False)
+    assert (await read_at(file, time))[0] == b"012"
 
 
 @on_device()

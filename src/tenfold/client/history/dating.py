@@ -23,6 +23,8 @@ class End(NamedTuple):
     likely_us: int
     first_us: int
     """The earliest that any server gives. Three may have learnt of it late, and three may lie."""
+    postdated_us: int = 0
+    """The signed time of the version that replaced it, if that came from a fast clock."""
 
 
 def signed_us(header: Header) -> int:
@@ -38,7 +40,9 @@ def end_of(lists: Lists, header: Header, offer: Offer | None) -> End:
     dates_s = {key: lists.clocks_s[key] - listed.age_s for key, listed in offer.by_server.items()}
     seen_s = keeping.seen_date_s([dates_s[key] for key, listed in offer.by_server.items() if listed.is_seen])
     likely_us = (median_low(dates_s.values()) if seen_s is None else seen_s) * _SECOND_US
-    return End(header.id, None if seen_s is None else likely_us, likely_us, min(dates_s.values()) * _SECOND_US)
+    first_us = min(dates_s.values()) * _SECOND_US
+    postdated_us = median_low(listed.signed_s for listed in offer.by_server.values()) * _SECOND_US
+    return End(header.id, None if seen_s is None else likely_us, likely_us, first_us, postdated_us)
 
 
 def dated(header: Header, before: End | None, end: End, *, is_directory: bool = False) -> tuple[int, int | None]:
@@ -49,6 +53,8 @@ def dated(header: Header, before: End | None, end: End, *, is_directory: bool = 
         began_us = before.seen_us + _SECOND_US
         if header.parent == before.id:
             return time_us if abs(time_us - before.seen_us) <= SLACK_US else began_us, None
+        if before.postdated_us and 0 <= time_us - before.postdated_us <= SLACK_US and not is_postdated:
+            return before.seen_us + time_us - before.postdated_us, time_us  # Most likely it is by the same clock.
         if time_us < before.seen_us - SLACK_US or (is_postdated and is_directory):  # Only an upload lies between.
             return began_us, end.likely_us
     elif before and time_us < before.likely_us - SLACK_US:

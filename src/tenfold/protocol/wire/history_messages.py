@@ -62,6 +62,7 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """No damage to it is known. Release 0.6.0 does not say."""
     earlier_s: Amount = 0
     is_seen: bool = True
+    signed_s: Amount = 0
     """As in `keeping.Ending`. The age is the likely one, and may be too high by `earlier_s`."""
 
 

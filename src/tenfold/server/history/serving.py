@@ -49,7 +49,8 @@ class KeptReads:
             age_s = max(0, now_s - one.ended_s) + one.earlier_s
             is_seen = one.is_seen and one.ended_s <= now_s + keeping.CLOCK_SLACK_S  # Or else this clock has gone back.
             is_whole &= request.index not in self._keeper.unread
-            listed[one.id] = Listed(one.sequence, one.id, share, age_s, size, is_whole, one.earlier_s, is_seen)
+            ending = one.earlier_s, is_seen, one.signed_s
+            listed[one.id] = Listed(one.sequence, one.id, share, age_s, size, is_whole, *ending)
 
         for copy, ending in held:
             add(Kept.of(copy.header, *ending), copy.share, 0, not copy.missing)
