@@ -13,6 +13,9 @@
 | Four servers with an old date hid all history | They gave ages of zero | A holder whose clock has gone back does not say that it saw the date |
 | Setting the holders' clocks made a version expire | It was dated by the wrong clock | If its days are up and the clock has passed the next version's signed time, they count from that |
 
+At first four dates agreed if they lay within five minutes, and the earliest counted. An independent tester showed that one liar could then overrule an honest time.
+They must now lie within 30 s, and the middle one of the closest four counts.
+
 **Format.** Lists on the shelf and `Listed` gain trailing fields, and a hold may have a second note. Release 0.6.0 ignores them. Its own dates count as seen.
 
 **Cost.** A clock that is fast by under 30 days prolongs the version that it replaces by as much. `model/keeping.py` does not cover seen dates.

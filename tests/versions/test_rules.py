@@ -65,7 +65,7 @@ def test_holders_thin_alike_however_far_each_has_got_although_signed_times_go_ba
 
 
 def test_three_liars_cannot_make_a_date_pass_for_seen_that_no_honest_holder_saw():
-    for count, lies in itertools.product(range(8), itertools.product((0, 5000, 9000), repeat=3)):
+    for count, lies in itertools.product(range(8), itertools.product((0, 4700, 5000, 5300, 9000), repeat=3)):
         date_s = keeping.seen_date_s([*[5000] * count, *lies])
         assert date_s == 5000 if count > 3 else date_s in (5000, None)
 
