@@ -105,6 +105,21 @@ async def test_so_is_one_that_was_uploaded_just_before_the_disk_filled(world, gr
     assert stored_bytes(full) < 300_000
 
 
+@on_device()
+async def test_full_disks_take_the_deletion_of_a_file_that_they_had_no_room_for(world, grid):
+    await grid.create(b"first")
+    await settled()
+    for server in world.servers[:3]:
+        server.drive.fill()
+    await asyncio.sleep(5)
+    for _ in range(100):  # Until even the smallest is refused.
+        file = await grid.create(b"")
+    assert not (await world.servers[0].state(file.cap.index)).copies
+    world.servers[9].kill()
+    await file.delete()
+    assert any([(await server.state(file.cap.index)).final_deletion() for server in world.servers[:3]])
+
+
 def test_a_pack_that_could_not_be_made_is_not_synced_once_it_is_dead():
     async def put(archive, index):
         place = await archive.append(index, b"list")

@@ -304,7 +304,7 @@ class Parts:
         change = state.encode(file.state if file.index in self.heads and file.index not in self.heads.dead else None)
         item = _encode(Saved(number, file.needs, msgspec.Raw(change), bare, log.record_bytes))
         size = logged_bytes(len(item), len(records))
-        if delta and (records or not (delta.extents or file.state.copies)):
+        if delta and (records or not (delta.extents or file.state.copies or (state.head and state.head.deleted))):
             if self._may_use_ballast(file, delta, size):
                 self.accepted_bytes += size
                 self._ballast_used[file.index] += len(records)
