@@ -247,28 +247,39 @@ async def test_a_member_can_enrol_only_a_few_keys(world):
     assert (await ask(device, world.roster.servers[0], Enrol(bytes(32), b""))).reason == Reason.TOO_LARGE
 
 
+async def saved_as(device, monkeypatch, member, badge):
+    forge = functools.partial(make_credit, member, badge)
+    monkeypatch.setattr("tenfold.client.write.author.make_credit", lambda _, __, *rest: forge(*rest))
+    [revision] = await device.run(device.grid.file((await device.create(b"text")).cap).history())
+    return revision.author, [author.key for author in revision.authors]
+
+
 @pytest.mark.parametrize("badge", ["the former keeper's", "none", "the successor's"])
 @simulated(packets=True, converges=False, history=True)
 async def test_a_former_keeper_cannot_name_another_as_an_author(world, monkeypatch, badge):
-    async def saved_as(member, badge):
-        forge = functools.partial(make_credit, member, badge)
-        monkeypatch.setattr("tenfold.client.write.author.make_credit", lambda _, __, *rest: forge(*rest))
-        [revision] = await device.run(device.grid.file((await device.create(b"text")).cap).history())
-        return revision.author, [author.key for author in revision.authors]
-
     device, _ = await prepare(world)
     victim, newcomer = identity("victim", Role.MEMBER), signer("newcomer")
-    assert await saved_as(victim.signer, victim.badge) == ("victim", [victim.key])
+    assert await saved_as(device, monkeypatch, victim.signer, victim.badge) == ("victim", [victim.key])
     await take_over(world, world.roster)
-    assert await saved_as(newcomer, make_badge(world.keeper, newcomer.key, "new")) == ("new", [newcomer.key])
+    new_badge = make_badge(world.keeper, newcomer.key, "new")
+    assert await saved_as(device, monkeypatch, newcomer, new_badge) == ("new", [newcomer.key])
     shown = b"" if badge == "none" else victim.badge
     if badge == "the successor's":  # As after `coop rekey`. Any reader of the victim's files can copy it.
         world.amend(device_keys={victim.key: signer("device").key})
         device = world.device()
         shown = make_badge(world.keeper, victim.key, "victim")
-    name, proved = await saved_as(victim.signer, shown)
+    name, proved = await saved_as(device, monkeypatch, victim.signer, shown)
     assert name.endswith(" (unverified)")
     assert not proved
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reader cannot tell when a version was signed")
+@simulated(packets=True, converges=False, history=True)
+async def test_a_version_that_a_former_keeper_has_forged_does_not_show_its_victims_name(world, monkeypatch):
+    device, _ = await prepare(world)
+    await take_over(world, world.roster)
+    victim = identity("victim", Role.MEMBER)
+    assert "victim" not in (await saved_as(device, monkeypatch, victim.signer, victim.badge))[0]
 
 
 @simulated(packets=True)

@@ -82,14 +82,24 @@ async def test_an_upload_fills_the_line_if_its_route_has_grown_during_a_rest(wir
     assert await save(wire, links, 1_000_000) < 1.3 * 10 * 1_000_000 / wire.bytes_s
 
 
-@pytest.mark.parametrize(("late", "used"), [(1, 1), (3, 3), (9, 10)])
-@wired(servers=10, trips_s=(0.02, 0.06), seeds=range(2))
-async def test_an_upload_fills_the_line_if_only_some_routes_grow(wire, late, used):
+async def assert_line_is_filled(wire, late, used):
     await save(wire, links := wire.device(), 100_000)
     for server in wire.servers[:late]:
         server.trip_s += 0.05
     waits_s = await asyncio.gather(*(ask(wire, links[number % used], 1_000_000) for number in range(10)))
     assert max(waits_s) < 1.3 * 10 * 1_000_000 / wire.bytes_s
+
+
+@pytest.mark.parametrize(("late", "used"), [(1, 1), (3, 3), (7, 10), (9, 10)])
+@wired(servers=10, trips_s=(0.02, 0.06), seeds=range(2))
+async def test_an_upload_fills_the_line_if_only_some_routes_grow(wire, late, used):
+    await assert_line_is_filled(wire, late, used)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the longer routes pass for a queue on the line")
+@wired(servers=10, trips_s=(0.02, 0.06))
+async def test_an_upload_fills_the_line_if_eight_of_ten_routes_grow(wire):
+    await assert_line_is_filled(wire, 8, 10)
 
 
 @wired(servers=10, mbit_s=0.128, trips_s=(0.1, 0.1))

@@ -107,6 +107,12 @@ def scrape(port):
 
 
 def test_servers_that_are_seldom_awake_are_named_by_status_doctor_and_an_alert(make_grid, tmp_path):
+    def says(command, pattern, code):
+        result = grid.cli(command, code=None)
+        if found := re.search(pattern, result.text):
+            assert result.returncode == code
+        return found
+
     def named_everywhere():
         """A name lapses once the server has been prompt for long enough, so the pauses go on until all agree."""
         grid.pause(0, 1, 2, 3)
@@ -117,10 +123,10 @@ def test_servers_that_are_seldom_awake_are_named_by_status_doctor_and_an_alert(m
         missed = {name: series[name] for name in series if re.search('missed_ratio.*"server-[0-3]"', name)}
         return (
             sum(float(value) > 0 for value in missed.values()) == 4
-            and re.search(
-                r"(?s)often away or late\..*server-3 was away or late \d+%", grid.cli("status", code=None).text
+            and says(
+                "status", r"(?s)\n\d+ servers often away or late\..*server-3 was away or late \d+% of the time, say", 0
             )
-            and re.search("PROBLEM +fellow holders often find .*server-3 ", grid.cli("doctor", code=None).text)
+            and says("doctor", "PROBLEM +fellow holders often find .*server-3 .* away or late", 1)
             and missed
         )
 
@@ -179,6 +185,11 @@ def complaining(fault):
 )
 def test_the_grids_metrics_raise_these_alerts_and_no_others(tmp_path, changes, alerts):
     assert_firing(tmp_path, made_up_grid(*changes), alerts)
+
+
+def test_a_server_that_four_find_unreliable_is_the_least_kind_of_trouble():
+    grids = [made_up_grid(*[complaining("answers")] * count) for count in (3, 4)]
+    assert [float(series["tenfold_grid_trouble"]) for series in grids] == [0, 1]
 
 
 @pytest.mark.parametrize(

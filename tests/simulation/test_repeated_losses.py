@@ -7,6 +7,7 @@ import pytest
 from tenfold.errors import UnavailableError
 from tenfold.protocol.membership.view import Tenure, Term
 from tenfold.protocol.wire.group_messages import Endorse
+from tenfold.protocol.wire.messages import Write
 from tests.repair.scripts import offers, restored
 from tests.simulation.test_eras import empty, lose_a_save, new_file, unrecorded
 from tests.simulation.test_false_eras import GROUP, endorsed
@@ -141,15 +142,21 @@ async def test_disks_that_replaced_dead_ones_long_ago_may_go_missing_and_return(
     assert [await read_from(world, one, world.servers) for one in (file, newer)] == [b"old", b"newer"]
 
 
-@pytest.mark.parametrize("settled", [False, True])
+@pytest.mark.parametrize(("settled", "missed"), [(False, 0), (False, 2), (True, 0)])
 @simulated(servers=14, seeds=range(4), group_bits=0, converges=False)
-async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(world, settled):
-    """A save that has only just returned may be on the six and a single stand-in, and is then beyond recovery."""
+async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(world, settled, missed):
+    """A save that has only just returned may be on the six and a single stand-in, and is then beyond recovery.
+
+    If two of the six have missed it, three stand-ins have confirmed it, so it must come back.
+    """
     file, holders = await stored_everywhere(world, b"v1")
     for server in holders[:4]:
         server.kill()
     await replaced(world, file, holders[:4])
+    lost = world.hold(Write, targets=holders[4 : 4 + missed]) if missed else None
     await file.replace(b"v2")
+    if lost:
+        lost.lift()
     if settled:
         await restored(world, file)
     stand_ins = [server for server in world.servers if server not in holders]
@@ -164,4 +171,4 @@ async def test_four_replaced_holders_and_six_emptied_ones_give_no_old_version(wo
     assert await read_from(world, file, holders) is None
     world.calm()
     await asyncio.sleep(60)
-    assert await read_from(world, file, world.servers) == (b"v2" if settled or shares_left >= 3 else None)
+    assert await read_from(world, file, world.servers) == (b"v2" if settled or missed or shares_left >= 3 else None)

@@ -93,8 +93,10 @@ async def test_an_undecided_copy_outlasts_hours_without_lists_and_a_save_that_wa
     holders, cut_off = world.holders(file), world.hold(Look, GetKept, sources=world.servers)
     await save(world, file.write(0, b"1"), holders[7:])
     await save(world, file.replace(b"2"), holders[4:7])
-    await file.replace(b"3")
+    await save(world, file.replace(b"3"), holders[4:7])
+    await file.replace(b"4")
     await asyncio.sleep(1)
+    assert all(server.server.history.keeper._undecided for server in holders[4:7])
     if pressure == "hours":
         await later(world, 0.2)
     else:
@@ -104,7 +106,7 @@ async def test_an_undecided_copy_outlasts_hours_without_lists_and_a_save_that_wa
     cut_off.release()
     await empty_and_wait(grid, holders[:3])
     await settled()
-    assert await contents(file) == [b"0", b"1", b"2", b"3"]
+    assert await contents(file) == [b"0", b"1", b"2", b"3", b"4"]
 
 
 @pytest.mark.parametrize("end", ["erased", "expired"])
@@ -123,18 +125,24 @@ async def test_an_undecided_copy_does_not_stay_for_ever(world, grid, end):
     assert holds(holders, file) == [0] * 10
 
 
+UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the absent holder might know that it is kept")
+
+
+@pytest.mark.parametrize("absent", [0, pytest.param(1, marks=UNHEARD)])
 @on_device()
-async def test_nor_for_much_over_an_hour_if_the_version_that_would_tell_has_given_way(world, grid):
+async def test_nor_for_much_over_an_hour_if_the_version_that_would_tell_has_given_way(world, grid, absent):
     unlisted = world.hold(GetKept, sources=world.servers)
     file, holders = await with_unnamed_edit(world, grid)
     await settled()
     await give_way(holders, file, (await file.history())[1])
+    for _ in range(absent):
+        holders.pop().kill()
     unlisted.release()
     await settled()
     assert holds(holders[:3], file) == [1] * 3
     await later(world, 1 / 24)
     await settled()
-    assert holds(holders, file) == [0] * 10
+    assert holds(holders, file) == [0] * (10 - absent)
 
 
 @on_device()
