@@ -11,3 +11,5 @@
 **Cost.** The member must rename one of the two. Since safety now rests on the note that a cap was given, `cap` fails if it cannot save that.
 
 **Test.** `members/test_namesakes.py::test_nothing_is_restored_into_a_newer_directory_that_is_shared` and `app/test_putting_back.py`.
+
+The random histories of `tests/names/` met the refusal with seed 96, for a directory whose cap they had handed out. They now rename that directory, as the message says, and then demand the restore.

@@ -13,3 +13,5 @@
 At first only the mount's own label kept journals out. SQLite removes a rolled-back journal under a weaker lock, which a test of the mount showed. Eight older tests relied on the immediate deletion, and now empty the trash or expect the entry.
 
 **Test.** `members/test_namesakes.py::test_a_file_that_is_replaced_without_its_caps_goes_to_the_trash`, the test after it, and `members/test_collisions.py`.
+
+A young directory now goes to the trash with its file, so another mount went on looking in it. A lookup that finds nothing in an emptied directory now starts again from the path. `mount/test_two_devices.py` showed that.

@@ -13,3 +13,5 @@
 **Left.** A restore through a bare cap, a link or `File.restore` has no entry that says whether a cap was given out. The first two are refused if the other file existed then. A younger one passes for an editor's save; `versions/test_former_keys.py` has the expected failure.
 
 **Test.** `versions/test_by_name.py::test_undoing_a_forced_move_shows_the_moved_files_cap_nothing_new`.
+
+A second tester showed the same by path, for a younger file that came out of a shared directory: nothing marks that as given. It has an expected failure there too.

@@ -10,4 +10,7 @@
 
 **Cost.** A restore asks for the lease of each file that it changes. `put` and `cp` ask only if the new content is a database or a pipe.
 
-**Test.** `versions/test_databases.py`. DuckDB is tested only by its file's first bytes, and `cp` not at all.
+**Test.** `versions/test_databases.py`. DuckDB is tested only by its file's first bytes.
+
+Two more testers found that the refusal for a log did harm: a second `cp -r` refused the database and replaced its log. Now only commands that change one named file refuse so (`members/test_collisions.py`).
+A database that had been renamed with its log was also restored without it, which is mended. **Left:** `trash restore` still takes a database and its log one by one.

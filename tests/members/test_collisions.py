@@ -50,6 +50,15 @@ def test_a_read_only_link_in_the_target_stops_no_other_file(cli, root, tmp_path)
     assert contents(root, "link/f", "new") == [b"theirs", b"new"]
 
 
+def test_a_database_is_copied_over_its_backup_with_its_log_but_not_alone(cli, root, tmp_path):
+    for day in b"monday", b"tuesday":
+        (tmp_path / "db").write_bytes(database := b"SQLite format 3\0" + day)
+        (tmp_path / "db-wal").write_bytes(day)
+        cli("cp", str(tmp_path / "db"), f"{root.cap()}/db", code=0 if day == b"monday" else 4)
+        cli("cp", "-r", f"{tmp_path}/.", root.cap())
+        assert contents(root, "db", "db-wal") == [database, day]
+
+
 def test_a_copy_does_not_change_its_source_through_a_hard_link(cli, root):
     for name in ("from/deep/b", "from/a"):
         (root / name).parent.mkdir(parents=True, exist_ok=True)

@@ -63,10 +63,11 @@ class Tree:
         await grid.chores.close()
         return found
 
-    async def take_from_trash_if_replaced(self, name, cap, content):
+    async def take_from_trash_if_replaced(self, name, cap, content, *, may_be_removed=False):
         """The file is whole, and either has its name or is in the trash, once. Only the trash's own table may stay."""
         self.world.now_s += 10**4
-        is_replaced = (await self.names()).get(name) != content
+        names = await self.names()
+        is_replaced = (names.get(name) if may_be_removed else names[name]) != content
         grid = MemoryGrid(self.world)
         root = grid.path(self.top)
         assert [one.path for one in await root.trash()] == [name] * is_replaced
@@ -226,7 +227,7 @@ async def test_racing_commands_end_as_if_those_that_succeeded_had_taken_turns(co
         assert await tree.names() in possible[succeeded]
         outcomes.add(str(await tree.names()))
         if "put a/a.txt" in commands and tree.files[0].index in tree.world.stored:
-            await tree.take_from_trash_if_replaced("a/a.txt", tree.files[0], b"a")
+            await tree.take_from_trash_if_replaced("a/a.txt", tree.files[0], b"a", may_be_removed=True)
         await tree.assert_all_can_be_freed()
     assert len(outcomes) > 1
 

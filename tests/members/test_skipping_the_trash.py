@@ -40,10 +40,11 @@ async def test_a_young_file_that_another_device_has_saved_goes_to_the_trash(shar
         assert [one.path for one in await root.trash()] == ["minutes"]
 
 
-async def test_what_a_colleague_saves_during_the_removal_of_a_young_file_is_kept():
+@pytest.mark.parametrize("text", ["", "mine"])
+async def test_what_a_colleague_saves_during_the_removal_of_a_young_file_is_kept(text):
     for steps in itertools.count():
         home = await Household.make(seed=steps)
-        await home.perform(grid := home.session(), "put f")
+        await home.perform(grid := home.session(), f"put f {text}")
         await grid.chores.finished()
         cap, grid.steps, grid.awake = (await home.entries())["f"].cap, steps, asyncio.Event()
         removal = asyncio.ensure_future(home.run("rm f", grid))
@@ -53,11 +54,15 @@ async def test_what_a_colleague_saves_during_the_removal_of_a_young_file_is_kept
             grid.awake.set()
             assert await removal is None and steps > 2
             break
+        was_last = removal.done()
         await home.session(member="sam").file(cap).replace(b"theirs")
         grid.awake.set()
         assert await removal is None
         await home.run("restore f")
         assert [*(await home.files()).values()] == ["theirs"]
+        if was_last:
+            assert text and steps > 2
+            break
 
 
 async def test_a_tree_that_was_set_aside_goes_to_the_trash():

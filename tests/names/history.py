@@ -13,8 +13,9 @@ from functools import partial
 from itertools import count
 
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.trash import restoring
 from tenfold.client.directory.trash.trashed import KEPT_S
-from tenfold.errors import OutcomeUnknownError, TenfoldError
+from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.server.limits.quota import OVERDRAFT_BYTES
 from tests.names.commands import WEIGHTS, Command, draw, perform
@@ -191,10 +192,30 @@ class History:
         before = await self._survey()
         for path in {one.path: None for one in before.found if one.is_removed and one.lines}:
             if not self.faults and {one.is_removed for one in before.found if one.path == path} == {True}:
+                before = await self._make_way(before, path)
                 self.story.append(f"{'/'.join(path)} is restored")
                 await self._alone(partial(perform, top=self._top, command=(command := Command("restore", "", path))))
                 command.is_done = True
                 before = await self._judge(before, [command])
+
+    async def _make_way(self, before, path):
+        """Renames a newer directory that is in the way, as the refusal advises. Its cap must have been handed out."""
+
+        async def ask(grid):
+            place = grid.path(self._top) / "/".join(path)
+            try:
+                await restoring.find(grid, await place.parent.known_trail(), path)
+            except RefusedError:
+                newer.extend(one for one in before.found if one.path == path[: len(one.path)] and not one.is_removed)
+
+        newer, removed = [], {one.path for one in before.found if one.is_removed}
+        if any(one.path in removed and one.entry.cap in self._handed and not one.is_removed for one in before.found):
+            await self._alone(ask)
+        for one in [one for one in newer if one.path in removed and one.entry.cap in self._handed][:1]:
+            command = Command("mv", "", one.path, (*one.path[:-1], f"aside{len(self.story)}"))
+            await self._alone(partial(perform, top=self._top, command=command))
+            before = await self._survey()
+        return before
 
     async def _expire(self):
         for _ in range(3):

@@ -34,14 +34,17 @@ def test_usage_is_shown_and_the_refusal_has_numbers(shared_grid):
     wait_for(lambda: used(member) <= HEADER_BYTES + HOME_BYTES)
 
 
-async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
+@pytest.mark.parametrize("final", [False, True])
+async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid, final):
     member = Member(shared_grid, "churning", quota="1 MB")
     async with tenfold.connect(member.home) as grid:
         journal = grid.path((await grid.create(directory=True)).cap) / "journal"
         for _ in range(1_000_000 // HEADER_BYTES + 20):
             await journal.create(b"rollback")
-            await journal.remove(final=True)
-    wait_for(lambda: used(member) <= 2 * HEADER_BYTES + 4096 + HOME_BYTES)  # An emptied directory keeps a page.
+            await journal.remove(final=final)
+        await journal.parent.empty_trash()
+    lists_bytes = 0 if final else 2 * (HEADER_BYTES + 4096)  # The trash, and the member's list of trashes.
+    wait_for(lambda: used(member) <= 2 * HEADER_BYTES + 4096 + HOME_BYTES + lists_bytes)  # Each keeps a page.
 
 
 def test_names_can_be_moved_and_removed_when_the_quota_is_full(shared_grid):

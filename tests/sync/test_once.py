@@ -61,7 +61,7 @@ def test_renames_stay_renames_even_with_an_edit(a, b, root, synced):
     (a / "d").rename(a / "new/D"), (a / "a.txt").rename(a / "new/D/c.txt"), (a / "new/D/e/large").rename(a / "large")
     a.write({"new/D/c.txt": b"edited"})
     sync(a, b)
-    assert [(root / path).cap() for path in ("new/D/c.txt", "new/D", "large")] == caps
+    assert [(root / path).cap(force=path == "new/D") for path in ("new/D/c.txt", "new/D", "large")] == caps
     assert (b / "large").stat().st_ino == inode
     assert b.files() == a.files()
 

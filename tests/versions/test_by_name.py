@@ -20,6 +20,18 @@ async def save(path, text):
     await (path.parent / "tmp").rename(path)
 
 
+def after_each_move(share, monkeypatch):
+    """A list that gets what the share shows."""
+
+    async def rename_and_look(*arguments, **options):
+        await rename(*arguments, **options)
+        seen.append(await texts(share))
+
+    rename, seen = Directory.rename, []
+    monkeypatch.setattr(Directory, "rename", rename_and_look)
+    return seen
+
+
 def lines(changes):
     return [f"{change.action} {change.path.removeprefix('CAP/')}" for change in changes]
 
@@ -213,16 +225,11 @@ async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(
 
 @on_device()
 async def test_a_file_has_its_old_content_before_it_is_moved_back(world, grid, monkeypatch):
-    async def rename_and_look(*arguments, **options):
-        await rename(*arguments, **options)
-        seen.append(await texts(sams))
-
-    root, rename, seen = await tree(grid, "d/wages"), Directory.rename, []
+    root = await tree(grid, "d/wages")
     then = await moment(grid)
     await (root / "d/wages").rename(root / "wages")
     await (root / "wages").put(b"a longer secret")
-    sams = grid.path(await (root / "d").read_cap())
-    monkeypatch.setattr(Directory, "rename", rename_and_look)
+    seen = after_each_move(grid.path(await (root / "d").read_cap()), monkeypatch)
     await root.restore_to(then)
     assert seen == [{"wages": b"d/wages"}]
 
@@ -293,3 +300,48 @@ async def test_a_directory_to_which_an_earlier_release_gave_a_second_name_is_res
     await (root / "w").restore_to(then)
     assert await texts(root / "w/a") == await texts(root / "w/b") == {"f": b"w/a/f"}
     assert await (root / "w").restore_to(then) == []
+
+
+@on_device()
+async def test_a_file_that_has_entered_a_share_does_not_get_its_private_draft_back(world, grid):
+    root = await tree(grid, "draft", "shared/f")
+    then = await moment(grid)
+    await (root / "draft").put(b"redacted")
+    await (root / "draft").rename(root / "shared/report")
+    sams = await (grid.path(await (root / "shared").read_cap()) / "report").open()
+    await root.restore_to(then)
+    assert await sams.read() == b"redacted" and (await texts(root))["draft"] == b"draft"
+    assert await root.restore_to(then) == []
+
+
+@on_device()
+async def test_a_directory_returns_to_a_share_only_once_private_files_have_left_it(world, grid, monkeypatch):
+    root = await tree(grid, "a/box/f", "private/deep/pay")
+    before, then = await texts(root), await moment(grid)
+    await (root / "a/box").rename(root / "private/box")
+    await (root / "private/deep/pay").rename(root / "private/box/pay")
+    seen = after_each_move(grid.path(await (root / "a").read_cap()), monkeypatch)
+    await root.restore_to(then)
+    assert {name for one in seen for name in one} == {"box/f"} and await texts(root) == before
+
+
+@on_device()
+async def test_hard_links_that_an_editor_has_parted_are_restored_once(world, grid):
+    root = await tree(grid, "a")
+    await (root / "b").link(root / "a")
+    then = await moment(grid)
+    await (root / "a").remove(final=True)
+    await save(root / "b", b"later")
+    await root.restore_to(then)
+    assert await texts(root) == {"a": b"a", "b": b"a"} and await root.restore_to(then) == []
+
+
+@on_device()
+async def test_a_link_that_is_made_again_leads_to_the_copy_of_what_has_left(world, grid):
+    top = await tree(grid, "top/2026/f") / "top"
+    await (top / "latest").link(top / "2026")
+    then = await moment(grid)
+    await (top / "latest").remove(recursive=True)
+    await (top / "2026").rename(top.parent / "private")
+    await top.restore_to(then)
+    assert len({entry.cap for entry in await top.entries()}) == 1 and await top.restore_to(then) == []

@@ -63,6 +63,30 @@ async def test_a_database_that_a_mount_has_locked_is_left_alone(world, grid, how
 async def test_no_other_database_is_put_beside_a_log(world, grid):
     root = await tree(grid, "db-wal")
     await (root / "db").create(SQLITE)
+    await (root / "backup").create(SQLITE + b"another")
     with pytest.raises(RefusedError, match="has the log 'db-wal'"):
-        await (root / "db").put(SQLITE + b"another")
+        await force(root / "backup", root / "db", nullcontext())
     assert (await texts(root))["db"] == SQLITE
+
+
+@on_device()
+async def test_a_database_that_was_renamed_with_its_log_is_restored_with_it(world, grid):
+    root = await tree(grid, "a-wal")
+    await (root / "a").create(SQLITE)
+    then = await moment(grid)
+    for ending in "", "-wal":
+        await (root / f"a{ending}").rename(root / f"b{ending}")
+    await (root / "b-wal").put(b"later")
+    await (root / "b").restore_to(then)
+    assert await texts(root) == {"b": SQLITE, "b-wal": b"a-wal"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trash restores each name by itself")
+@on_device()
+async def test_a_database_comes_out_of_the_trash_with_its_log(world, grid):
+    root = await tree(grid, "db-wal")
+    await (root / "db").create(SQLITE, mtime_ns=1)
+    for name in "db", "db-wal":
+        await (root / name).remove()
+    await (root / "db").restore()
+    assert {*await texts(root)} == {"db", "db-wal"}

@@ -87,3 +87,15 @@ async def test_a_restore_by_a_files_cap_shows_the_cap_of_what_replaced_it_nothin
     with suppress(RefusedError):
         await grid.path(cap).restore_to(then)
     assert await sams.read() == b"notice"
+
+
+@UNSEEN
+@on_device()
+async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_share(world, grid):
+    root = await tree(grid, "pay", "shared/f")
+    then = await moment(grid)
+    await (root / "shared/form").create(b"form")
+    sams = await (grid.path(await (root / "shared").read_cap()) / "form").open()
+    await (root / "shared/form").rename(root / "pay")
+    await (root / "pay").restore_to(then)
+    assert await sams.read() == b"form"

@@ -45,7 +45,8 @@ async def test_each_time_gives_its_own_version_or_says_that_it_was_thinned(
     await settled()
     for time, text in zip(times, texts, strict=True):
         try:
-            assert await (await (root / "f").revision(at=time)).read() == text and not warned
+            revision = await (root / "f").revision(at=time)
+            assert await revision.read() == text and not (warned or revision.doubt)
             older.append(False)
         except UnlistedError:
             assert text not in await contents(root / "f")

@@ -60,7 +60,9 @@ async def test_edits_renames_and_removals_are_undone_under_the_same_caps_and_so_
     planned = await root.restore_to(before, dry_run=True)
     assert await picture(root) == bad
     assert await root.restore_to(before) == planned and await picture(root) == good
-    assert {name: await (root / name).cap(force=True) for name in caps} == caps
+    with pytest.raises(RefusedError, match="what was 'd' there"):
+        await (root / "d/e").cap()
+    assert {name: await (root / name).cap(force=name == "d/e") for name in caps} == caps
     assert [one.path for one in await root.trash()] == ["d"]
     assert await root.restore_to(before) == []
     await root.restore_to(after)

@@ -16,7 +16,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.history.revision import Revision
 from tenfold.client.local.source import Data, can_seek
-from tenfold.errors import BygoneError, NotFoundError, RefusedError
+from tenfold.errors import BygoneError, NotFoundError, RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
 
 SQLITE_MAGIC = b"SQLite format 3\0"
@@ -68,20 +68,27 @@ async def unused(session: Session, entry: Entry, label: str) -> AsyncIterator[No
 async def replacing(session: Session, holder: Holder | None, entry: Entry, label: str) -> AsyncIterator[None]:
     """The same for a block that gives a name other content. It also raises if a database's log would stay."""
     async with unused(session, entry, label):
-        if holder and entry.cap and entry.kind is Kind.FILE:
-            for log in filter(None, (await holder.table.get_each([entry.name + ending for ending in LOGS]))[0]):
-                if await _has_content(session, log) and await is_database(session.file(entry.cap)):
-                    raise RefusedError(
-                        f"the database {label!r} has the log {log.name!r}, which would be played into its new content;"
-                        " open and close the database, or remove the log"
-                    )
+        if holder:
+            await check_logs(holder, entry, label)
         yield
+
+
+async def check_logs(holder: Holder, entry: Entry, label: str) -> None:
+    """Only for a command that changes this one file. Any other could go on to replace the log."""
+    if entry.cap and entry.kind is Kind.FILE:
+        for log in filter(None, (await holder.table.get_each([entry.name + ending for ending in LOGS]))[0]):
+            if await _has_content(holder.session, log) and await is_database(holder.session.file(entry.cap)):
+                raise RefusedError(
+                    f"the database {label!r} has the log {log.name!r}, which would be played into its new content;"
+                    " open and close the database, or remove the log"
+                )
 
 
 async def _has_lease(session: Session, file: File) -> bool:
     """Whether a mount has ever locked it."""
-    with suppress(NotFoundError, BygoneError):
+    with suppress(UnavailableError):  # This only follows a pointer. A file that cannot be read can still be replaced.
         await file.stat()
+    with suppress(BygoneError):
         return await presence(session.file(lease_cap(file.content_cap.write_cap()))) is Presence.EXISTS
     return False
 

@@ -2,7 +2,7 @@
 
 1. What was added since goes to the trash, where it can give way to the rest. If it has a match in it, that waits.
 2. Files that shrink get their old content, which makes room. So do those that are to move, so that the readers of
-   their old directory see nothing that was saved elsewhere.
+   their old directory see nothing that was saved elsewhere. Those that are to leave a share wait until they have.
 3. From the top down, each match moves back to its old name. So caps keep working, and no move makes a ring.
 4. What has no match is made again under a fresh key. That needs room, so only directories are made before all that was
    added is in the trash, and they may use the overdraft.
@@ -28,7 +28,7 @@ from tenfold.client.history.planning import AT_ONCE, Old, Plan, spot_of
 from tenfold.client.history.reverting import downloaded
 from tenfold.client.history.revision import Revision
 from tenfold.errors import ConflictError, RefusedError
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, ReadCap, WriteCap
 
 
 class Applying:
@@ -73,13 +73,14 @@ class Applying:
                 moving.add(old)
         # A save in a removed tree would pass for work there, and bring all of it back in the end.
         early = [old for _, old in steps if old.match and (old.match.label or not old.match.removed_us)]
+        early = [old for old in early if not old.leaves_share]
         await self._revert_each(old for old in early if old.shrinks)
         await self._with_room(lambda: self._revert_each(old for old in early if old in moving))
         for parent, old in steps:
             if old.match or (old.entry.kind is Kind.DIRECTORY and old.entry.counted):
                 await self._with_room(partial(self._settle, (parent, old)))
         await each([*self._to_trash.values()], self._trash, AT_ONCE)
-        new = {old.entry.cap or old: (parent, old) for parent, old in steps if not old.is_placed}
+        new = {old.entry.cap or old: (parent, old) for parent, old in steps if not (old.is_placed or old.leads_to)}
         await each(new.values(), self._settle, AT_ONCE)
         for further_name in [(parent, old) for parent, old in steps if not old.is_placed]:
             await self._settle(further_name)
@@ -126,6 +127,14 @@ class Applying:
                 items += [one for one in self._plan.walk.places.get(item.inside.trash, ()) if not one.label]
         return [old for item in items if (old := self._plan.matched.get(spot_of(item)))]
 
+    async def _clear(self, directory: Item, holder: Directory) -> None:
+        """Before a directory enters a share, all that is not in its place there leaves it."""
+        inner = {item.entry.cap for item in self._plan.walk.under(directory) or () if item.entry.counted}
+        await each([item for item in self._to_trash.values() if item.holder in inner], self._trash, AT_ONCE)
+        for old in list(self._plan.matched.values()):
+            if old.match and old.match.holder in inner and not (old.is_placed or old.match.removed_us):
+                await self._set_aside(old, holder)
+
     async def _set_aside(self, old: Old, holder: Directory) -> None:
         item, aside = old.match, f".restoring-{self._session.peers.host.random.randbytes(6).hex()}"
         assert item
@@ -143,12 +152,17 @@ class Applying:
                 await Restoring(self._session, item).put_back(holder, name)
             else:
                 source = Directory(self._session, item.holder)
+                if old.enters_share:
+                    await self._clear(item, source)
                 await source.rename(item.name, holder, name, replace=False, trail=parent.path.trail)
             del self._plan.matched[spot_of(item)]
         elif entry.kind is Kind.SYMLINK:
             await holder.symlink(name, entry.target, mtime_ns=entry.mtime_ns)
         elif not entry.counted:
-            await holder.add(entry.without_caps())
+            cap = entry.cap
+            if cap and old.leads_to and (copy := old.leads_to.cap):
+                cap = copy if isinstance(cap, WriteCap) else copy.read_cap() if isinstance(cap, ReadCap) else cap
+            await holder.add(entry.without_caps().but(cap=cap))
         elif twin := self._other_name(old):
             if (await old.path.link(twin.path)).mode != entry.mode:
                 await holder.set_attributes(name, mode=entry.mode)

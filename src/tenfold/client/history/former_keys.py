@@ -46,7 +46,7 @@ class FormerKeysError(RefusedError):
         listed = ", ".join(map(repr, self.paths[:_NAMES_SHOWN])) + f" and {more} more" * (more > 0)
         super().__init__(
             f"through its history, {label!r} would also open what was {listed} there and now lives elsewhere; first run"
-            " 'tenfold history --forget-moved' on it, or 'tenfold unshare' on those"
+            " 'tenfold history --forget-moved' on it or on its link that leads there, or 'tenfold unshare' on those"
         )
 
 

@@ -13,6 +13,7 @@ every old version can be fetched.
 
 import enum
 import hashlib
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -98,6 +99,10 @@ class Old:
     cap: Cap | None = None
     """Of the file or directory that stands for it now."""
     is_placed: bool = False
+    leads_to: "Old | None" = None
+    """For a link to something of the old tree that has new caps."""
+    enters_share: bool = False
+    leaves_share: bool = False
     shrinks: bool = False
     is_log: bool = False
     logs_change: bool = False
@@ -174,7 +179,12 @@ class Plan:
         self._leave_unshared()
         if any(old.problem and old.entry.kind is Kind.DIRECTORY for _, old in self.top.under()):
             await each(list(self.added()), self._spare_if_older, AT_ONCE)
+        self._note_shares()
         await each([old for _, old in self.top.under() if old.revision], self._check, AT_ONCE)
+        for parent, old in self.top.under():  # The share's readers may have kept its key.
+            if old.match and old.revision and old.leaves_share and old.match.place.directory != parent.cap:
+                self._unmatch(old)
+                await self._check(old)
         await each([step for step in self.top.under() if step[1].entry.kind is Kind.FILE], self._sort_logs, AT_ONCE)
 
     def links(self) -> tuple["GridPath", ...]:
@@ -206,9 +216,12 @@ class Plan:
         """If the path is a database's, they are restored with it."""
         for parent, old in [step for step in self.top.under() if step[0].only and step[1].revision]:
             if await was_or_is_database(self._session, old.revision, None) or await self._is_database_now(old):
+                had_name = await self._names.entry(parent.entry, old.entry.name, self._time_us)
                 for name in (old.entry.name + ending for ending in (*databases.LOGS, databases.LOG_INDEX)):
                     self._beside.add(fold(name))
                     entry = None if self._terms.version else await self._names.entry(parent.entry, name, self._time_us)
+                    if not (entry or self._terms.version or had_name) and (now := await (parent.path / name).find()):
+                        entry = now if now.counted and await self._names.existed(now.write_cap, self._time_us) else None
                     if entry:
                         parent.children.append(Old(parent.path / name, entry))
                         await self._read(parent.children[-1])
@@ -285,7 +298,8 @@ class Plan:
                 for key in {*_identities(item.entry), *item.entry.was}:
                     by_file.setdefault(key, []).append(item)
         files: dict[Cap | None, Cap | None] = {}
-        for own_key, own_place in product((True, False), repeat=2):
+        counts = Counter(old.entry.cap for _, old in self.top.under() if old.entry.counted)
+        for own_key, own_place in (True, True), (None, True), (True, False), (False, True), (False, False):
             for parent, old in self.top.under():
                 here = self._items.get((parent.cap or parent.entry.cap, fold(old.entry.name)))
                 for item in [] if old.only else [it for key in _identities(old.entry) for it in by_file.get(key, ())]:
@@ -295,13 +309,19 @@ class Plan:
                         continue
                     if item.label and await is_gone(self._session, item):
                         continue
+                    is_editors = item.entry.cap != old.entry.cap and old.entry.mark not in item.entry.was
+                    # A copy in its place comes before a moved original. An editor's file must get no further names.
+                    if is_editors and (own_key is None or counts[old.entry.cap] > 1):
+                        continue
                     stands = old.problem or await stands_for(self._names, old.entry, item.entry, self._time_us)
-                    if stands and files.setdefault(old.entry.cap, item.entry.cap) == item.entry.cap:
+                    file = item.entry.cap
+                    if stands and (not old.entry.counted or files.setdefault(old.entry.cap, file) == file):
                         self.take(old, item)
         await self._match_unshared(unmatched)
         for _, old in list(self.top.under()):
             if old.match and (first := self._entered.get(old.entry.cap)) and not first.match:
                 first.children, old.children, self._entered[old.entry.cap] = [], first.children, old
+        self._match_links()
         for parent, old in self.top.under():  # These only stay, and nothing is saved to them in another's stead.
             here = self._items.get(spot := (parent.cap, fold(old.entry.name)))
             stays = here and (old.only or old.problem) and here.entry.kind is old.entry.kind
@@ -312,6 +332,37 @@ class Plan:
                     raise RefusedError(f"nothing was changed: {old.path} is now another directory, and a shared one")
                 old.entry = old.match.entry if old.match else old.entry.but(owned=True)
             old.is_placed = bool(old.match and old.match is here)
+
+    def _match_links(self) -> None:
+        """One that comes back must not lead to an original that has left the tree."""
+        real = {cap.index: old for _, old in self.top.under() if old.entry.counted for cap in old.entry.caps}
+        for parent, link in self.top.under():
+            target = real.get(link.entry.cap.index) if link.entry.cap and not link.entry.counted else None
+            if not target or target.problem or target.only or (link.match and not link.match.removed_us):
+                continue
+            if not (target.match and link.entry.is_link_to(target.match.entry)):
+                self._unmatch(link)
+                link.leads_to, here = target, self._items.get((parent.cap, fold(link.entry.name)))
+                if here and target.match and here.entry.is_link_to(target.match.entry):
+                    self.take(link, here)
+
+    def _note_shares(self) -> None:
+        """Of each match, whether its way back changes who can read it."""
+        now: dict[Cap | None, set[Cap | None]] = {}
+        for item in self.walk.items:
+            if item.inside and item.entry.counted:
+                now[item.entry.cap] = now.get(item.place.directory, set()) | _share_of(item)
+        then: dict[Old, set[Cap | None]] = {self.top: set()}
+        for parent, old in self.top.under():
+            then[old] = then[parent] | _share_of(old.match)
+            if old.match:
+                shares = now.get(old.match.place.directory, set())
+                old.enters_share, old.leaves_share = bool(then[parent] - shares), bool(shares - then[parent])
+
+    def _unmatch(self, old: Old) -> None:
+        if old.match:
+            del self.matched[spot_of(old.match)]
+        old.match, old.cap, old.is_placed = None, None, False
 
     async def _match_unshared(self, items: list[Item]) -> None:
         """Up to release 0.6.0, only a directory's header said what an unsharing had made it from."""
@@ -335,8 +386,7 @@ class Plan:
         spots = set()
         for parent, old in self.top.under():
             if (item := old.match) and old.problem and old.cap != old.entry.cap and item.place.directory != parent.cap:
-                del self.matched[spot_of(item)]
-                old.match = old.cap = None
+                self._unmatch(old)
                 spots.add(spot_of(item))
         for parent, item in list(self.added()) if spots else ():
             if not spots.isdisjoint(map(spot_of, self.walk.under(item) or [item])):
@@ -430,6 +480,10 @@ class Plan:
 
 def spot_of(item: Item) -> tuple[Cap, str]:
     return item.holder, fold(item.entry.name)
+
+
+def _share_of(item: Item | None) -> set[Cap | None]:
+    return {item.entry.cap} if item and item.entry.is_shared else set()
 
 
 def _identities(entry: Entry) -> list[bytes | str]:

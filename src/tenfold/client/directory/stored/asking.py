@@ -9,7 +9,7 @@ from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rules import Outcome, Pending
-from tenfold.errors import BygoneError, DeletedError, NotFoundError, UnvouchedError
+from tenfold.errors import BygoneError, DeletedError, NotFoundError, UnavailableError, UnvouchedError
 from tenfold.format import pointer
 from tenfold.format.sections import Tag
 from tenfold.format.verdict import Ticket
@@ -92,8 +92,10 @@ async def is_unmade(file: File) -> bool:
 
 
 async def is_dangling(session: Session, entry: Entry | None) -> bool:
-    """Whether a real name leads to a file that has been deleted, as by its cap."""
-    return bool(entry and entry.counted and await presence(session.file(entry.write_cap)) is Presence.DELETED)
+    """Whether a real name leads to a file that is known to be deleted, as by its cap."""
+    with suppress(UnavailableError):
+        return bool(entry and entry.counted and await presence(session.file(entry.write_cap)) is Presence.DELETED)
+    return False
 
 
 async def is_closed(session: Session, entry: Entry) -> bool:
