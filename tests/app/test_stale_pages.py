@@ -25,12 +25,12 @@ def test_a_button_spares_another_folder_that_has_taken_the_name(ann, clicks):
     ann.cli("cap", "read", "home:plans")
     for content in (b"first", b"second"):
         ann.cli("put", "-", "home:private/diary", stdin=content)
-    versions = ann.cli("history", "home:private/diary").text
+    versions = ann.cli("history", diary := ann.cli("cap", "write", "home:private/diary").text).text
     ann.click(*clicks[:-1])
     ann.cli("mv", "home:plans", "home:old plans")
     ann.cli("mv", "home:private", "home:plans")
     ann.click(clicks[-1])
-    assert ann.cli("history", "home:plans/diary").text == versions
+    assert ann.cli("cap", "write", "home:plans/diary").text == diary and ann.cli("history", diary).text == versions
     assert not ann.page.locator("#code").count()
     ann.sees("since you looked", "[role=alert]")
 

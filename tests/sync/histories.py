@@ -288,10 +288,10 @@ class History:
         way, name = self.rng.choice(["path", "link", "alias"]), f"way{self.share.root.index.hex()[:8]}{self.count}"
         self.count += 1
         if way == "link":
-            await (self.links / name).link(path.grid.path(await path.parent.cap()))
+            await (self.links / name).link(path.grid.path(await path.parent.cap(force=True)))
             return self.links / name / path.name
         if way == "alias":
-            await path.grid.aliases.add(name, await path.parent.cap())
+            await path.grid.aliases.add(name, await path.parent.cap(force=True))
             return path.grid.path(f"{name}:") / path.name
         return path
 

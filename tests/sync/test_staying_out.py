@@ -210,6 +210,12 @@ def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_seen_to_go(a
     wait_for((root / name).find)
 
 
+def test_one_that_was_deleted_unseen_holds_back_only_new_files_around_it(a, on_grid):
+    a.write({LIST: b"log", "d/log": b"log", "d/draft": b"draft", "far/other": b"other"}), a.once()
+    a.shell("rm d/log && mv d/draft d/log.txt && echo new > d/blog.md && echo new > far/blog.md"), a.once()
+    assert {"d/log.txt", "far/blog.md"} <= on_grid().keys() and a.status()["kept_out"].keys() == {"d/blog.md"}
+
+
 @pytest.mark.parametrize("was_empty", [False, True])
 def test_a_recovery_code_stays_out_until_it_is_released(a, b, live, on_grid, was_empty):
     a.write({"other": b"other"} | {"code.txt": b""} if was_empty else {}), a.once()
