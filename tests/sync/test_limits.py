@@ -14,7 +14,9 @@ from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
 
 
-@pytest.mark.xfail(strict=True, reason="a save goes by the file's key and version, and a move changes neither")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a save goes by the file's key and version, and a move changes neither"
+)
 async def test_no_save_follows_a_file_that_is_moved_out_after_the_last_check(a, root, monkeypatch):
     async def move_and_replace(*arguments, **options):
         (root / "team/f").rename(root / "private")
@@ -63,14 +65,22 @@ def test_a_running_folder_tells_that_from_a_deletion_during_a_build(a, on_grid):
     assert on_grid().keys() == {"d/f", "other"}
 
 
-@pytest.mark.xfail(strict=True, reason="asking would take a question for each file of any directory that is deleted")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="asking would take a question for each file of any directory that is deleted",
+)
 def test_such_a_file_stays_though_its_directory_is_removed_while_stopped(a, on_grid):
     a.write({"d/f": b"f", "other": b"other"}), a.once()
     a.shell("mkdir old.tmp && mv d/f old.tmp/g && sed -i s/f/F/ old.tmp/g && rmdir d"), a.once(code=None)
     assert "d/f" in on_grid()
 
 
-@pytest.mark.xfail(strict=True, reason="the disk shows the same as after an edit or deletion of it, and any new file")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the disk shows the same as after an edit or deletion of it, and any new file",
+)
 @pytest.mark.parametrize("command", ["mv .env settings && echo next > .env", "mkdir ../far && mv .env ../far/settings"])
 def test_a_rewritten_left_out_file_stays_out_though_nothing_has_vanished_around_it(a, on_grid, command):
     a.write({LIST: b".env", "d/.env": SECRET}), a.once()
@@ -78,7 +88,11 @@ def test_a_rewritten_left_out_file_stays_out_though_nothing_has_vanished_around_
     assert on_grid().keys() == {LIST}
 
 
-@pytest.mark.xfail(strict=True, reason="the disk shows the same as when the member has read the change and replaces it")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the disk shows the same as when the member has read the change and replaces it",
+)
 def test_an_editor_that_has_an_old_version_open_overwrites_no_colleagues_change(a, root, on_grid):
     a.write({"f": b"old"}), a.once()
     in_the_editor = (a / "f").read_bytes()
@@ -87,7 +101,7 @@ def test_an_editor_that_has_an_old_version_open_overwrites_no_colleagues_change(
     assert b"theirs" in on_grid().values()
 
 
-@pytest.mark.xfail(strict=True, reason="Linux tells of writers only by a lease")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux tells of writers only by a lease")
 def test_asking_whether_a_file_is_open_fails_no_other_programs_open(tmp_path, monkeypatch):
     def call_and_open(*arguments):
         result = call(*arguments)
@@ -112,3 +126,21 @@ def test_no_question_lets_half_of_a_change_through(a, on_grid):
     run("sync", "--release", a / "final"), a.once()
     a.shell("rm .git/refs/main"), a.write({"build/new": b"new"}), a.once()
     assert on_grid().keys() == {LIST, "final", ".git/objects/new", "other"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the disk shows the same as if it had been moved there and saved"
+)
+def test_a_new_file_in_a_left_out_directory_holds_up_no_deletion(a, on_grid):
+    a.write({"f": b"f", "other": b"other"}), a.once()
+    (a / "f").unlink(), a.write({"old.tmp/f": bytes(9999)}), a.once(code=None)
+    assert "f" not in on_grid()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the disk shows the same as if that had been rewritten and renamed"
+)
+def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_deleted(a, on_grid):
+    a.write({LIST: b"log", "log": b"log", "other": b"other"}), a.once()
+    a.shell("rm log && echo new > blog.md"), a.once()
+    assert "blog.md" in on_grid()

@@ -180,7 +180,13 @@ def test_what_is_moved_or_deleted_from_a_read_only_one_is_fetched_again(a, their
 
 
 @pytest.mark.parametrize(
-    "by", ["command", pytest.param("API", marks=pytest.mark.xfail(strict=True, reason="only front ends make logs"))]
+    "by",
+    [
+        "command",
+        pytest.param(
+            "API", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only front ends make logs")
+        ),
+    ],
 )
 def test_handing_out_a_read_cap_gives_the_directory_a_change_log(live, theirs, by):
     live.cli("cap", "read", f"{theirs.cap()}/2026") if by == "command" else (theirs / "2026").read_cap()
