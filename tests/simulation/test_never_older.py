@@ -104,8 +104,9 @@ async def test_a_version_that_four_had_before_a_rivals_claim_is_read_at_once_whe
 
 
 @pytest.mark.parametrize("noticed", [False, True])
+@pytest.mark.parametrize("may_save", [False, True])
 @simulated()
-async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world, noticed):
+async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world, noticed, may_save):
     """The six are three liars and three that missed the save."""
     file, holders = await unrepaired_file(world)
     for server in holders[:3]:
@@ -113,7 +114,7 @@ async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world, notice
     world.lose_notices(where=lambda _: not noticed)
     world.hold(Write, Announce, targets=holders[3:6])
     await file.append(b"A")
-    reader = await world.device().open(file.cap.read_cap())
+    reader = await world.device().open(file.cap if may_save else file.cap.read_cap())
     first = world.hold(Look, targets=holders[6:])
     reading = reader.read()
     await asyncio.sleep(0.2)
@@ -124,7 +125,7 @@ async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world, notice
             reader.device.grid.peers.link(server.key).reset()
 
     await reader.device.run(fail_dials())
-    if noticed:
+    if noticed or may_save:
         assert await reading == b"_A"
     else:
         with pytest.raises(UnavailableError):  # Only four admit to the save, so it is not known to stay.

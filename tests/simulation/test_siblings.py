@@ -52,22 +52,48 @@ def readable(pattern):
     return names or ({None} if newest_with(pattern, 4) is None else set())
 
 
-@pytest.mark.parametrize("part", range(PARTS))
-@simulated()
-async def test_every_mixture_shows_only_what_stays_and_converges(world, part):
-    """All 1,001 mixtures of arrivals, each on servers drawn at random, with real servers, reads and repair."""
+async def unrepaired_files(world, writer, part):
     world.history.siblings = True
-    writer, reader = world.device(), world.device(timeout_s=0.1)
     patterns = [world.random.sample(pattern, 10) for pattern in PATTERNS[part::PARTS]]
     files = [await writer.create(b"saved") for _ in patterns]
     await asyncio.sleep(5)
     world.network.partition(world.servers, world.servers)
+    return files, patterns
+
+
+async def mix(world, file, pattern):
+    hand, base, versions = await siblings(world, file, file.device)
+    for server, arrivals in zip(hand.holders, pattern, strict=True):
+        for name in arrivals:
+            await hand.send(versions[name][1], server)
+    return base, versions
+
+
+@pytest.mark.parametrize("part", range(PARTS))
+@simulated()
+async def test_what_a_reader_that_may_save_shows_of_any_mixture_stays(world, part):
+    writer, reader, shown = world.device(), world.device(timeout_s=0.5), []
+    files, patterns = await unrepaired_files(world, writer, part)
+    for file, pattern in zip(files, patterns, strict=True):
+        _, versions = await mix(world, file, pattern)
+        shown.append(await outcome((await reader.open(file.cap)).read()))
+        assert all(shown[-1] == versions[name][0] for name in "lw" if first_on(pattern, name) >= 7), pattern
+    world.network.heal()
+    await asyncio.sleep(40)
+    for file, read, pattern in zip(files, shown, patterns, strict=True):
+        may_move_on = read == b"saved" and None in readable(pattern)  # Repair spreads a sibling that three have.
+        assert await file.read() == read or may_move_on or isinstance(read, UnavailableError), pattern
+
+
+@pytest.mark.parametrize("part", range(PARTS))
+@simulated()
+async def test_every_mixture_shows_only_what_stays_and_converges(world, part):
+    """All 1,001 mixtures of arrivals, each on servers drawn at random, with real servers, reads and repair."""
+    writer, reader = world.device(), world.device(timeout_s=0.1)
+    files, patterns = await unrepaired_files(world, writer, part)
     wanted = []
     for file, pattern in zip(files, patterns, strict=True):
-        hand, base, versions = await siblings(world, file, writer)
-        for server, arrivals in zip(hand.holders, pattern, strict=True):
-            for name in arrivals:
-                await hand.send(versions[name][1], server)
+        base, versions = await mix(world, file, pattern)
         read = await outcome((await reader.open(file.cap.read_cap())).read())
         if isinstance(read, UnavailableError):
             assert newest_with(pattern) and max(first_on(pattern, name) for name in "lw") < 7, pattern
