@@ -27,6 +27,7 @@ So one liar can still give an old read if the split halves the council, since it
 It spares three, but never needs more than all but six of the council. So seven of 13 still read, and four of ten. A save needs ten servers of a grid of 13 or more, so in a clean split the two share four.
 
 That costs a large grid's read its tenth holder or 14 councillors, where eight holders did. With 11 to 13 of 21 up, a file is unavailable until its absent holders are replaced, which the reader asks for. With fewer it is unavailable unless all ten answer.
+An independent tester showed a further cost on real processes: eight of 15, or nine of 16 or 17, are too few to fill ten slots, so they no longer read. That is kept, since three of them could be liars who have saved with the other seven.
 
 **Left.** On 11 to 17 servers the poll spares under three. A save's poll does not make those who answer it record the new holders, so if devices reach servers that cannot reach each other, liars can still hide a replacement.
 
