@@ -8,6 +8,9 @@
 
 The new timing made `test_versions_outlast_bad_sectors_on_every_shelf_again_and_again` show an older fault: a read used only the seven holders whose lists had come first. It now asks the others when those lack a chunk.
 
+An independent tester of the fix had one lying holder name three accomplices, whose lists then made four. A former holder is now asked only if four holders name it.
+The lists of stand-ins count on devices too, as they did in repair, so the three liars are among the whole council.
+
 **Cost.** In that case a listing takes a second round, of up to three seconds if a server is silent.
 
 **Test:** `tests/versions/test_handing_over.py::test_earlier_versions_are_read_from_former_holders_until_they_have_moved`.

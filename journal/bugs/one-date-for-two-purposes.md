@@ -14,7 +14,7 @@
 | Setting the holders' clocks made a version expire | It was dated by the wrong clock | If its days are up and the clock has passed the next version's signed time, they count from that |
 
 At first four dates agreed if they lay within five minutes, and the earliest counted. An independent tester showed that one liar could then overrule an honest time.
-They must now lie within 30 s, and the middle one of the closest four counts.
+They must now lie within 30 s, and the middle one of the closest four counts. A gap also began at the earliest date of any holder, so one liar could make `--at` refuse. It now begins at the seen date, if there is one.
 
 **Format.** Lists on the shelf and `Listed` gain trailing fields, and a hold may have a second note. Release 0.6.0 ignores them. Its own dates count as seen.
 

@@ -9,6 +9,7 @@ from tenfold.protocol.file.keeping import DAY_S
 from tenfold.protocol.wire.history_messages import GetKept, KeptVersions, Listed
 from tests.simulation.test_meddling_servers import always
 from tests.versions.helpers import contents, later, moment, on_device, settled
+from tests.versions.test_full_lists import give_way
 from tests.versions.test_mending import empty_and_wait, until_up
 
 OUTAGE_S = 900
@@ -212,3 +213,36 @@ async def test_a_version_does_not_expire_when_its_holders_clocks_are_set(world, 
     assert await contents(file) == [b"old", b"new"]
     await later(world, 30, reviewed=False)
     assert await contents(file) == [b"new"]
+
+
+@on_device()
+async def test_one_liars_age_does_not_bring_a_gap_forward(world, grid):
+    file = await grid.create(b"0")
+    time = await moment(grid)
+    await asyncio.sleep(5)
+    for text in b"1", b"2":
+        await file.replace(text)
+    await settled()
+    _, thinned, first = await file.history()
+    await give_way(world.servers, file, thinned)
+    liar, *others = world.holders(file)
+    for server in others[:3]:
+        server.kill()
+    listed = [Listed(*first.header.version, 0, DAY_S, 0)]
+    always(liar, GetKept, KeptVersions(listed, grid.peers.host.wall_us() // 10**6))
+    assert (await read_at(file, time))[0] == b"0"
+
+
+@on_device(servers=24, group_bits=0, converges=False)
+async def test_servers_that_only_a_liar_calls_former_holders_are_not_asked(world, grid):
+    file = await grid.create(b"0")
+    await file.replace(b"1")
+    liar, *others = world.holders(file)
+    for server in others[:3]:
+        server.kill()
+    strangers = [server for server in world.servers if server.key not in world.views(file)[0].everyone]
+    asked = world.hold(GetKept, targets=strangers)
+    invented = [Listed(1, bytes(32), 0, 0, 0)]
+    always(liar, GetKept, KeptVersions(invented, 0, former=tuple(server.key for server in strangers)))
+    assert await contents(file) == [b"0", b"1"]
+    assert strangers and not asked.caught
