@@ -184,7 +184,8 @@ def test_what_is_moved_or_deleted_from_a_read_only_one_is_fetched_again(a, their
     [
         "command",
         pytest.param(
-            "API", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only front ends make logs")
+            "API",
+            marks=pytest.mark.xfail(strict=True, raises=tenfold.NotFoundError, reason="only front ends make logs"),
         ),
     ],
 )
