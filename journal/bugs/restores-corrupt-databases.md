@@ -13,4 +13,4 @@
 **Test.** `versions/test_databases.py`. DuckDB is tested only by its file's first bytes.
 
 Two more testers found that the refusal for a log did harm: a second `cp -r` refused the database and replaced its log. Now only commands that change one named file refuse so (`members/test_collisions.py`).
-A database that had been renamed with its log was also restored without it, which is mended. **Left:** `trash restore` still takes a database and its log one by one.
+A database that had been renamed with its log was also restored without it, which is mended. `trash restore` brought a database back without its log, and `--all` later put that log beside newer content. A log now comes with its database, and stays if that has been saved since.

@@ -73,7 +73,9 @@ def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid
     member("put", tmp_path / "tree/d0/f0", "work:first")
     member("rm", "work:first")  # That begins the trash and the member's list of trashes, which stay.
     member("trash", "empty", "work:")
-    wait_for(lambda: used(member) <= 4 * HEADER_BYTES + 4 * 4096 + HOME_BYTES)  # Each of the four has a page.
+    wait_for(
+        lambda: used(member) <= 4 * HEADER_BYTES + 3 * 4096 + HOME_BYTES
+    )  # The directory, trash and list have pages.
     before = used(member)
 
     started = time.monotonic()

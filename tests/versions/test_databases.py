@@ -81,7 +81,15 @@ async def test_a_database_that_was_renamed_with_its_log_is_restored_with_it(worl
     assert await texts(root) == {"b": SQLITE, "b-wal": b"a-wal"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trash restores each name by itself")
+@on_device()
+async def test_a_log_stays_in_the_trash_once_its_database_has_been_saved_without_it(world, grid):
+    root = await tree(grid, "db-wal", "db")
+    await (root / "db-wal").remove()
+    await (root / "db").put(SQLITE)
+    await root.restore(everything=True)
+    assert await texts(root) == {"db": SQLITE}
+
+
 @on_device()
 async def test_a_database_comes_out_of_the_trash_with_its_log(world, grid):
     root = await tree(grid, "db-wal")
