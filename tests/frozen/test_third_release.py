@@ -10,8 +10,8 @@ import pytest
 import tenfold
 from tenfold.config.device import load_device
 from tenfold.format.caps import parse_cap
+from tenfold.frontends.change_logs import log_of
 from tenfold.frontends.sync.disk.system import identity_of
-from tenfold.frontends.sync.grid.changes import log_of
 from tests.frozen.archive import LATER, store_of
 from tests.live_grid import LiveGrid
 

@@ -18,6 +18,7 @@ from contextlib import suppress
 
 import tenfold
 from tenfold import Kind
+from tenfold.client.history.former_keys import FormerKeysError
 from tenfold.frontends.sync.running import sync_once
 
 NAMES = [
@@ -305,7 +306,7 @@ class History:
         action = rng.choice(["move", "move", "move out", "move out", "move in", "put", "remove"])
         self.story.append(f"the grid: {action} {path!r} {to!r}")
         inside = {at: node for at, node in found.items() if f"{at}/".startswith(f"{path}/")}
-        with suppress(tenfold.BadInputError, tenfold.ConflictError, tenfold.NotFoundError):
+        with suppress(tenfold.BadInputError, tenfold.ConflictError, tenfold.NotFoundError, FormerKeysError):
             if action == "move":
                 await (await self.reach(self.share / path)).rename(await self.reach(self.share / to), replace=False)
             elif action == "move out":

@@ -417,7 +417,11 @@ class Steps:
         await self._check.no_log_to_meet(step.to)
         if source.cap != target.cap:
             place = (top := self._grid.path(self._remote.top)) / step.path
-            await check_arrival(place, await place.parent.trail(), top / to, await trail())
+            try:
+                await check_arrival(place, await place.parent.trail(), top / to, await trail())
+            except PathError:  # If either end has been moved, this has the grid read again.
+                await together((self._remote.check_shared(*end) for end in ends.items()), 2)
+                raise
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
             old, new = await self._remote.find([(source.cap, entry.name), (target.cap, name)])
