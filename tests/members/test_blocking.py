@@ -17,7 +17,7 @@ from tests.operations.test_cooperative import Member
     [
         ("Grid", {"free_bytes"}),
         ("File", {"announced", "forget_if_deleted", "touch", "create", "decide", "own_header", "point", "verdict"}),
-        ("GridPath", {"file", "holder", "known_trail"}),
+        ("GridPath", {"file", "holder", "known_trail", "shared_above"}),
     ],
 )
 def test_every_async_method_has_a_blocking_twin(name, internal):
