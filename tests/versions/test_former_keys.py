@@ -99,3 +99,13 @@ async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_s
     await (root / "shared/form").rename(root / "pay")
     await (root / "pay").restore_to(then)
     assert await sams.read() == b"form"
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="the check follows links, and forgetting does not")
+@on_device()
+async def test_forgetting_what_was_moved_lifts_the_refusal_for_a_link_too(world, grid):
+    root = await tree(grid, "photos/f", "share/g")
+    await (root / "share/photos").link(root / "photos")
+    await (root / "photos/f").rename(root / "f")
+    await (root / "share").forget_history(moved=True)
+    assert await (root / "share").cap()
