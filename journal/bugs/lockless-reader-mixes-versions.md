@@ -14,8 +14,10 @@ A reader that came first is already on the cache. It is failed wherever the kern
 
 **The fix bred two bugs,** which an independent tester of it found.
 
-- `{ flock 9; cat; } 9<file <file` read the old version under its lock, and then overwrote a colleague's save. `flock` is a child, so the lock did not seem to cover the shell's other descriptor. It now covers all that the locked descriptor's opener has, and one that has read nothing simply moves.
+- `{ flock 9; cat; } 9<file <file` read the old version under its lock, and then overwrote a colleague's save. `flock` is a child, so the lock did not seem to cover the shell's other descriptor. It now covers all that the locked descriptor's opener has.
 - `tail -f` saw the file shrink, started again, and got the old lines. A read now fails once the file has shrunk.
+
+A second tester broke that repair twice. A descriptor that had read nothing was simply moved, although `fstat` had shown its size; that is undone. And all programs that the mount cannot see passed for one; their readers now fail instead.
 
 **Left.** A mapping shows the new version. One that came first, reads only cached pages and ignores `close` hears nothing. Nor does a program that has the file open for writing and only reads.
 

@@ -11,6 +11,7 @@ from functools import partial
 
 import pytest
 
+from tests.mount import mounting
 from tests.mount.mounting import needs_fuse, sh
 from tests.mount.test_locked_content import STALE, opened  # noqa: F401
 
@@ -39,10 +40,11 @@ def test_a_reader_that_comes_after_a_locker_keeps_its_version(here, root, locker
     locker("file")
     with open(here / "file", "rb", buffering=0) as reader, open(here / "file", "rb") as unread:
         start = reader.read(10)
-        stored.replace(new := b"n" * len(OLD))
+        size = os.fstat(unread.fileno()).st_size
+        stored.replace(b"n" * 2 * len(OLD))
         locker("file") if mover == "a lock" else sh("wc file", here.path)
         assert start + reader.readall() == OLD
-        assert unread.read() == new
+        assert unread.read(size) == OLD
 
 
 @pytest.mark.parametrize("is_cached", [False, True])
@@ -56,6 +58,22 @@ def test_one_that_came_first_is_told_that_it_has_lost_it(here, root, opened, loc
     for step in reader.readall, reader.close:
         with pytest.raises(OSError, match=STALE):
             step()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a namespace of processes needs root")
+def test_so_is_one_whose_process_the_mount_cannot_see(request, monkeypatch, root):
+    monkeypatch.setattr(mounting, "COUNTED", ["unshare", "--pid", "--kill-child=TERM", *mounting.COUNTED])
+    here, stored = request.getfixturevalue("here"), (root / "file").create(OLD)
+    with open(here / "file", "r+b") as locked:
+        fcntl.flock(locked, fcntl.LOCK_EX)
+        fcntl.flock(locked, fcntl.LOCK_UN)
+        with pytest.raises(OSError, match=STALE), open(here / "file", "rb", buffering=0) as reader:
+            reader.read(10)
+            stored.replace(b"n" * len(OLD))
+            fcntl.flock(locked, fcntl.LOCK_EX)
+            reader.readall()
+    subprocess.run(["fusermount3", "-uz", here.path], check=True)
+    here.process.communicate()
 
 
 def test_a_reader_that_locks_after_all_gets_the_newest_version(here, root, locker):
@@ -95,11 +113,12 @@ def test_a_reader_that_maps_the_file_gets_one_version(here, root, opened, locker
     locker("file")
     with mmap.mmap(opened(here / "file", "rb").fileno(), 0, prot=mmap.PROT_READ) as memory:
         stored.replace(b"n" * len(OLD))
-        locker("file")
-        opened(here / "file").read()
-        with contextlib.suppress(OSError), tempfile.TemporaryFile(buffering=0) as copy:
-            copy.write(memory)  # The kernel reads it, so that a missing page is an error and not a signal.
-            assert os.pread(copy.fileno(), 3, 0) == OLD[:3]
+        other = opened(here / "file")
+        for _ in range(10):  # The cache is emptied once more when the lease goes back.
+            os.pread(other.fileno(), len(OLD), 0)
+            with contextlib.suppress(OSError), tempfile.TemporaryFile(buffering=0) as copy:
+                copy.write(memory)  # The kernel reads it, so that a missing page is an error and not a signal.
+                assert os.pread(copy.fileno(), 3, 0) == OLD[:3]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares the kernel's cache with all who write")

@@ -108,7 +108,7 @@ class OpenFile:
         if not any(held.owner == lock.owner for held in self.ranges.locks):
             for one in self.handles_on(handle.view):
                 one.is_outdated &= not one.is_covered_by(lock)
-                if one.is_covered_by(lock) or one.process == handle.process:  # A shell locks through a child.
+                if one.is_covered_by(lock) or 0 != one.process == handle.process:  # A shell locks through a child.
                     one.let_go_of_earlier()
             if bystanders := self.bystanders.get(handle.view):
                 bystanders.note_lock(lock.process)
@@ -187,8 +187,6 @@ class Handle:
 
     is_uncached: bool = False
     """It only reads, and past the kernel's cache."""
-    is_unread: bool = False
-    """Its program has certainly seen nothing through it yet."""
     is_overtaken: bool = False
     """It only reads and has never locked, and its node has moved to other content."""
     earlier: View | None = None
