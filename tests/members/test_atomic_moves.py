@@ -157,6 +157,17 @@ async def test_a_lost_verdict_never_lets_one_name_delete_the_file_of_the_other(r
     assert lost
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost verdict makes a link, which frees nothing")
+async def test_a_file_whose_verdict_is_lost_is_freed_with_its_last_name():
+    async for home in cut_off(FILE, "mv a/x b/x"):
+        if rows := await marked(home):
+            home.world.era = 1
+            if home.world.versions.pop(rows[0].move.ticket.cap.index, None):
+                for path in await home.files():
+                    await home.do(f"final {path}")
+                assert await text_by_cap(home) is None
+
+
 async def test_after_lost_disks_an_open_verdict_does_not_pass_for_a_lost_one():
     for steps in range(25):
         home = await Household.make(*FILE, seed=steps)

@@ -423,3 +423,13 @@ def test_a_link_to_what_was_deleted_is_named_and_fails_no_listing_or_revival(sha
     cli("rm", cli("mkdir", f"{top}/own").text)
     assert b"own: the file has been deleted" in cli("ls", "-r", top, code=3).stderr
     cli("ls", "-l", top, code=3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit code ignores that a file needs reviving")
+def test_check_and_repair_fail_for_a_file_that_needs_reviving(make_grid):
+    grid = make_grid()
+    grid.cli("alias", "create", "home"), grid.cli("put", "-", "home:f", stdin=b"text")
+    cap = grid.cli("cap", "read", "home:f").text
+    lose_seven_disks(grid)
+    wait_for(lambda: b"tenfold revive" in grid.cli("get", cap, code=3).stderr)
+    assert [grid.cli(command, cap, code=None).returncode for command in ("check", "repair")] == [3, 3]

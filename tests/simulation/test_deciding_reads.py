@@ -1,6 +1,7 @@
 """Failed saves may leave nothing that a read can show. That is reported, and a reader with the write cap ends it."""
 
 import asyncio
+import os
 
 from tenfold.admin.status_page.render import verdict
 from tenfold.client.api import health
@@ -9,6 +10,7 @@ from tenfold.protocol.wire.messages import Write
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
 from tests.simulation.test_audits import overview
+from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_fences import empty
 from tests.simulation.test_follow import following
 from tests.simulation.test_open_limits import known
@@ -35,6 +37,19 @@ async def test_a_reader_with_the_write_cap_decides_the_file_for_everyone(world):
     file = await undecided(world)
     shown = await (await world.device().open(file.cap)).read()
     assert shown == await read_afresh(world, file.cap) == b"second"
+
+
+@simulated(converges=False)
+async def test_a_piped_put_replaces_a_file_whose_read_is_undecided(world):
+    file, hand, _, _ = await unfinished(world, 6)
+    for server in hand.holders[7:]:
+        server.kill()
+    assert await read_afresh(world, file.cap) is None
+    device, (source, sink) = world.device(), os.pipe()
+    os.write(sink, b"piped"), os.close(sink)
+    with open(source, "rb") as pipe:
+        await device.run(device.grid.path(file.cap).put(pipe))
+    assert await unrecorded(world, file, "read") == b"piped"
 
 
 @known("three shares are too few to show a version, and six denials too few to pass it over")

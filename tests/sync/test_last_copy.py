@@ -99,10 +99,22 @@ def test_the_copy_of_an_ended_share_outlasts_its_link(a, root, shared, on_grid, 
     assert a.files() == on_grid() == ALL
 
 
-def test_so_does_one_that_had_ended_before_links_were_recorded(a, root, shared):
+def record_no_link(a):
+    """As release 0.6.0 left the record."""
     with closing(Record(a / ".tenfold-sync/synced.db")) as record:
         record.put({"ledgers": replace(was := record.synced["ledgers"], remote=replace(was.remote, is_link=False))})
+
+
+def test_so_does_one_that_had_ended_before_links_were_recorded(a, root, shared):
+    record_no_link(a)
     shared.unshare(), a.once(code=3), (root / "ledgers").remove(recursive=True), a.once()
+    assert a.files() == ALL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record of 0.6.0 does not say that it was a link")
+def test_an_ended_shares_copy_outlasts_a_link_that_is_removed_before_links_were_recorded(a, root, shared):
+    record_no_link(a)
+    shared.unshare(), (root / "ledgers").remove(recursive=True), a.once(code=None)
     assert a.files() == ALL
 
 

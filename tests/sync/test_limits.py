@@ -144,3 +144,10 @@ def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_deleted(a, o
     a.write({LIST: b"log", "log": b"log", "other": b"other"}), a.once()
     a.shell("rm log && echo new > blog.md"), a.once()
     assert "blog.md" in on_grid()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy beside its original is taken for a new file")
+def test_a_plain_copy_of_a_left_out_file_stays_out(a, on_grid):
+    a.write({LIST: b".env", ".env": SECRET}), a.once()
+    a.shell("cp .env .env.old"), a.once(code=None)
+    assert SECRET not in on_grid().values()

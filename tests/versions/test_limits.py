@@ -1,8 +1,10 @@
 """What servers still get wrong about earlier versions and lost disks. The README lists each."""
 
 import asyncio
+from contextlib import suppress
 
 from tenfold.client.api.health import repair
+from tenfold.errors import RefusedError
 from tenfold.protocol.file.keeping import DAY_S
 from tenfold.protocol.wire.messages import Fetch
 from tenfold.protocol.wire.repair_messages import Supply
@@ -130,3 +132,17 @@ async def test_a_slow_clocks_later_edit_is_not_given_for_an_earlier_time(world, 
     time = await moment(grid)
     await save_with_skew(world, lambda: file.append(b"2"), -DAY_S)
     assert b"2" not in await (await file.revision(at=time)).read()
+
+
+@known("no rewrite is refused for a version that is minutes old")
+@on_device()
+async def test_what_was_just_saved_outlasts_uploads_of_over_half_the_quota(world, grid):
+    root, _, _ = await two_days_old(world, grid, "wxyz", 100)
+    texts = {name: world.random.randbytes(180_000) for name in "wxyz"}
+    files = {name: await (root / name).put(text) for name, text in texts.items()}
+    for name in texts:
+        await settled()
+        with suppress(RefusedError):
+            await (root / name).put(world.random.randbytes(180_000))
+    await settled()
+    assert not [name for name, text in texts.items() if text not in await contents(files[name])]
