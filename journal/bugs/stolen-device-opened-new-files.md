@@ -6,7 +6,7 @@
 
 **Cause.** The list of aliases follows from the member's secret, which `rekey` kept.
 
-**Fix.** `rekey` asks, and then moves the list to a key that follows from the secret and the new device key, and unshares every alias. Other devices find the new list by the same rule, so no fresh secret can be lost with one device. A code for a member's later keys includes their earlier ones, so an old recovery code still finds the list.
+**Fix.** `rekey` asks, and then moves the list to a key that follows from the secret and the new device key, and unshares the directories that were made for its aliases. Other devices find the new list by the same rule, so no fresh secret can be lost with one device. A code for a member's later keys includes their earlier ones, so an old recovery code still finds the list.
 
 **What is left.** Aliases of single files and of others' directories keep their caps, and are named. The keeper, who knows the device key, could help the thief. A successor cannot make a former keeper's device keys, so after another `rekey` only a recovery code that was printed since the first finds the list.
 

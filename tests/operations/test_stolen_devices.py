@@ -71,3 +71,49 @@ def test_it_asks_first_is_finished_by_repeating_it_and_names_what_stays_open(mak
         assert answered("y\n")
     assert answered("y\n") == 4 and "team: is another member's" in capsys.readouterr().err
     assert thief("get", "home:diary", code=None).returncode and zoe("get", "home:diary").text == "dear"
+
+
+def test_a_directory_in_a_colleagues_tree_stays_there_and_is_named(make_grid):
+    zoe = Member(grid := make_grid(), "zoe")
+    team = grid.cli("mkdir").text
+    zoe("alias", "add", "minutes", zoe("mkdir", f"{team}/minutes").text)
+    grid.cli("put", "-", f"{team}/minutes/may", stdin=b"his")
+    result = zoe("rekey", new_key(grid), "--unshare", code=None)
+    assert grid.cli("get", f"{team}/minutes/may").text == "his"
+    assert result.returncode == 4 and b"'minutes'" in result.stderr and b"'home'" not in result.stderr
+
+
+@pytest.mark.parametrize(("kind", "target"), [("write", "work:"), ("read", "work:"), ("read", "work:inner/")])
+def test_an_alias_that_another_links_into_stays_and_is_named(make_grid, kind, target):
+    zoe = Member(grid := make_grid(), "zoe")
+    zoe("alias", "create", "work")
+    zoe("mkdir", "work:inner")
+    zoe("put", "-", f"{target}plan", stdin=b"plan")
+    zoe("ln", cap := zoe("cap", kind, target).text, "home:link")
+    result = zoe("rekey", code := new_key(grid), "--unshare", code=None)
+    assert zoe("get", "home:link/plan").text == "plan"
+    assert result.returncode == 4 and b"'work'" in result.stderr and b"'home:link'" in result.stderr
+    zoe("rm", "-r", "home:link")
+    zoe("rekey", code, "--unshare")
+    assert zoe("ls", cap, code=None).returncode and zoe("get", f"{target}plan").text == "plan"
+
+
+def test_aliases_that_moved_with_their_tree_or_lead_to_nothing_are_not_named(make_grid):
+    zoe = Member(grid := make_grid(), "zoe")
+    zoe("mkdir", "home:pictures")
+    zoe("alias", "add", "gallery", old := zoe("cap", "read", "home:pictures").text)
+    zoe("ln", old, "home:link")
+    zoe("mkdir", "home:gone")
+    zoe("alias", "add", "gone", zoe("cap", "write", "home:gone").text)
+    zoe("rm", "-r", "--final", "home:gone")
+    zoe("rekey", new_key(grid), "--unshare")
+    assert [bool(zoe("ls", place, code=None).returncode) for place in (old, "gallery:", "home:link")] == [1, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records which caps the old list had")
+def test_an_alias_that_was_then_unshared_by_hand_is_not_named_again(make_grid):
+    zoe = Member(grid := make_grid(), "zoe")
+    zoe("alias", "add", "loose", zoe("mkdir").text)
+    zoe("rekey", code := new_key(grid), "--unshare", code=None)
+    zoe("unshare", "loose:")
+    assert b"'loose'" not in zoe("rekey", code, "--unshare", code=None).stderr

@@ -23,7 +23,7 @@ _UNCONFIRMED = (
 )
 _EXPOSED = (
     "The lost device still knows your caps. With any member's help, whoever has it can read and change your files, new"
-    " ones too. 'tenfold rekey CODE --unshare' copies all your directories to fresh keys. That erases their earlier"
+    " ones too. 'tenfold rekey CODE --unshare' copies your own trees to fresh keys. That erases their earlier"
     " versions, and ends every cap that you have given to others."
 )
 
@@ -88,9 +88,7 @@ async def _rekey(arguments: argparse.Namespace) -> None:
     if arguments.unshare or (arguments.unshare is None and is_exposed(arguments.home) and _wants_caps_back()):
         if kept := await take_caps_back(arguments.home):
             reasons = "".join(f"\n  {name!r}: {reason}" for name, reason in kept.items())
-            raise RefusedError(
-                f"the lost device still knows these; 'tenfold unshare' them, or tell their owners:{reasons}"
-            )
+            raise RefusedError(f"these were not moved, so the lost device may still open them:{reasons}")
         print("The lost device's caps open nothing under your aliases. Run 'tenfold rekey' on each other device now.")
 
 

@@ -7,7 +7,8 @@ key that also depends on the member's new device key. The keeper knows that one,
 2. The old list is deleted, on the very version that was copied.
 3. Each device that has the new key finds its list gone, and goes over to the new one. No other message is needed, so
    nothing is lost wherever this is cut off.
-4. Each alias is unshared. The fresh caps are then only in the new list.
+4. Each directory that was made for its alias is unshared. The fresh caps are then only in the new list. Any other
+   directory may lie in a colleague's tree, which would lose it, so it moves only as a part of one of those.
 """
 
 from contextlib import suppress
@@ -16,16 +17,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tenfold.client.api.grid import connect
+from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.directory.unshare.outward_links import indexes_inside
 from tenfold.config.device import load_device
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.private import remove_durably, write_private
 from tenfold.config.records import write_record
 from tenfold.errors import (
-    BadInputError,
     ConflictError,
     DeletedError,
     NotFoundError,
@@ -33,6 +35,8 @@ from tenfold.errors import (
     TenfoldError,
     UnavailableError,
 )
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.deed import owner_of
 
 UNFINISHED_FILE = "taking-caps-back"
 _ATTEMPTS = 8
@@ -78,19 +82,48 @@ async def take_caps_back(home: Path) -> dict[str, str]:
             await _move_list(grid.aliases, Aliases(grid, moved.lists_secret))
         write_record(home / KEYS_FILE, moved)
     async with connect(home) as grid:
-        known, reasons = await grid.aliases.directory.entries(), {}
+        known, tops, failures = await grid.aliases.directory.entries(), await grid.aliases.tops(), {}
         for entry in known:
             try:
-                if await grid.aliases.get(entry.name) == entry.cap:  # It may have moved with another.
+                if entry.cap in tops and await grid.aliases.get(entry.name) == entry.cap:  # It may have moved already.
+                    await _refuse_if_linked(grid, entry.write_cap)
                     for _ in range(1 + bool(entry.next_cap)):  # The first run only finishes what the thief has seen.
                         await grid.path(f"{entry.name}:").unshare()
             except TenfoldError as error:
-                reasons[entry.name] = error
-        caps, old = await grid.aliases.all(), {entry.cap for entry in known}
-    kept = {name: why for name, why in reasons.items() if caps.get(name) in old or not isinstance(why, BadInputError)}
+                failures[entry.name] = str(error)
+        old = {entry.cap for entry in known}
+        kept = {
+            name: failures.get(name, reason)
+            for name, cap in (await grid.aliases.all()).items()
+            if (name in failures or cap in old) and (reason := await _why_left(grid, name, cap))
+        }
     if not kept:
         remove_durably(home / UNFINISHED_FILE)
-    return {name: str(why) for name, why in kept.items()}
+    return kept
+
+
+async def _refuse_if_linked(grid: Grid, top: WriteCap) -> None:
+    """An unsharing mends only the links in its own tree. A fresh cap in any other might be read by the thief."""
+    walk = await Walk(grid).through([Place.of(top)])
+    inside, everything = indexes_inside(top, walk), Walk(grid, links=True)
+    for alias, cap in (await grid.aliases.all()).items():
+        if isinstance(cap, WriteCap) and cap.directory:
+            seen = len(everything.items)
+            for item in (await everything.through([Place.of(cap)])).items[seen:]:
+                is_outside = item.place.trash not in walk.places and not item.removed_us
+                if is_outside and not item.entry.counted and item.entry.cap and item.entry.cap.index in inside:
+                    raise RefusedError(f"unsharing it would break the link {f'{alias}:{item.path}'!r}")
+
+
+async def _why_left(grid: Grid, alias: str, cap: Cap) -> str | None:
+    """None if the cap opens nothing."""
+    try:
+        header = await grid.file(cap).own_header()
+    except TenfoldError as error:
+        return None if isinstance(error, DeletedError) else f"{alias}: could not be read: {error}"
+    if owner_of(header.deed).key != grid.peers.identity.admission.key:
+        return f"{alias}: is another member's, so ask them to unshare it"
+    return f"{alias}: may lie in a colleague's tree, which would lose it; unshare it by its path there, if it has one"
 
 
 async def _move_list(old: Aliases, new: Aliases) -> None:

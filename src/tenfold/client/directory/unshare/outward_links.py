@@ -75,8 +75,13 @@ async def _make_read_only(session: Session, link: Item) -> None:
     await Directory(session, link.holder).edit(weaken)
 
 
+def indexes_inside(top: WriteCap, walk: Walk) -> set[bytes]:
+    """Of all that moves with the tree."""
+    return {top.index, *(cap.index for item in walk.items if item.entry.counted for cap in item.entry.caps)}
+
+
 async def _find(session: Session, top: WriteCap, walk: Walk) -> list[Item]:
-    inside = {top.index, *(cap.index for item in walk.items if item.entry.counted for cap in item.entry.caps)}
+    inside = indexes_inside(top, walk)
     writable = [item for item in walk.items if isinstance(item.entry.cap, WriteCap)]
     links = [item for item in writable if item.entry.write_cap.index not in inside]
     return list(compress(links, await each(links, lambda link: _is_alive(session, link.entry))))
