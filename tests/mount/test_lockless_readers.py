@@ -11,6 +11,8 @@ from functools import partial
 
 import pytest
 
+from tenfold.client.directory.removal.removing import lease_cap
+from tests.live_grid import wait_for
 from tests.mount import mounting
 from tests.mount.mounting import needs_fuse, sh
 from tests.mount.test_locked_content import STALE, opened  # noqa: F401
@@ -18,6 +20,17 @@ from tests.mount.test_locked_content import STALE, opened  # noqa: F401
 pytestmark = needs_fuse
 
 OLD = b"o" * 1_000_000
+
+
+@pytest.fixture
+def save(grid):
+    """As a colleague who locks the file would, this waits until the lease has gone back."""
+
+    def save(stored, content):
+        wait_for(lambda: not grid.open(lease_cap(stored.cap)).read())
+        stored.replace(content)
+
+    return save
 
 
 @pytest.fixture
@@ -35,24 +48,24 @@ def locker(here):
 
 
 @pytest.mark.parametrize("mover", ["a lock", "an open"])
-def test_a_reader_that_comes_after_a_locker_keeps_its_version(here, root, locker, mover):
+def test_a_reader_that_comes_after_a_locker_keeps_its_version(here, root, save, locker, mover):
     stored = (root / "file").create(OLD)
     locker("file")
     with open(here / "file", "rb", buffering=0) as reader, open(here / "file", "rb") as unread:
         start = reader.read(10)
         size = os.fstat(unread.fileno()).st_size
-        stored.replace(b"n" * 2 * len(OLD))
+        save(stored, b"n" * 2 * len(OLD))
         locker("file") if mover == "a lock" else sh("wc file", here.path)
         assert start + reader.readall() == OLD
         assert unread.read(size) == OLD
 
 
 @pytest.mark.parametrize("is_cached", [False, True])
-def test_one_that_came_first_is_told_that_it_has_lost_it(here, root, opened, locker, is_cached):  # noqa: F811
+def test_one_that_came_first_is_told_that_it_has_lost_it(here, root, save, opened, locker, is_cached):  # noqa: F811
     stored = (root / "file").create(OLD)
     (reader := opened(here / "file", "rb")).read(10)
     locker("file")
-    stored.replace(new := b"n" * len(OLD))
+    save(stored, new := b"n" * len(OLD))
     locker("file")
     assert not is_cached or opened(here / "file").read() == new
     for step in reader.readall, reader.close:
@@ -61,7 +74,7 @@ def test_one_that_came_first_is_told_that_it_has_lost_it(here, root, opened, loc
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a namespace of processes needs root")
-def test_so_is_one_whose_process_the_mount_cannot_see(request, monkeypatch, root):
+def test_so_is_one_whose_process_the_mount_cannot_see(request, monkeypatch, root, save):
     monkeypatch.setattr(mounting, "COUNTED", ["unshare", "--pid", "--kill-child=TERM", *mounting.COUNTED])
     here, stored = request.getfixturevalue("here"), (root / "file").create(OLD)
     with open(here / "file", "r+b") as locked:
@@ -69,50 +82,50 @@ def test_so_is_one_whose_process_the_mount_cannot_see(request, monkeypatch, root
         fcntl.flock(locked, fcntl.LOCK_UN)
         with pytest.raises(OSError, match=STALE), open(here / "file", "rb", buffering=0) as reader:
             reader.read(10)
-            stored.replace(b"n" * len(OLD))
+            save(stored, b"n" * len(OLD))
             fcntl.flock(locked, fcntl.LOCK_EX)
             reader.readall()
     subprocess.run(["fusermount3", "-uz", here.path], check=True)
     here.process.communicate()
 
 
-def test_a_reader_that_locks_after_all_gets_the_newest_version(here, root, locker):
+def test_a_reader_that_locks_after_all_gets_the_newest_version(here, root, save, locker):
     stored = (root / "file").create(b"old")
     locker("file")
     with open(here / "file", "rb") as reader:
         reader.read()
-        stored.replace(b"new")
+        save(stored, b"new")
         locker("file")
         fcntl.flock(reader, fcntl.LOCK_SH)
         assert os.pread(reader.fileno(), 3, 0) == b"new"
 
 
-def test_so_does_one_whose_shell_locks_another_descriptor(here, root, opened):  # noqa: F811
+def test_so_does_one_whose_shell_locks_another_descriptor(here, root, save, opened):  # noqa: F811
     stored = (root / "file").create(b"old")
     take_a_turn = partial(subprocess.check_call, "flock 0 && flock -u 0", shell=True, stdin=opened(here / "file"))
     take_a_turn()
     (reader := opened(here / "file", "rb")).read()
-    stored.replace(b"new")
+    save(stored, b"new")
     take_a_turn()
     assert os.pread(reader.fileno(), 3, 0) == b"new"
 
 
-def test_a_follower_that_starts_again_because_the_file_has_shrunk_gets_no_old_lines(here, root, opened, locker):  # noqa: F811
+def test_a_follower_that_starts_again_because_the_file_has_shrunk_gets_no_old_lines(here, root, save, opened, locker):  # noqa: F811
     stored = (root / "file").create(b"old lines")
     locker("file")
     (follower := opened(here / "file", "rb")).read()
-    stored.replace(b"new")
+    save(stored, b"new")
     locker("file")
     with pytest.raises(OSError, match=STALE):
         os.pread(follower.fileno(), 100, 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mapping shares the kernel's cache with all who lock")
-def test_a_reader_that_maps_the_file_gets_one_version(here, root, opened, locker):  # noqa: F811
+def test_a_reader_that_maps_the_file_gets_one_version(here, root, save, opened, locker):  # noqa: F811
     stored = (root / "file").create(OLD)
     locker("file")
     with mmap.mmap(opened(here / "file", "rb").fileno(), 0, prot=mmap.PROT_READ) as memory:
-        stored.replace(b"n" * len(OLD))
+        save(stored, b"n" * len(OLD))
         other = opened(here / "file")
         for _ in range(10):  # The cache is emptied once more when the lease goes back.
             os.pread(other.fileno(), len(OLD), 0)
