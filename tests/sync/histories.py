@@ -95,6 +95,15 @@ def belongings(path):
     )
 
 
+async def move(source, target, **options):
+    """As the refusal advises, if its history would open what was moved out of it."""
+    try:
+        await source.rename(target, **options)
+    except FormerKeysError:
+        await source.forget_history(moved=True)
+        await source.rename(target, **options)
+
+
 class History:
     def __init__(self, seed, grids, base, root):
         self.rng, self.seed, self.grids, self.story = random.Random(seed), seed, grids, []
@@ -306,11 +315,11 @@ class History:
         action = rng.choice(["move", "move", "move out", "move out", "move in", "put", "remove"])
         self.story.append(f"the grid: {action} {path!r} {to!r}")
         inside = {at: node for at, node in found.items() if f"{at}/".startswith(f"{path}/")}
-        with suppress(tenfold.BadInputError, tenfold.ConflictError, tenfold.NotFoundError, FormerKeysError):
+        with suppress(tenfold.BadInputError, tenfold.ConflictError, tenfold.NotFoundError):
             if action == "move":
-                await (await self.reach(self.share / path)).rename(await self.reach(self.share / to), replace=False)
+                await move(await self.reach(self.share / path), await self.reach(self.share / to), replace=False)
             elif action == "move out":
-                await (await self.reach(self.share / path)).rename(target := self.private / f"p{self.count}")
+                await move(await self.reach(self.share / path), target := self.private / f"p{self.count}")
                 self.count += 1
                 self.given_up |= contents(await picture_on_grid(self.private))
                 files = [place async for place, entry in target.walk() if entry.kind is Kind.FILE]
