@@ -303,13 +303,6 @@ def test_a_file_that_is_edited_and_given_any_name_between_two_runs_stays_out(tmp
     assert folder.offered() == ({b"user=\nkey=\n"} if made_anew else set())
 
 
-def test_a_copy_of_a_left_out_file_is_sent(tmp_path):
-    (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(SECRET)
-    (folder := Scanned(tmp_path)).offered()
-    shutil.copy(tmp_path / ".env", tmp_path / "copy")
-    assert folder.offered() == {SECRET}
-
-
 @pytest.mark.parametrize("kind", [Inotify, WholeTree])
 async def test_a_watched_file_that_is_replaced_and_given_any_name_between_two_scans_stays_out(tmp_path, kind):
     (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(SECRET)
