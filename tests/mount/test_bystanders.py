@@ -131,23 +131,25 @@ def test_the_write_is_refused_if_there_is_no_room_to_keep_the_version(shared_gri
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux does not say whose mapping was written to")
-def test_a_bystanders_outdated_write_does_not_overwrite_another_devices_save(here, root, program):
+def test_a_bystanders_outdated_write_does_not_overwrite_another_devices_save(here, there, root, program):
     stored = (root / "file").create(b"old...")
     bystander, holder = program(here / "file"), program(here / "file")
     bystander("map, lock, unlock")
-    stored.replace(b"theirs")
+    with open(there / "file", "r+b") as theirs:
+        fcntl.flock(theirs, fcntl.LOCK_EX)
+        theirs.write(b"theirs")
     holder("lock, map")
     bystander("store 0 O, exit")
     assert stored.read() == b"theirs"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="any page fault may have been a write to the mapping")
-def test_programs_that_lock_and_are_busy_between_turns_make_no_conflict(here, root, grid, program):
+def test_programs_that_lock_and_are_busy_between_turns_make_no_conflict(here, there, root, grid, program):
     stored = (root / "file").create(bytes(1))
     busy, holder = program(here / "file"), program(here / "file")
     for one in busy, holder:
         one("map, lock, unlock")
-    stored.replace(b"\1")
+    program(there / "file")("map, lock, count, unlock")
     holder("lock")
     busy("fork")
     holder("count, sync")

@@ -36,7 +36,7 @@ def test_usage_is_shown_and_the_refusal_has_numbers(shared_grid):
 
 @pytest.mark.parametrize("final", [False, True])
 async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid, final):
-    member = Member(shared_grid, "churning", quota="1 MB")
+    member = Member(shared_grid, f"churning {final}", quota="1 MB")
     async with tenfold.connect(member.home) as grid:
         journal = grid.path((await grid.create(directory=True)).cap) / "journal"
         for _ in range(1_000_000 // HEADER_BYTES + 20):
