@@ -12,7 +12,10 @@
 
 History is now handed over apart from the current version. The outside check with churn then passed once with the seed that had stalled, 842605. A seed does not fix its timing.
 
+The tester's script then passed once, and later failed in nine of ten runs. If slots move soon after the outage, the leaver's successor still has another share of the saved version, which nothing covers.
+The version that stays was accepted only for the leaver's own older copy, and not further along that chain. Now it is at every link.
+
 **Cost.** A move copies both versions. A leaver whose successor already had the later one takes its share of the saved version away; if that is a kept version, the successor has it on its shelf.
 No model covers a finding through later moves. The second test replaces all ten holders.
 
-**Tests:** the two `test_an_unconfirmed_save_…` in `tests/versions/test_handing_over.py`.
+**Tests:** the two `test_an_unconfirmed_save_…` in `tests/versions/test_handing_over.py`, and the one between them.

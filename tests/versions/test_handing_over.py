@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from tenfold.admin import holdups
+from tenfold.client.api.health import repair
 from tenfold.protocol.file.keeping import DAYS
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.history_messages import GetKept, MendKept
@@ -155,7 +156,7 @@ async def test_a_successor_that_gives_no_verdicts_takes_over_by_its_list_and_its
     assert (await shelved(leaver, file), await shelved(successor, file)) == (0, 3)
 
 
-async def with_unconfirmed_appends(world, grid):
+async def with_unconfirmed_appends(world, grid, pause=settled):
     files = [await grid.create(b"first") for _ in range(4)]
     for file in files:
         await file.replace(b"second")
@@ -165,7 +166,7 @@ async def with_unconfirmed_appends(world, grid):
     assert all(isinstance(outcome, Exception) for outcome in outcomes)
     for server in world.servers[:4]:
         server.start()
-    await settled()
+    await pause()
     return files
 
 
@@ -177,6 +178,17 @@ async def test_an_unconfirmed_save_holds_up_neither_a_leaver_nor_those_who_chang
     await leave(leaver := world.servers[9])
     await until_left(leaver, 300)
     await until_up(world.devices[0].grid, world.servers[:9])
+
+
+@on_device(group_bits=3)
+async def test_nor_a_leaver_whose_successor_keeps_another_share_of_the_saved_version(world, grid):
+    for file in await with_unconfirmed_appends(world, grid, lambda: asyncio.sleep(5)):
+        await repair(grid.peers, file.cap.index)
+        await file.read()
+    await world.add_servers(1)
+    await asyncio.sleep(5)
+    await leave(leaver := world.servers[9])
+    await until_left(leaver, 300)
 
 
 @on_device(group_bits=0)

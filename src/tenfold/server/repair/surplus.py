@@ -283,17 +283,15 @@ class Surplus:
                 await inquiry.take(view.servers)
                 if await inquiry.is_denied(copy.header, WRITE_QUORUM, False):
                     continue
-            await inquiry.take([holder := view.servers[share]])
-            if (has_passed := _has_passed(inquiry.answers.get(holder), copy)) and await self._is_bygone(
-                inquiry, view, copy
-            ):
+            if await self._is_bygone(inquiry, view, copy):
                 continue
             await self._hurry_stand_ins(mark, view, inquiry)
+            has_passed = _has_passed(inquiry.answers.get(view.servers[share]), copy)
             return Holdup.UNCONFIRMED if has_passed else Holdup.CURRENT
         return None
 
     async def _is_bygone(self, inquiry: Inquiry, view: View, copy: Copy) -> bool:
-        """Whether the holder has read back a later version, which seven witnesses show to stay."""
+        """As `_is_covered`, where a later version that seven witnesses show to stay counts, at any link."""
         await inquiry.take(view.servers)
         found = inquiry.findings()
         return await self._is_covered(
