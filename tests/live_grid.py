@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import sysconfig
@@ -12,6 +13,8 @@ import tempfile
 import time
 from pathlib import Path
 from types import SimpleNamespace
+
+from tenfold.grid import ports, processes
 
 TENFOLD = [sys.executable, "-m", "tenfold"]
 
@@ -33,6 +36,18 @@ def new_user(home):
 def own_loopback():
     """A loopback address that no other test uses."""
     return "127." + ".".join(map(str, (os.getpid() | 1 << 23).to_bytes(3)))
+
+
+@contextlib.contextmanager
+def ports_taken(folder):
+    """Takes every other port of a grid that is down, as a program may. One that another grid has is left to that."""
+    servers = json.loads((folder / "grid.json").read_bytes())["servers"][::2]
+    wanted = {int(server["address"].rpartition(":")[2]) for server in servers}
+    with contextlib.ExitStack() as stack:
+        for port in (free := wanted.difference(ports.reserve_again(folder, wanted))):
+            stack.enter_context(socket.create_server((ports.LOOPBACK, port)))
+        ports.release(folder, free)
+        yield
 
 
 def wait_for(condition, timeout_s=60, poll_s=0.05):
@@ -113,6 +128,10 @@ class LiveGrid:
     def kill(self, *indexes):
         pids = self._signal(indexes, signal.SIGKILL)
         wait_for(lambda: not any(map(is_alive, pids)), poll_s=0.005)
+
+    def stop(self):
+        """Stops every server in good order. Unlike `down`, it keeps their ports from other grids."""
+        processes.stop([self.settings_folder(server.index) for server in self.servers])
 
     def pause(self, *indexes):
         pids = self._signal(indexes, signal.SIGSTOP)

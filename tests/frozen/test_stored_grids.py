@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import json
-import socket
 
 import pytest
 
@@ -16,7 +15,7 @@ from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.membership.roster import Roster
 from tenfold.server.membership.seat import stored_groups
 from tests.frozen.archive import ARCHIVES, store_of, stored_views
-from tests.live_grid import LiveGrid, wait_for
+from tests.live_grid import LiveGrid, ports_taken, wait_for
 
 
 def test_the_first_release_is_kept():
@@ -67,16 +66,6 @@ def check_what_was_lost(servers, frozen):
     servers.cli("revive", frozen.bygone)
     assert servers.cli("get", frozen.bygone).text == "bygone"
     assert wait_for(lambda: servers.cli("get", frozen.doubted, code=None).text) == "saved"
-
-
-@contextlib.contextmanager
-def ports_taken(folder):
-    """As another program may have done. A port that cannot be had is taken already."""
-    with contextlib.ExitStack() as stack:
-        for server in json.loads((folder / "grid.json").read_bytes())["servers"][::2]:
-            with contextlib.suppress(OSError):
-                stack.enter_context(socket.create_server(("127.0.0.1", int(server["address"].rpartition(":")[2]))))
-        yield
 
 
 def test_everything_is_read_and_saved_on_top_of(frozen, tmp_path):

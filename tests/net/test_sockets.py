@@ -30,9 +30,9 @@ def entry(port):
 @pytest.fixture
 def closed_port(tmp_path, port):
     """For UDP as well as TCP, and not one that the kernel may hand to another program's socket."""
-    reserved = ports.reserve_new(tmp_path / "other", 1)
+    reserved = ports.reserve_new(tmp_path, 1)
     yield reserved[0]
-    ports.release(tmp_path / "other", reserved)
+    ports.release(tmp_path, reserved)
 
 
 @pytest.mark.parametrize("run", [asyncio.run, uvloop.run])

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from tenfold.grid import ports
-from tests.live_grid import LiveGrid, is_alive, tenfold, wait_for
+from tests.live_grid import LiveGrid, is_alive, ports_taken, tenfold, wait_for
 
 
 def states(grid):
@@ -74,11 +74,21 @@ def test_a_grid_keeps_its_files_when_moved_and_when_its_ports_were_taken(make_gr
     cap = grid.cli("put", "-", stdin=b"kept").text
     grid.command("down")
     taken = grid.servers[2].address
-    with occupy(taken), LiveGrid(shutil.copytree(grid.folder, tmp_path / "a copy")) as copy:
+    with ports_taken(grid.folder), LiveGrid(shutil.copytree(grid.folder, tmp_path / "a copy")) as copy:
         assert copy.servers[2].address != taken
         assert all(server.dir.is_relative_to(copy.folder) for server in copy.servers)
         copy.cli("append", cap, "-", stdin=b" and changed")
         assert copy.cli("get", cap).text == "kept and changed"
+
+
+def test_a_server_that_is_started_after_down_gets_its_port_back_when_it_is_killed(make_grid, tmp_path, monkeypatch):
+    grid = make_grid()
+    grid.stop()
+    monkeypatch.setenv("TMPDIR", str(tmp_path))  # No port is noted there, as after `down`.
+    monkeypatch.setattr(ports.tempfile, "tempdir", str(tmp_path))
+    grid.start(0), grid.kill(0)
+    own = [int(grid.servers[0].address.rpartition(":")[2])]
+    assert ports.reserve_again(tmp_path, own) == own
 
 
 def test_added_servers_are_listed_and_take_their_part(make_grid):

@@ -13,7 +13,7 @@ from tests.operations.test_doctor import problems
 
 def test_a_server_refuses_anothers_data_folder_and_leaves_it_usable(make_grid, tmp_path):
     grid = make_grid()
-    grid.command("down")
+    grid.stop()
     own, other = (Path(server.dir) for server in grid.servers[:2])
     own.rename(tmp_path / "aside")
     other.rename(own)
@@ -82,7 +82,7 @@ with mock.patch(f"tenfold.server.{sys.argv[1]}.run", side_effect=ZeroDivisionErr
 
 def test_a_server_whose_background_work_dies_logs_that_and_ends(make_grid):
     grid = make_grid()
-    grid.command("down")
+    grid.stop()
     for loop in "repair.scrub.Scrubber", "history.keeper.Keeper", "history.mending.Mender", "audit.auditor.Auditor":
         command = [sys.executable, "-c", BROKEN_SERVER, loop, grid.settings_folder(0)]
         ended = subprocess.run(command, capture_output=True, text=True, timeout=120)

@@ -40,7 +40,7 @@ def test_status_gives_release_contact_and_a_time_of_loss_that_outlasts_restarts(
     grid.kill(3)
     killed_at = datetime.now(UTC)
     wait_for(lambda: status(grid)["servers"][3]["down_since"])
-    grid.command("down")
+    grid.stop()
     grid.start(*(n for n in range(10) if n != 3))
     since = datetime.fromisoformat(status(grid)["servers"][3]["down_since"])
     assert abs(since - killed_at) < timedelta(seconds=6)

@@ -200,7 +200,7 @@ def test_servers_that_reach_their_limit_under_load_rest_and_lose_nothing(within_
 
     grid, confirmed = make_grid(), []
     cap = grid.cli("put", "-", stdin=(first := os.urandom(2_000_000))).text
-    grid.command("down")
+    grid.stop()
     for index in range(7):
         limit(grid, index, "100 GB", 400_000)
     grid.start(*range(10))

@@ -54,6 +54,7 @@ def start(layout: Layout, indexes: Sequence[int]) -> list[int]:
     with locked(layout.path):
         folders = {layout.server(index): index for index in indexes}
         running = processes.wait_until_stopped(list(folders), DYING_S)
+        ports.reserve_again(layout.path, [port for index, port in enumerate(layout.ports()) if index in indexes])
         _start(layout, [folder for folder in folders if folder not in running])
     return [folders[folder] for folder in running]
 
