@@ -53,8 +53,8 @@ def test_a_list_or_a_directory_with_two_shares_can_be_begun_anew(make_grid):
 
 
 def test_leases_and_change_logs_are_checked_and_revived(make_grid):
-    def bygone():
-        rows = json.loads(cli("check", "-r", "home:", "--json").stdout)["files"]
+    def bygone(code):
+        rows = json.loads(cli("check", "-r", "home:", "--json", code=code).stdout)["files"]
         return {row["path"] for row in rows if "error" in row}
 
     grid = make_grid()
@@ -66,9 +66,9 @@ def test_leases_and_change_logs_are_checked_and_revived(make_grid):
             device.create(b"", cap=cap)
     lose_seven_disks(grid)
     cli("revive", "home:f")
-    assert bygone() == {". (its change log)", "f (its lock)"}
+    assert bygone(3) == {". (its change log)", "f (its lock)"}
     cli("revive", "-r", "home:")
-    assert not bygone()
+    assert not bygone(0)
 
 
 def test_a_lease_that_was_never_made_has_its_group_begin_anew(make_grid):
@@ -100,7 +100,7 @@ def test_trashes_and_registers_are_revived_and_so_are_the_directories_on_a_path(
     cli("rm", "home:a/old")
     lose_seven_disks(grid)
     cli("revive", "home:a/ledger", "-", stdin=b"a better copy")
-    rows = json.loads(cli("check", "-r", "home:a", "--json").stdout)["files"]
+    rows = json.loads(cli("check", "-r", "home:a", "--json", code=3).stdout)["files"]
     assert [row["path"] for row in rows if "error" in row] == [". (its trash)"]
     cli("revive", "-r", "home:")
     cli("rm", "home:a/ledger")
@@ -425,11 +425,15 @@ def test_a_link_to_what_was_deleted_is_named_and_fails_no_listing_or_revival(sha
     cli("ls", "-l", top, code=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit code ignores that a file needs reviving")
 def test_check_and_repair_fail_for_a_file_that_needs_reviving(make_grid):
     grid = make_grid()
     grid.cli("alias", "create", "home"), grid.cli("put", "-", "home:f", stdin=b"text")
     cap = grid.cli("cap", "read", "home:f").text
     lose_seven_disks(grid)
     wait_for(lambda: b"tenfold revive" in grid.cli("get", cap, code=3).stderr)
-    assert [grid.cli(command, cap, code=None).returncode for command in ("check", "repair")] == [3, 3]
+    commands = [(command, *where) for command in ("check", "repair") for where in ([cap], ["-r", cap], ["-r", "home:"])]
+    for command in commands:
+        assert b"tenfold revive" in grid.cli(*command, code=3).stderr
+    grid.cli("revive", "-r", "home:")
+    for command in commands:
+        grid.cli(*command)

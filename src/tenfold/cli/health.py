@@ -15,7 +15,7 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.trees.belongings import REMOVED, Part, visit_parts
-from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
+from tenfold.errors import BygoneError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.reading import WRITE_QUORUM
@@ -57,6 +57,8 @@ async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> Non
     _print_json(found) if arguments.json else print(found.summary())
     if found.shares < NEEDED_SHARES:
         raise UnavailableError("too few shares are reachable to read the file")
+    if found.bygone:
+        raise BygoneError
     if found.undecided:
         raise UnavailableError("the file cannot be read; with seven of its servers up, any save usually ends that")
 
@@ -98,8 +100,6 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
             row["shares"] = found.shares
             if found.deleted or not found.is_readable:
                 errors.setdefault(path, UnavailableError(found.summary()))
-            elif found.bygone:
-                row["error"] = found.summary()
         return row | ({"error": str(errors[path])} if path in errors else {})
 
     async def visit_part(part: Part) -> bool:
@@ -121,7 +121,7 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
         if found.shares < TOTAL_SHARES and action is not health.check:
             with suppress(TenfoldError):
                 found = await action(grid.peers, part.cap.index)
-        problem = {"error": found.summary()} if found.bygone or not found.is_readable else {}
+        problem = {} if found.is_readable else {"error": found.summary()}
         if problem or found.shares < TOTAL_SHARES:
             unnamed.append({"path": part.label, "shares": found.shares} | problem)
         return not problem
@@ -145,6 +145,8 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
         raise next(iter(errors.values()))
     if fewest < NEEDED_SHARES:
         raise UnavailableError("too few shares are reachable to read all that the tree depends on")
+    if any("error" in row for row in unnamed):
+        raise UnavailableError("not all that the tree depends on can be read")
 
 
 async def _has_lost_name(path: GridPath, entry: Entry) -> bool:

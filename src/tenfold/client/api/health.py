@@ -77,7 +77,7 @@ class Health(msgspec.Struct, frozen=True):
 
     @property
     def is_readable(self) -> bool:
-        return self.shares >= NEEDED_SHARES and not self.undecided
+        return self.shares >= NEEDED_SHARES and not (self.undecided or self.bygone)
 
     def summary(self) -> str:
         if not self.version:
