@@ -303,16 +303,17 @@ async def test_nor_is_a_first_attempt_that_such_a_repeat_has_overtaken(world, sa
 
 
 @simulated(converges=False)
-async def test_a_rotated_logs_numbers_start_again_for_its_maker_or_once_the_old_one_has_moved_on(world):
+async def test_a_rotated_logs_numbers_start_again_for_its_maker_or_once_the_old_one_is_removed(world):
     ledger = await Ledger().make(world)
     run, log, old = ledger.editor.run, ledger.folder / "ledger", ledger.folder / "old"
     for edit in "maker:1", "till:1":
         await ledger.pay(edit)
     await run(log.rename(old))
     await run((await run(log.create())).append(b"m", once="maker:1"))
-    await run(old.rename(ledger.folder / "older"))
+    await run(old.rename(older := ledger.folder / "older"))
+    await run(older.remove())
     assert not await ledger.pay("till:1")
-    assert await ledger.texts() == [b"mt", b"mt"]
+    assert await ledger.texts() == [b"mt"]
 
 
 # ---- A record that has other files' counts ----
@@ -350,13 +351,42 @@ async def test_those_do_not_pile_up_or_take_room_from_its_own(world):
     assert len([*once._entries_in(Header.parse(stat.header).section(Tag.ONCE))]) == once.MAX_NAMES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new file's real first edit would look the same")
-@simulated(converges=False)
-async def test_a_first_edit_is_not_applied_again_after_two_processes_have_rotated_its_file(world):
-    ledger = await Ledger().make(world)
-    await ledger.till.run((await ledger.open()).append(b"line", once="till:1"))
-    await ledger.editor.run((ledger.folder / "ledger").rename(ledger.folder / "ledger.1"))
+# ---- Rotation by several processes ----
+
+
+async def move_away(ledger, *names):
+    for old, new in itertools.pairwise(("ledger", *names)):
+        if "/" in new:
+            await ledger.editor.run((ledger.folder / new).parent.mkdir())
+        await ledger.editor.run((ledger.folder / old).rename(ledger.folder / new))
     await ledger.till.run(ledger.path.create(b""))
-    with suppress(ConflictError):
-        await ledger.till.run((await ledger.open()).append(b"line", once="till:1"))
-    assert await ledger.till.run((await ledger.open()).read()) == b""
+
+
+@pytest.mark.parametrize("names", ["ledger.1", "ledger.1 ledger.2", "taken"])
+@simulated(converges=False)
+async def test_a_first_edit_is_not_applied_again_after_two_processes_have_rotated_its_file(world, names):
+    ledger = await Ledger().make(world)
+    await ledger.editor.run((ledger.folder / "taken").create(b""))
+    await ledger.pay("till:1")
+    await move_away(ledger, *names.split())
+    await asyncio.sleep(600)
+    with pytest.raises(ConflictError, match="till:1 was applied"):
+        await ledger.pay("till:1")
+    assert [await ledger.pay("shop:1") for _ in range(2)] == [False, True]
+    assert await ledger.text("ledger") == b"s"
+
+
+@simulated(converges=False)
+async def test_nor_is_a_first_attempt_that_the_rotation_and_its_repeat_have_overtaken(world):
+    ledger = await Ledger().make(world)
+    slow = world.hold(
+        Write, sources=[ledger.till], where=lambda one: Header.parse(one.header).index == ledger.cap.index
+    )
+    paying = asyncio.ensure_future(ledger.pay("till:1"))
+    await world.until(lambda: slow.caught)
+    await move_away(ledger, "ledger.1")
+    assert not await ledger.pay_as_editor("till:1")
+    slow.release()
+    with pytest.raises(ConflictError, match="open it again"):
+        await paying
+    assert await ledger.texts() == [b"t", b""]

@@ -26,7 +26,7 @@ class Origin(Protocol):
     """The name by which a file was opened. See `directory/renames/origin.py`."""
 
     @property
-    def has_aside(self) -> bool: ...
+    def may_be_reused(self) -> bool: ...
 
     async def rule_out_repeat(self, program: str) -> None: ...
 
@@ -42,7 +42,7 @@ class Unconfirmed(Exception):
 
 class FirstEdit:
     def __init__(self, origin: Origin | None) -> None:
-        self.fence = None if origin and origin.has_aside else b""
+        self.fence = None if origin and origin.may_be_reused else b""
         """The one that it has confirmed its way under. None while it may be in a file that was moved aside."""
 
     def check(self, program: str, draft: Draft) -> None:

@@ -239,7 +239,7 @@ async def _move(
         if entry.kind is Kind.DIRECTORY:  # The mark would give its cap to those who have only the inner directory's.
             await _check_outside(target, entry)
         plan = await target.edit(
-            partial(arrive, change, as_open(without_trash_notes(entry)).but(name=new_name), ticket)
+            partial(arrive, change, as_open(without_trash_notes(entry)).but(name=new_name, former_names=()), ticket)
         )
         if entry.kind is Kind.DIRECTORY and entry.counted:
             await _rule_out_a_ring(entry, target)

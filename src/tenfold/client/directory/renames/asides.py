@@ -6,8 +6,8 @@ has replaced the old one. Otherwise, as with `mv` and a later `rm`, the removal 
 
 The program replaces the version that it moved. If another device has saved to that file since, it is kept.
 
-Until the removal, nothing tells a save from the rotation of a log. So the new file's entry notes where the old one is,
-and an edit with `once` that may be a repeat of one in there is refused: see `origin.py`.
+Until the removal, nothing tells a save from the rotation of a log. So an edit with `once` that may be a repeat of one
+in the old file is refused: see `origin.py`. Release 0.6.0 needs the new file's entry to say where that is.
 """
 
 from collections import OrderedDict

@@ -21,6 +21,7 @@ from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removal import notices
 from tenfold.client.directory.renames import pointers, renaming
 from tenfold.client.directory.renames.asides import Aside
+from tenfold.client.directory.renames.origin import noting_name
 from tenfold.client.directory.renames.pointers import CalledOffError, InUse, Kept, Moved, Plan, Terms, lasting_cap
 from tenfold.client.directory.stored.rows import HOLD_S, Rows
 from tenfold.client.read.snapshot import Snapshot, Stat
@@ -60,7 +61,7 @@ async def rename_within(
     """The chores that finish the rename, and free what it has replaced, are added to `freeing`."""
 
     async def begin(rows: Rows) -> _Begun:
-        entry = legacy_marks.unstamped(terms.movable(await rows.found(name)))
+        entry = noting_name(legacy_marks.unstamped(terms.movable(await rows.found(name))))
         await rows.set(name, None)
         heir = entry.but(name=new_name)
         if old := await rows.check(heir, replace=terms.replace):
