@@ -21,7 +21,7 @@ from figures import summary
 
 import tenfold
 from tenfold.format.caps import WriteCap
-from tenfold.server.history.keeper import SETTLE_S
+from tenfold.server.history.holds import SETTLE_S
 from tenfold.store.archive import Archive, Card
 from tenfold.store.disk import FolderDisk
 from tenfold.store.volume import Volume

@@ -6,7 +6,8 @@ import functools
 from tenfold.base.times import date_of
 from tenfold.client.directory.entry import Kind
 from tenfold.protocol.file.keeping import DAY_S
-from tenfold.server.history.keeper import REVIEW_S, SETTLE_S
+from tenfold.server.history.holds import SETTLE_S
+from tenfold.server.history.keeper import REVIEW_S
 from tenfold.server.history.lists import KeptList
 from tests.simulation.world import simulated
 

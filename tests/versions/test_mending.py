@@ -12,7 +12,7 @@ from tenfold.format.sections import Tag
 from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, KeptHeaders, KeptVersions, Listed
 from tenfold.protocol.wire.messages import Fetch, Look, Write
 from tenfold.protocol.wire.status_messages import GetStatus, HeldUp, Holdup
-from tenfold.server.history.keeper import SETTLE_S
+from tenfold.server.history.holds import SETTLE_S
 from tenfold.server.history.lists import KeptList
 from tenfold.server.history.rebuilding import BATCH_VERSIONS, VERSIONS_AT_ONCE
 from tenfold.server.history.undo import WINDOW_LEVEL, Tip, Undo

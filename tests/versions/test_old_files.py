@@ -29,6 +29,6 @@ async def test_a_server_that_says_that_it_is_up_has_every_version_again(world, g
             server.start()
         await until_up(grid, three)
         for server in three:
-            held = [one for one in server.server.history.keeper.held(file.cap.index) if one.ending]
+            held = [one for one in server.server.history.keeper.holds.held(file.cap.index) if one.ending]
             assert await shelved(server, file) + len(held) >= len(texts) - 1
     assert await contents(file) == texts

@@ -96,7 +96,7 @@ async def test_an_undecided_copy_outlasts_hours_without_lists_and_a_save_that_wa
     await save(world, file.replace(b"3"), holders[4:7])
     await file.replace(b"4")
     await asyncio.sleep(1)
-    assert all(server.server.history.keeper._undecided for server in holders[4:7])
+    assert all(server.server.history.keeper.holds.undecided for server in holders[4:7])
     if pressure == "hours":
         await later(world, 0.2)
     else:

@@ -10,7 +10,7 @@ from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.history_messages import KeptCustody
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
-from tenfold.server.history.keeper import Keeper
+from tenfold.server.history.holds import Holds
 from tenfold.server.history.lists import KeptList
 from tenfold.server.membership import Membership
 from tenfold.server.serving.shares import Shares
@@ -23,9 +23,9 @@ class Custodian:
     """`verify` reads a file's shelf, and notes what has rotted."""
 
     def __init__(
-        self, shares: Shares, membership: Membership, keeper: Keeper, verify: Callable[[bytes], Awaitable[None]]
+        self, shares: Shares, membership: Membership, holds: Holds, verify: Callable[[bytes], Awaitable[None]]
     ) -> None:
-        self._shares, self._store, self._membership, self._keeper = shares, shares.store, membership, keeper
+        self._shares, self._store, self._membership, self._holds = shares, shares.store, membership, holds
         self._verify = verify
         self._reading: Tasks[bytes] = Tasks()
         self._read_back: dict[bytes, set[tuple[bytes, int]]] = {}
@@ -58,18 +58,18 @@ class Custodian:
         with suppress(Refusal, DiskFullError, StoreError), self._store.working_for(Urgency.REPAIR):
             whole = await self._whole(index)
             await self._verify(index)
-            for copy in await self._keeper.off_shelf(index):
+            for copy in await self._holds.off_shelf(index):
                 for first in range(0, copy.header.chunks * (not copy.missing), MAX_RUN_CHUNKS):
                     await self._shares.records(copy, first, min(MAX_RUN_CHUNKS, copy.header.chunks - first))
             await self._store.durable(index)
-            await self._keeper.sync()
+            await self._holds.sync()
             sound = whole
         self._read_back[index] = sound
         if len(self._read_back) > _MAX_UNCOLLECTED:
             del self._read_back[next(iter(self._read_back))]
 
     async def _whole(self, index: bytes) -> set[tuple[bytes, int]]:
-        held = {(copy.header.id, copy.share) for copy in await self._keeper.off_shelf(index) if not copy.missing}
+        held = {(copy.header.id, copy.share) for copy in await self._holds.off_shelf(index) if not copy.missing}
         kept = await KeptList.read(self._shares, index)
         shelved = {(entry.kept.id, kept.stored.share) for entry in kept.whole()}
-        return set() if index in self._keeper.unread else held | shelved
+        return set() if index in self._holds.unread else held | shelved

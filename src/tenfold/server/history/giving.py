@@ -54,7 +54,8 @@ class Giver:
         self._on_gap = on_gap
         self.freed = 0
         """How many versions."""
-        self._shares, self._membership, self._keeper = shares, membership, keeper
+        self._shares, self._membership = shares, membership
+        self._holds, self._settler = keeper.holds, keeper.settler
         self._peers, self._store, self._archive = shares.peers, shares.store, shares.store.archive
 
     async def files(self, group: Group) -> dict[bytes, set[int]]:
@@ -63,7 +64,7 @@ class Giver:
         return found | {index: self.shares(index) for index in filter(group.holds, self._store.superseded())}
 
     def shares(self, index: bytes) -> set[int]:
-        held = {copy.share for copy, _ in self._keeper.unshelved(index)}
+        held = {copy.share for copy, _ in self._holds.unshelved(index)}
         return held | {card.share} if (card := self._archive.card(index)) else held
 
     async def hand_over(self, index: bytes, share: int, view: View) -> Holdup | None:
@@ -103,7 +104,7 @@ class Giver:
 
     async def _versions(self, index: bytes, share: int) -> dict[bytes, int]:
         """By id, their sequence numbers."""
-        copies = await self._keeper.off_shelf(index)
+        copies = await self._holds.off_shelf(index)
         found = {copy.header.id: copy.header.sequence for copy in copies if copy.share == share}
         if (card := self._archive.card(index)) and card.share == share:
             kept = await KeptList.read(self._shares, index)
@@ -165,11 +166,9 @@ class Giver:
             shelved = [entry.kept.id for entry in kept.entries if kept.stored.share == share and entry.kept.id in freed]
             for version in shelved:
                 await kept.drop(version)
-            held = [
-                copy for copy, _ in self._keeper.unshelved(index) if copy.share == share and copy.header.id in freed
-            ]
-            await self._keeper.settle(kept, needless=held)
+            held = [copy for copy, _ in self._holds.unshelved(index) if copy.share == share and copy.header.id in freed]
+            await self._settler.settle(kept, needless=held)
         self.freed += len(shelved) + len(held)
-        self._keeper.sync_soon()
+        self._holds.sync_soon()
         if self._has_other_slot(index) and share not in self.shares(index):
             self._on_gap(index)

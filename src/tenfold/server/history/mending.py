@@ -41,7 +41,8 @@ from tenfold.protocol.wire.history_messages import (
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.server.history.custody import Custodian
-from tenfold.server.history.keeper import REVIEW_S, SETTLE_S, Keeper
+from tenfold.server.history.holds import SETTLE_S
+from tenfold.server.history.keeper import REVIEW_S, Keeper
 from tenfold.server.history.lists import KeptList, UnreadError
 from tenfold.server.history.rebuilding import Rebuilder, Result, Shortfall
 from tenfold.server.history.space import Space
@@ -103,7 +104,8 @@ class Mender:
     current: CurrentShares
 
     def __init__(self, shares: Shares, membership: Membership, keeper: Keeper, space: Space) -> None:
-        self._shares, self._membership, self._keeper = shares, membership, keeper
+        self._shares, self._membership = shares, membership
+        self._holds, self._settler = keeper.holds, keeper.settler
         self._peers, self._store, self._archive = shares.peers, shares.store, shares.store.archive
         self._now = shares.peers.host.now
         self._rebuilder = Rebuilder(shares, membership, keeper, space)
@@ -117,7 +119,7 @@ class Mender:
         self._running: Tasks[object] = Tasks()
         self._mended: dict[bytes, asyncio.Future[Result]] = {}
         self._unsynced: list[_Want] = []
-        self._custodian = Custodian(shares, membership, keeper, self._verify)
+        self._custodian = Custodian(shares, membership, keeper.holds, self._verify)
         self._wake = asyncio.Event()
         membership.on_change(self._on_change)
         membership.on_roster(lambda _: self._wake.set())
@@ -161,7 +163,7 @@ class Mender:
 
     def holdups(self) -> dict[bytes, Holdup]:
         """The files at which it keeps failing."""
-        found = dict.fromkeys(self._keeper.unread & self._wanted.keys(), Holdup.UNREADABLE)
+        found = dict.fromkeys(self._holds.unread & self._wanted.keys(), Holdup.UNREADABLE)
         for index, want in self._wanted.items():
             is_lacking = want.shortfall.versions or (want.is_backlog and want.result is not Result.FAILED)
             if want.result and want.futile >= FUTILE_TRIES and is_lacking:
@@ -203,7 +205,7 @@ class Mender:
             is_idle = self._due.empty() and not self._mended
             if (count := len(self._unsynced)) and (is_idle or now >= synced_at + COMPARE_S[0]):
                 with suppress(DiskFullError):
-                    await self._keeper.sync()
+                    await self._holds.sync()
                 synced_at = self._now()
                 del self._unsynced[:count]
             await wait(self._wake, _BACKLOG_TICK_S if self.is_behind else COMPARE_S[0])
@@ -236,7 +238,7 @@ class Mender:
 
     async def _survey(self, seat: Seat, is_first: bool) -> None:
         place, heard = (seat.group, seat.slot), {self._peers.key}
-        own = await self._keeper.digests(seat.group)
+        own = await self._holds.digests(seat.group)
         request = CompareKept(seat.group, _bins(own))
         if is_first:
             self._want_undermined(own)
@@ -273,7 +275,7 @@ class Mender:
     async def compare(self, peer: Connection, request: CompareKept) -> KeptDigests:
         if peer.admission.role != Role.SERVER:
             raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
-        own = await self._keeper.digests(request.group)
+        own = await self._holds.digests(request.group)
         pairs = enumerate(zip(_bins(own), request.bins, strict=True))
         differing = {at // DIGEST_BYTES for at, (one, other) in pairs if one != other}
         files = (file for file in own.items() if file[0][-1] in differing and file[0] > request.after)
@@ -285,14 +287,14 @@ class Mender:
             kept = await KeptList.read(self._shares, index)
             return await self._scrub(index, await kept.find_sound(), kept.used.total())
         except UnreadError:
-            self._keeper.note_unread(index)
+            self._holds.note_unread(index)
             return 0, None
 
     async def _verify(self, index: bytes) -> None:
         """Held versions are read by putting them away. Otherwise it waits for the file's list only if there is rot."""
-        if self._keeper.unshelved(index):
+        if self._holds.unshelved(index):
             async with KeptList.changing(self._shares, index) as kept:
-                await self._keeper.settle(kept)
+                await self._settler.settle(kept)
         kept = await KeptList.read(self._shares, index)
         self._membership.budget.spend(Chore.SCRUB, kept.used.total() / REQUEST_BYTES)
         if len(sound := await kept.find_sound()) < len(kept.entries) or kept.is_worn:
@@ -332,7 +334,7 @@ class Mender:
             raise Refusal(Reason.INCOMPLETE, "some of its earlier versions could not be fetched")
         if result is not Result.DONE:
             return KeptLacking(want.shortfall.versions if result else self._versions_in_hand())
-        await self._keeper.sync()
+        await self._holds.sync()
         return Done()
 
     async def _excuse(self, index: bytes) -> Custody:
@@ -345,7 +347,7 @@ class Mender:
     def _versions_in_hand(self) -> int:
         """Of all files, since they share the line and the disk. One that waits behind the others has not stalled."""
         fetched = sum(self._wanted[index].shortfall.versions for index in self._mended)
-        return fetched + sum(self._keeper.left_to_settle.values())
+        return fetched + sum(self._settler.left_to_settle.values())
 
     # ---- One try at one file ----
 
@@ -375,7 +377,7 @@ class Mender:
                     await self._verify(index)
                 result = await self._rebuilder.rebuild(index, want.shortfall, list(want.givers))
             except UnreadError:
-                self._keeper.note_unread(index)
+                self._holds.note_unread(index)
                 raise
             if (
                 result is want.result is Result.THIN and want.futile >= _THIN_TRIES
@@ -391,7 +393,7 @@ class Mender:
         if result is Result.DONE or seat.share is None or is_given_up:
             del self._wanted[index]
             if result is not Result.DONE:
-                self._keeper.unread.discard(index)
+                self._holds.unread.discard(index)
         elif not want.again or want.due_at == math.inf:
             want.due_at = now + min(_BACKLOG_TICK_S + (now - want.since) / 4, COMPARE_S[not want.again])
         if result is Result.DONE:

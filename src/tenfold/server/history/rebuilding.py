@@ -100,7 +100,8 @@ def _offered(header: Header, lists: Lists) -> Kept:
 
 class Rebuilder:
     def __init__(self, shares: Shares, membership: Membership, keeper: Keeper, space: Space) -> None:
-        self._shares, self._membership, self._keeper, self._space = shares, membership, keeper, space
+        self._shares, self._membership, self._space = shares, membership, space
+        self._holds, self._intake, self._settler = keeper.holds, keeper.intake, keeper.settler
         self._peers, self._store, self._budget = shares.peers, shares.store, membership.budget
         self._turns = asyncio.Semaphore(_MAX_FETCHING)
 
@@ -113,9 +114,9 @@ class Rebuilder:
         await lists.ask_all(givers)
         await lists.gather(state.copies[-1].header, (*seat.holders, *self._membership.former(index)))
         shortfall.declined.clear()
-        if index in self._keeper.unread:
+        if index in self._holds.unread:
             await self._read_again(lists)
-        needless = await self._keeper.decide(lists)
+        needless = await self._intake.decide(lists)
         result, tried = Result.DONE, set[bytes]()
         own = await KeptList.read(self._shares, index)
         if (anchor := own.anchor()) and anchor.missing:
@@ -126,7 +127,7 @@ class Rebuilder:
             headers = await self._staying(lists, await lists.headers(offers), shortfall)
             result = await self._take_all(lists, headers, share, shortfall)
         if result is Result.DONE:
-            self._keeper.free(needless)
+            self._holds.free(needless)
         if result in (Result.DONE, Result.FAILED) and (headers := await self._thin(lists, share, tried)):
             lacked = shortfall.versions * (result is Result.FAILED)
             found = await self._take_all(lists, await self._staying(lists, headers, shortfall), share, shortfall)
@@ -141,7 +142,7 @@ class Rebuilder:
         """
         index, offers = lists.index, lists.offers.values()
         whole = {offer.id for offer in offers if sum(one.is_whole for one in offer.by_server.values()) > LIARS}
-        own = {copy.header.id for copy, _ in self._keeper.unshelved(index)}
+        own = {copy.header.id for copy, _ in self._holds.unshelved(index)}
         try:
             own |= {entry.kept.id for entry in (await KeptList.read(self._shares, index)).entries}
         except UnreadError:
@@ -150,15 +151,15 @@ class Rebuilder:
         errors = self._store.read_errors
         async with KeptList.changing(self._shares, index, is_replaceable=is_replaceable) as kept:
             await kept.check()
-            await self._keeper.settle(kept)
-        if not is_replaceable and self._store.read_errors > errors and self._keeper.unshelved(index):
+            await self._settler.settle(kept)
+        if not is_replaceable and self._store.read_errors > errors and self._holds.unshelved(index):
             raise UnreadError
-        self._keeper.unread.discard(index)
+        self._holds.unread.discard(index)
 
     async def _thin(self, lists: Lists, share: int, tried: set[bytes]) -> list[Header]:
         """The versions that are lacking here and that too few list to vouch for them, if saved headers name them."""
         thin = {offer.id for offer in lists.offers.values() if not offer.is_vouched} - tried
-        thin -= {copy.header.id for copy, _ in self._keeper.unshelved(lists.index) if copy.share == share}
+        thin -= {copy.header.id for copy, _ in self._holds.unshelved(lists.index) if copy.share == share}
         if not (thin and thin - {entry.kept.id for entry in (await KeptList.read(self._shares, lists.index)).entries}):
             return []
         state = await self._store.load(lists.index)
@@ -174,7 +175,7 @@ class Rebuilder:
     async def _staying(self, lists: Lists, headers: list[Header], shortfall: Shortfall) -> list[Header]:
         """Without those that are too many. Their holders are about to drop them, or have missed a higher one."""
         state = await self._store.load(lists.index)
-        held, own = self._keeper.held(lists.index), await KeptList.read(self._shares, lists.index)
+        held, own = self._holds.held(lists.index), await KeptList.read(self._shares, lists.index)
         if not ((newest := state.newest()) and newest.history):
             return headers
         known = {header.id: _offered(header, lists) for header in headers}
@@ -198,7 +199,7 @@ class Rebuilder:
 
     async def _lacking(self, lists: Lists, own: KeptList, share: int, tried: set[bytes]) -> list[Offer]:
         """A version that has only rotted here needs nobody to vouch for it."""
-        held = [copy for copy, ending in self._keeper.held(lists.index) if ending]
+        held = [copy for copy, ending in self._holds.held(lists.index) if ending]
         if own.card != self._store.archive.card(lists.index):
             own = await KeptList.read(self._shares, lists.index)
         await self._store.load(lists.index)  # For its anchor.
@@ -215,7 +216,7 @@ class Rebuilder:
             state = await self._store.load(lists.index)
             current = kept.anchor() if kept.stored.share == share else None
             if not (headers and current and not current.missing and headers[0].sequence < current.header.sequence):
-                current = await self._keeper.settle(kept, share)
+                current = await self._settler.settle(kept, share)
             if kept.stored.share != share:
                 return Result.SWAPPING
             if not current or current.missing:
@@ -232,7 +233,7 @@ class Rebuilder:
                 elif header.sequence >= keeping.erased_below(state):
                     source = self._source(header, offer, share, shortfall)
                     adoptees += self._admitted(kept, source, lists, adoptees, shortfall)
-            with self._keeper.holding(current):
+            with self._holds.holding(current):
                 kept.stored.anchor = current.header.id
                 filled = await together((self._fill(kept, *one, shortfall) for one in rotten), VERSIONS_AT_ONCE)
                 failed = filled.count(False) + await self._adopt(kept, adoptees, current, shortfall)
@@ -368,7 +369,7 @@ class Rebuilder:
 
     async def _lenders(self, kept: KeptList, header: Header) -> list[Source]:
         """What this server has of a version and of those before it. On the shelf, back to the first that is whole."""
-        held = (copy for copy, _ in reversed(self._keeper.held(kept.index)) if copy.share == kept.stored.share)
+        held = (copy for copy, _ in reversed(self._holds.held(kept.index)) if copy.share == kept.stored.share)
         lenders = [source_of(self._shares, copy) for copy in held if copy.header.sequence <= header.sequence]
         for entry in [entry for entry in reversed(kept.entries) if entry.kept.sequence <= header.sequence]:
             with suppress(Refusal):

@@ -23,7 +23,7 @@ class History:
         space = Space(shares, lambda: membership.roster)
         self.keeper = Keeper(shares, membership, space, lambda index: self.mender.want(index))
         self.mender: Mender = Mender(shares, membership, self.keeper, space)
-        self.reads = KeptReads(shares, membership, self.keeper, self.mender.is_behind_with)
+        self.reads = KeptReads(shares, membership, self.keeper.holds, self.mender.is_behind_with)
         self.giver = Giver(shares, membership, self.keeper, self.mender.want)
         self._archive = shares.store.archive
         self._tasks: list[asyncio.Task[None]] = []
@@ -32,7 +32,7 @@ class History:
         connections.handlers[GetKeptHeaders] = self.reads.headers
         connections.handlers[CompareKept] = self.mender.compare
         connections.handlers[MendKept] = self.mender.mend_now
-        self.keeper.resume()
+        self.keeper.intake.resume()
 
     def start(self, supervisor: Supervisor) -> None:
         self._tasks = supervisor.start(self.keeper.run(), self.mender.run())

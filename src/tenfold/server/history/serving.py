@@ -18,7 +18,7 @@ from tenfold.protocol.wire.history_messages import (
     Listed,
 )
 from tenfold.protocol.wire.messages import Fetch, GetHashes, Hashes, Records
-from tenfold.server.history.keeper import Keeper
+from tenfold.server.history.holds import Holds
 from tenfold.server.history.lists import Entry, KeptList
 from tenfold.server.history.undo import View
 from tenfold.server.membership import Membership
@@ -34,10 +34,10 @@ class KeptReads:
     """`is_behind` says whether this server may have yet to get some of a file's earlier versions."""
 
     def __init__(
-        self, shares: Shares, membership: Membership, keeper: Keeper, is_behind: Callable[[bytes], bool]
+        self, shares: Shares, membership: Membership, holds: Holds, is_behind: Callable[[bytes], bool]
     ) -> None:
         self._membership, self._is_behind = membership, is_behind
-        self._shares, self._keeper, self._archive = shares, keeper, shares.store.archive
+        self._shares, self._holds, self._archive = shares, holds, shares.store.archive
         self._views: dict[tuple[Card | None, bytes], tuple[KeptList, View]] = {}
 
     async def versions(self, peer: object, request: GetKept) -> KeptVersions:
@@ -48,7 +48,7 @@ class KeptReads:
         def add(one: Kept, share: int, size: int, is_whole: bool) -> None:
             age_s = max(0, now_s - one.ended_s) + one.earlier_s
             is_seen = one.is_seen and one.ended_s <= now_s + keeping.CLOCK_SLACK_S  # Or else this clock has gone back.
-            is_whole &= request.index not in self._keeper.unread
+            is_whole &= request.index not in self._holds.unread
             ending = one.earlier_s, is_seen, one.signed_s
             listed[one.id] = Listed(one.sequence, one.id, share, age_s, size, is_whole, *ending)
 
@@ -117,7 +117,7 @@ class KeptReads:
     def _held(self, index: bytes, state: FileState) -> list[tuple[Copy, Ending]]:
         """With those still to be held: a reader can be given their successor before its notice has come here."""
         erased_below, now_s = keeping.erased_below(state), max(0, self._shares.peers.host.wall_us() // 10**6)
-        held = [(copy, ending) for copy, ending in self._keeper.held(index) if ending]
+        held = [(copy, ending) for copy, ending in self._holds.held(index) if ending]
         for copy in keeping.to_hold(state):
             held.append((copy, keeping.ending(copy.header, state.headers(), now_s, now_s, is_from_writer=False)))
         return [(copy, ending) for copy, ending in held if copy.header.sequence >= erased_below]

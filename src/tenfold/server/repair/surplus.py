@@ -91,7 +91,7 @@ class Surplus:
         self._task: asyncio.Task[None] | None = None
         for key, _ in self._store.meta_items(_MARK):
             self._restart((Group(key[-4], int.from_bytes(key[-2:])), key[-3]))
-        history.keeper.on_surplus = self._mark_history
+        history.keeper.settler.on_surplus = self._mark_history
 
     def mark(self, group: Group, share: int) -> None:
         self._store.put_meta(_key((group, share)), b"1")

@@ -1,0 +1,173 @@
+"""The replaced copies that stay in their files' rows, and what each is waiting for.
+
+A hold ends only when its version is on the shelf, or is needless. If the shelf cannot take it, the file is *stuck*:
+there is no room for both, the disk fails to read, or the shelf has another share. It then stays held, and is listed
+and served from there until it can be settled, expires or gives way.
+"""
+
+import asyncio
+import logging
+import struct
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import NamedTuple
+
+from tenfold.format.statements import Header
+from tenfold.protocol.file import keeping
+from tenfold.protocol.file.keeping import Ending, Kept, Rank
+from tenfold.protocol.file.state import Copy
+from tenfold.protocol.membership.placement import Group
+from tenfold.server.history.lists import NEVER, digest_of
+from tenfold.server.serving.shares import Shares
+from tenfold.store.store import DiskFullError
+
+log = logging.getLogger(__name__)
+
+SETTLE_S = 60.0
+HURRIED_FILES = 2048
+HURRIED_HOLDS = 64
+"""Of one file."""
+MAX_STUCK_HOLDS = 4 * HURRIED_HOLDS
+_ENDING = struct.Struct(">QQ?Q")
+_LATEST_BYTES = 8
+"""A hold's note has only the first field. Unless the others are as usual, a second hold has them all."""
+
+
+class Held(NamedTuple):
+    copy: Copy
+    ending: Ending | None
+    """None for one that is held only as the anchor."""
+
+
+class Holds:
+    """`on_gap` hears of a file that may have earlier versions which this server never held."""
+
+    def __init__(self, shares: Shares, on_gap: Callable[[bytes], object]) -> None:
+        self._store, self._archive, self._host = shares.store, shares.store.archive, shares.peers.host
+        self.on_gap = on_gap
+        self.waiting: dict[bytes, float] = {}
+        """The files that are to be settled, each with when."""
+        self.hurried: dict[bytes, None] = {}
+        self.undecided: dict[bytes, dict[Header, Ending]] = {}
+        """By file, each with when it was replaced."""
+        self.settled: dict[tuple[bytes, bytes], None] = {}
+        """By file and version, the holds that end once the archive is synced."""
+        self.stuck: dict[bytes, float] = {}
+        """Each with how many free bytes are worth another try before the next review."""
+        self.unread: set[bytes] = set()
+        """The files of which the disk has failed to read something, until repair has seen to it."""
+        self.wake = asyncio.Event()
+        self._settle_s = SETTLE_S * (1 - shares.peers.key[0] / 1024)
+        """A file's holders see the same saves. If they settled it together, no seven would be quick."""
+
+    def now_s(self) -> int:
+        return max(0, self._host.wall_us() // 10**6)
+
+    def keep(self, header: Header, ending: Ending) -> None:
+        index, note = header.index, _ENDING.pack(*ending)
+        holds = self._store.hold(index, header.id, note[:_LATEST_BYTES])
+        if ending != Ending(ending.latest_s):
+            self._store.hold(index, header.id, note)
+        self.queue(index, hurried=holds >= (MAX_STUCK_HOLDS if index in self.stuck else HURRIED_HOLDS))
+
+    def queue(self, index: bytes, *, hurried: bool = False) -> None:
+        if hurried:
+            self.hurried[index] = None
+        if hurried or not self.waiting or len(self.waiting) > HURRIED_FILES:
+            self.wake.set()
+        self.waiting.setdefault(index, self._host.now() + self._settle_s)
+
+    def held(self, index: bytes) -> list[Held]:
+        """Oldest first."""
+        found: dict[Copy, Ending | None] = {}
+        for copy, note in self._store.holds(index):
+            first, latest_s = found.get(copy), int.from_bytes(note[:_LATEST_BYTES])
+            if not first:
+                found[copy] = Ending(latest_s) if note else None
+            elif len(note) == _ENDING.size and first == Ending(latest_s):
+                found[copy] = keeping.corrected(Kept.of(copy.header, *_ENDING.unpack(note)), self.now_s()).ending
+        return sorted(map(Held._make, found.items()), key=lambda held: held.copy.header.version)
+
+    def unshelved(self, index: bytes) -> list[tuple[Copy, Ending]]:
+        """The kept versions that are only held."""
+        return [(copy, end) for copy, end in self.held(index) if end and (index, copy.header.id) not in self.settled]
+
+    async def off_shelf(self, index: bytes) -> list[Copy]:
+        """With those that only an unconfirmed save has replaced."""
+        return [*keeping.to_hold(await self._store.peek(index)), *(copy for copy, _ in self.unshelved(index))]
+
+    async def digests(self, group: Group) -> dict[bytes, int]:
+        """For each file, the digest of its whole versions, whether they are on the shelf or still held."""
+        found = {card.file: card.digest async for card in self._archive.cards(group.lo, group.hi)}
+        for index in filter(group.holds, self.waiting | self.stuck):
+            held = {copy.header.id for copy, _ in self.unshelved(index) if not copy.missing}
+            found[index] = found.get(index, 0) ^ digest_of(held)
+        return found
+
+    def ranked(self, index: bytes) -> list[tuple[Rank, Copy]]:
+        """In the order in which they give way."""
+        if not (held := self.unshelved(index)):
+            return []
+        newest = self._store.head(index).newest()
+        current_us = newest.history.time_us if newest and newest.history else 0
+        ranks = keeping.ranks([Kept.of(copy.header, *ending) for copy, ending in held], current_us, self.now_s())
+        return [(rank, held[at][0]) for rank, at in ranks] or [(NEVER, held[0][0])]
+
+    def free(self, needless: list[Header]) -> None:
+        for header in needless:
+            if header in self.undecided.get(header.index, ()):
+                self.end_doubt(header)
+
+    def end_doubt(self, header: Header) -> None:
+        """The next settling frees the copy, unless it has been kept."""
+        del self.undecided[header.index][header]
+        if not self.undecided[header.index]:
+            del self.undecided[header.index]
+        self.queue(header.index)
+
+    def give_up_undecided(self, age_s: float) -> None:
+        for header, ending in [one for file in self.undecided.values() for one in file.items()]:
+            if abs(self.now_s() - ending.latest_s) >= age_s:
+                self.end_doubt(header)
+
+    def note_unread(self, index: bytes) -> None:
+        if index not in self.unread:
+            log.warning("the disk fails to read earlier versions of file %s", index.hex()[:16])
+            self.unread.add(index)
+            self.on_gap(index)
+
+    @contextmanager
+    def holding(self, current: Copy | None) -> Iterator[None]:
+        """While a copy is becoming the anchor, a save may replace it before its file's card says so."""
+        if not (current and current.header.chunks):
+            yield
+            return
+        index, version = key = current.header.index, current.header.id
+        self._store.hold(index, version, b"")
+        self.settled.pop(key, None)
+        try:
+            yield
+        finally:
+            if self._store.head(index).copy(version, current.share):
+                self.settled[key] = None
+            else:
+                self.queue(index)
+
+    def sync_soon(self) -> None:
+        self.wake.set()
+
+    async def sync(self) -> None:
+        """A file that has no card needs nothing of the archive, so its holds end even if that finds no room."""
+        settled = list(self.settled)
+        try:
+            await self._archive.sync()
+        except DiskFullError:
+            self._let_go([key for key in settled if not self._archive.card(key[0])])
+            raise
+        self._let_go(settled)
+
+    def _let_go(self, settled: list[tuple[bytes, bytes]]) -> None:
+        if ended := [key for key in settled if key in self.settled]:
+            self._store.let_go(ended)
+        for key in ended:
+            del self.settled[key]

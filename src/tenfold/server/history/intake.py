@@ -1,0 +1,150 @@
+"""Which of the copies that a save replaces are held.
+
+A save pays only for a *hold*: the replaced copy stays in its file's row, as under a pin. The log needs no word of that,
+since replaying it replaces the same copies again.
+
+A server that has missed some saves may not know whether they named the copy that it had. It holds such an *undecided*
+copy without listing it, until repair brings the fellow holders' lists and headers, and the kept versions after it.
+"""
+
+import math
+from collections.abc import Iterable, Iterator, Sequence
+
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.history import NO_NAME, WHOLE
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.peers.kept import Lists
+from tenfold.protocol.file import keeping
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.server.history.holds import HURRIED_HOLDS, Holds
+from tenfold.server.history.space import Space
+from tenfold.server.serving.shares import Shares
+from tenfold.store.arm import urgency
+from tenfold.store.store import Urgency
+
+MAX_WAITING_FILES = 8192
+"""Each stays decoded in memory. With more, rewrites have to wait."""
+UNDECIDED_S = 3600.0
+"""If all holders answer after this long and a copy is still undecided, the version that would tell has given way."""
+
+
+def _complete(copies: Iterable[Copy]) -> Iterator[Header]:
+    return (copy.header for copy in copies if not copy.missing)
+
+
+class Intake:
+    def __init__(self, shares: Shares, holds: Holds, space: Space) -> None:
+        self._store, self._archive, self._holds, self._space = shares.store, shares.store.archive, holds, space
+        self._overtaken: dict[bytes, bytes] = {}
+        """By file, a copy that was saved. The notice of a save that this server missed has replaced its own."""
+
+    def resume(self) -> None:
+        """At a start, while the store still has the copies that replaying its log has replaced."""
+        for index, copies in self._store.superseded().items():
+            if any(copy.header.history for copy in copies):
+                self._hold(index, copies, self._store.head(index), within_s=int(self._store.replayed_age_s))
+                self._holds.queue(index)
+        if self._holds.waiting:
+            self._store.record_holds()  # The log is being written again, so another start could not date them.
+
+    def note(self, index: bytes, old: FileState, new: FileState) -> None:
+        if not (leaving := [copy for copy in old.copies if not new.copy(copy.header.id, copy.share)]):
+            if new.notice is not old.notice and old.copies and old.copies[0].header.version == old.floor():
+                self._overtaken[index] = old.floor().id
+                if len(self._overtaken) > MAX_WAITING_FILES:
+                    del self._overtaken[next(iter(self._overtaken))]
+            if (not old.copies or old.copies[-1].missing) and new.copies and not new.copies[-1].missing:
+                history = new.copies[-1].header.history
+                if history and history.kept != NO_NAME:
+                    self._holds.on_gap(index)
+            return
+        if not (before := leaving[0].header.history or leaving[-1].header.history):
+            return
+        overtaken = self._overtaken.pop(index, b"")
+        if not self._needs_no_hold(leaving, new):
+            self._hold(index, leaving, new, overtaken or old.floor().id)
+        after = new.copies[0].header.history if new.copies else None
+        if not after or after.since != before.since:
+            if index in self._holds.waiting or self._store.holds(index) or self._archive.card(index):
+                self._holds.queue(index, hurried=True)
+        elif after.kept != before.kept and all(copy.header.id != new.copies[0].header.parent for copy in leaving):
+            self._holds.on_gap(index)
+        if after and index in self._holds.waiting:
+            self._space.expect(leaving[0].header, new.copies[0])
+
+    def admit(self, state: FileState, header: Header, added_chunks: int) -> None:
+        if (head := state.head) and head.history and keeping.is_rewrite(head, header, added_chunks):
+            if len(self._holds.waiting) > MAX_WAITING_FILES:
+                raise Refusal(Reason.BUSY, "this server is behind with putting earlier versions away")
+            self._space.admit_rewrite(head, keeping.displaced_chunks(head, header, added_chunks) * RECORD_BYTES)
+
+    def _needs_no_hold(self, leaving: Sequence[Copy], state: FileState) -> bool:
+        """As after most small saves: the one copy that is left is a child which does not name it."""
+        if len(leaving) > 1 or len(state.copies) != 1 or state.doubts:
+            return False
+        header, child = leaving[0].header, state.copies[0].header
+        before, after, card = header.history, child.history, self._archive.card(header.index)
+        is_unnamed = before and after and before.kept == after.kept and not before.flags & WHOLE
+        return bool(is_unnamed) and child.parent == header.id and not (card and header.id.startswith(card.anchor))
+
+    def _hold(
+        self, index: bytes, leaving: Sequence[Copy], state: FileState, old_floor_id: bytes = b"", within_s: int = 0
+    ) -> None:
+        """The copies were replaced just now, or `within_s` before."""
+        others, floor_id, copies = state.headers(), state.floor().id, (*leaving, *state.copies)
+        known = [*(copy.header for copy in leaving), *others]
+        kept, card = keeping.to_keep(known, floor_id), self._archive.card(index)
+        now_s, is_from_writer = self._holds.now_s(), not within_s and urgency.get() is not Urgency.REPAIR
+        for copy in leaving:
+            ending = keeping.ending(copy.header, known, now_s, within_s, is_from_writer=is_from_writer)
+            is_replaced = copy.header.id == old_floor_id != floor_id
+            if copy.header in kept or (is_replaced and any(keeping.is_surely_named(copy.header, h) for h in others)):
+                self._holds.keep(copy.header, ending)
+            elif self._is_undecided(copy.header, known, floor_id, copies) and self._has_room_for_undecided(index):
+                self._store.hold(index, copy.header.id, b"")
+                self._holds.undecided.setdefault(index, {})[copy.header] = ending
+                self._holds.queue(index)
+                self._holds.on_gap(index)
+            elif card and copy.header.id.startswith(card.anchor):
+                self._store.hold(index, copy.header.id, b"")
+                self._holds.queue(index)
+            else:
+                continue
+            self._holds.settled.pop((index, copy.header.id), None)
+
+    @staticmethod
+    def _is_undecided(header: Header, known: list[Header], floor_id: bytes, copies: Iterable[Copy]) -> bool:
+        return keeping.may_be_named(header, known, floor_id) or keeping.may_lend(header, known, _complete(copies))
+
+    def _has_room_for_undecided(self, index: bytes) -> bool:
+        others = self._holds.undecided.get(index)
+        return len(others) < HURRIED_HOLDS // 2 if others else len(self._holds.undecided) < MAX_WAITING_FILES
+
+    async def decide(self, lists: Lists) -> list[Header]:
+        """Keeps a file's undecided copies, as far as the other holders' lists and headers tell.
+
+        Returns those to `free` once this server has every version that those lists vouch for.
+        """
+        if not (asked := list(self._holds.undecided.get(index := lists.index, ()))):
+            return []
+        vouched = [offer.id for offer in lists.offers.values() if offer.is_vouched]
+        lowest = min((header.sequence for header in asked if header.id not in vouched), default=math.inf)
+        later = [one for one in lists.offers.values() if any(at.sequence > lowest for at in one.by_server.values())]
+        known = await lists.headers(later)
+        state, held = await self._store.load(index), self._holds.held(index)
+        known += [*state.headers(), *(one.copy.header for one in held)]
+        saved = state.floor().id, *vouched, *(one.copy.header.id for one in held if one.ending)
+        kept, undecided, needless = keeping.to_keep(known, *saved), self._holds.undecided.get(index, {}), []
+        coming = [*(one for one in known if one.id in vouched), *_complete(state.copies)]
+        for header in filter(undecided.__contains__, asked):
+            if header.id in vouched or header in kept:
+                self._holds.keep(header, undecided[header])
+                self._holds.end_doubt(header)
+            elif (
+                lists.has_all
+                and lists.are_caught_up
+                and self._holds.now_s() >= undecided[header].latest_s + UNDECIDED_S
+            ) or not (keeping.may_be_named(header, known, *saved) or keeping.may_lend(header, known, coming)):
+                needless.append(header)
+        return needless
