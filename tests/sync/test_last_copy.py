@@ -1,20 +1,25 @@
 """A folder never deletes the last copy that its member can reach, and an edit always beats a deletion."""
 
 import asyncio
+import sqlite3
 from contextlib import closing
 
+import msgspec
 import pytest
-from msgspec.structs import replace
 
 import tenfold
 from model import removal_notices as model
 from tenfold.client.directory.removal import notices, unlinking
 from tenfold.client.directory.removal.removing import Removal
+from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash import emptying
 from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.frontends.app.needs import needs_of
+from tenfold.frontends.sync.acting.steps import Steps
 from tenfold.frontends.sync.choices import changing_choices
-from tenfold.frontends.sync.memory.record import Record
+from tenfold.frontends.sync.planning import last_copies
 from tenfold.frontends.sync.planning.planner import Do
+from tenfold.frontends.sync.reporting.status import read_status
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.sync.conftest import files_under
@@ -62,7 +67,7 @@ def test_a_running_folder_is_told(a, shared):
 @pytest.mark.parametrize("is_told", [True, False])
 async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, shared, monkeypatch, has_expired, is_told):
     async def free_after_a_pass(removal, row, *arguments, **options):
-        if row.kind is tenfold.Kind.FILE and not passes:
+        if row.kind is tenfold.Kind.FILE and removal._session is grid and not passes:
             passes.append(a.once(code=None))
         return await free(removal, row, *arguments, **options)
 
@@ -73,12 +78,112 @@ async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, sha
     monkeypatch.setattr(notices, "post", nothing)
     monkeypatch.setattr(notices, "add", notices.add if is_told else nothing)
     shared.remove(recursive=True)
-    monkeypatch.setattr(Removal, "free", free_after_a_pass)
     async with tenfold.connect(live.home) as grid:
+        monkeypatch.setattr(Removal, "free", free_after_a_pass)
         walk = await Walk(grid).through([Place.of(work)])
         await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=has_expired and walk)
     a.once(code=3)
     assert passes and a.files() == ALL
+
+
+STAGES = "discarded", "freed", "dropped", "deleted"
+
+
+async def free_untold(live, directory, stage, spared=()):
+    """As release 0.6.0 frees a directory, up to that stage. Any reader with the write cap may drop the rows."""
+
+    async def discard(rows):
+        return [await rows.remove(entry) for entry in entries if entry.name not in spared]
+
+    async def drop(rows):
+        for row in discarded:
+            await rows.set(row.name, None)
+
+    async with tenfold.connect(live.home) as grid:
+        entries = (await (table := Table(grid, directory)).listing()).entries
+        discarded, done = (await table.edit(discard))[0], STAGES[: STAGES.index(stage) + 1]
+        for row in discarded * ("freed" in done):
+            await Removal(grid).free(row)
+        if "dropped" in done:
+            await table.edit(drop)
+        if "deleted" in done:
+            await table.file.delete()
+
+
+@pytest.fixture
+def untold(monkeypatch):
+    monkeypatch.setattr(notices, "add", lambda _: asyncio.sleep(0))
+
+
+@pytest.mark.parametrize("stage", STAGES)
+@pytest.mark.parametrize("by", ["link", "read link", "cap", "read cap"])
+async def test_they_stay_at_each_stage_of_a_freeing_that_gives_no_notice(a, b, live, root, shared, untold, by, stage):
+    cap = shared.read_cap() if "read" in by else shared.cap()
+    if "cap" in by:
+        b.cap = str(cap)
+    elif "read" in by:
+        (root / "ledgers").remove(recursive=True), run("ln", cap, f"{a.cap}/ledgers", "--home", a.home)
+    b.once()
+    await free_untold(live, shared.cap(), stage)
+    b.once(code=None)
+    assert b.files() == (THEIRS if "cap" in by else ALL) and b.status()["state"] != "synced"
+
+
+async def test_they_stay_however_much_is_added_afterwards(a, live, shared, untold):
+    await free_untold(live, shared.cap(), "dropped")
+    a.write(new := {f"ledgers/{number}": b"new" for number in range(3)}), a.once(code=1), a.once(code=1)
+    assert a.files() == ALL | new
+
+
+@pytest.mark.parametrize("survivor", ["sums", "2026"])
+async def test_they_stay_beside_a_file_that_a_late_save_has_spared(a, live, shared, untold, survivor):
+    await free_untold(live, shared.cap(), "dropped", spared=[survivor])
+    a.once(code=1)
+    assert a.files() == ALL
+
+
+async def test_they_stay_between_two_batches_of_names(a, live, shared, untold, monkeypatch):
+    a.write(later := {f"ledgers/{name}": b"later" for name in "xyz"}), a.once()
+    monkeypatch.setattr(last_copies, "BATCH_ENTRIES", 2)
+    await free_untold(live, shared.cap(), "dropped", spared="xyz")
+    await a.once_in_process()
+    assert a.files() == ALL | later
+
+
+@pytest.mark.parametrize("stage", STAGES)
+async def test_they_stay_if_the_plan_saw_only_the_first_of_them_go(a, live, shared, untold, monkeypatch, stage):
+    async def free_and_run(steps, step):
+        if step.do is Do.REMOVE_LOCAL and stages:
+            await free_untold(live, cap, stages.pop())
+        await carry_out(steps, step)
+
+    a.write(later := {"ledgers/later": b"later"}), a.once()
+    await free_untold(live, cap := shared.cap(), "dropped", spared=["2026", "later"])
+    carry_out, stages = Steps.run, [stage]
+    monkeypatch.setattr(Steps, "run", free_and_run)
+    await a.once_in_process()
+    assert not stages and a.files() == ALL | later
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grid shows the same as after 'rm --final' of a few")
+async def test_they_stay_if_the_freeing_spares_most_of_the_share(a, live, shared, untold):
+    a.write(late := {f"ledgers/{name}": b"late" for name in "xyz"}), a.once()
+    await free_untold(live, shared.cap(), "dropped", spared="xyz")
+    a.once(code=None)
+    assert a.files() == ALL | late
+
+
+async def test_a_last_copy_can_be_deleted_or_saved_again(a, live, shared, untold):
+    await free_untold(live, shared.cap(), "dropped")
+    assert "may be the last" in a.once(code=1)
+    assert {need.title for need in needs_of(a.top, read_status(a.top))} > {"“ledgers/sums” has been deleted for good"}
+    a.shell("rm ledgers/2026/old && mv ledgers/sums ledgers/kept"), a.once()
+    assert files_under(shared.parent.parent) == {"work/ledgers/kept": b"sums"}
+
+
+def test_a_final_removal_of_one_file_among_several_is_followed(a, shared):
+    (shared / "third").create(b"third"), a.once(), (shared / "third").remove(final=True), a.once()
+    assert a.files() == ALL
 
 
 @pytest.mark.parametrize("without", ["", *model.RULES])
@@ -101,8 +206,10 @@ def test_the_copy_of_an_ended_share_outlasts_its_link(a, root, shared, on_grid, 
 
 def record_no_link(a):
     """As release 0.6.0 left the record."""
-    with closing(Record(a / ".tenfold-sync/synced.db")) as record:
-        record.put({"ledgers": replace(was := record.synced["ledgers"], remote=replace(was.remote, is_link=False))})
+    with closing(sqlite3.connect(a / ".tenfold-sync/synced.db")) as record, record:
+        for path, raw in record.execute("SELECT * FROM synced").fetchall():
+            local, remote, _ = msgspec.msgpack.decode(raw)
+            record.execute("REPLACE INTO synced VALUES (?, ?)", (path, msgspec.msgpack.encode([local, remote[:6]])))
 
 
 def test_so_does_one_that_had_ended_before_links_were_recorded(a, root, shared):
@@ -111,11 +218,25 @@ def test_so_does_one_that_had_ended_before_links_were_recorded(a, root, shared):
     assert a.files() == ALL
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record of 0.6.0 does not say that it was a link")
-def test_an_ended_shares_copy_outlasts_a_link_that_is_removed_before_links_were_recorded(a, root, shared):
+@pytest.mark.parametrize("how", ["unshared", "deleted", "in the trash"])
+def test_an_ended_shares_copy_outlasts_a_link_that_is_removed_before_links_were_recorded(a, root, shared, how):
     record_no_link(a)
-    shared.unshare(), (root / "ledgers").remove(recursive=True), a.once(code=None)
+    shared.unshare() if how == "unshared" else shared.remove(recursive=True, final=how == "deleted")
+    (root / "ledgers").remove(recursive=True), a.once()
+    assert a.files() == ALL and a.status()["kept_out"].keys() == {"ledgers"}
+
+
+def test_or_replaced_by_a_directory(a, root, shared):
+    record_no_link(a)
+    shared.unshare(), (root / "ledgers").remove(recursive=True), (root / "ledgers").mkdir(), a.once(code=None)
     assert a.files() == ALL
+
+
+def test_other_deletions_from_before_links_were_recorded_are_followed(a, root, shared):
+    a.write({"whole/d/f": b"f", "emptied/f": b"f", "f": b"f"}), a.once(), record_no_link(a)
+    (root / "whole").remove(recursive=True), (root / "ledgers").remove(recursive=True)
+    (root / "emptied/f").remove(), (root / "emptied").remove(), (root / "f").remove(), a.once()
+    assert a.files().keys() == {"notes"} and not a.status()["kept_out"]
 
 
 def test_a_share_that_is_moved_out_of_a_removed_tree_is_synced_again(a, live, shared):

@@ -16,6 +16,7 @@ from tenfold.frontends.sync.grid.share import REMOVED
 from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY
 from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT, OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError
+from tenfold.frontends.sync.planning.last_copies import DELETED_FOR_GOOD
 from tenfold.frontends.sync.reporting.health import State
 from tenfold.frontends.sync.reporting.status import IN_DOUBT, MAYBE_MOVED, STRANDED, Status, is_running
 from tenfold.frontends.sync.trees import HOLDS_CODE, TOP
@@ -91,6 +92,8 @@ def _of_problem(top: Path, path: str, cause: str) -> Need:
         return Need(
             f"“{path}” has been deleted by its owner", f"{keeping} Or ask them to put it back, and share it again."
         )
+    if cause == DELETED_FOR_GOOD:
+        return Need(f"“{path}” has been deleted for good", f"{keeping} Or delete it there.")
     if cause == HOLDS_CODE:
         advice = "Whoever gets that can read and change all your files. So it is not sent. Move it out of this folder."
         return Need(f"“{path}” has a recovery code in it", advice, "", "Sync it all the same", release)

@@ -119,6 +119,8 @@ class Remote(msgspec.Struct, frozen=True, gc=False):
     skip: str = ""
     is_link: bool = False
     """What it leads to lives elsewhere, and can end without passing through this member's trash."""
+    may_be_last: bool = False
+    """Only in the record: it was in a swept share (`last_copies.py`), or may be or lie in a link that is not marked."""
 
 
 class Synced(msgspec.Struct, frozen=True, gc=False):

@@ -14,20 +14,25 @@ from typing import Any, TypeVar
 from tenfold.base.waiting import ignore_failure
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State, stored_state
+from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.removal.notices import is_removed
+from tenfold.client.directory.stored.btree import scan
 from tenfold.client.directory.trash.fingerprints import UNKNOWN, has_new_work
 from tenfold.client.directory.trash.listing import put_back
 from tenfold.client.directory.trash.trashed import How, is_bound_for_trash
 from tenfold.client.directory.trees.walking import Item, Place, Walk, listing, unfiled_item
+from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import DeletedError, NotFoundError
 from tenfold.format import pointer
 from tenfold.format.caps import VerifyCap, WriteCap
+from tenfold.format.sections import Tag
 from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.grid.grid_tree import node_of
 from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
-from tenfold.frontends.sync.trees import DELETED, Remote, above, is_within, name_of, parent_of
+from tenfold.frontends.sync.planning.last_copies import DELETED_FOR_GOOD, is_swept
+from tenfold.frontends.sync.trees import DELETED, Remote, Synced, Tree, above, child_of, is_within, name_of, parent_of
 
 log = logging.getLogger(__name__)
 
@@ -41,13 +46,20 @@ async def _put_back(holder: Directory, item: Item) -> None:
 
 
 async def has_ended(grid: Grid, node: Remote) -> bool:
-    """Whether what a link led to has been deleted, unshared or moved to a trash. Its index is enough to ask."""
+    """Whether it has been deleted, unshared or moved to a trash. Its index is enough to ask."""
     try:
         cap = VerifyCap(bytes.fromhex(node.identity), directory=node.kind is Kind.DIRECTORY)
         header = await grid.file(cap).own_header()
     except NotFoundError:
         return True
-    return is_removed(header) or pointer.is_closed(header)
+    is_own = not node.is_link and header.section(Tag.EMPTIED)  # Most likely, and its files are in its trash.
+    return (is_removed(header) and not is_own) or pointer.is_closed(header)
+
+
+async def _names_and_freeing(snapshot: Snapshot) -> tuple[set[str], bool]:
+    """A directory's keys, and whether something that has lost its name there is yet to be freed. Any cap will do."""
+    rows = await scan(snapshot)
+    return {key for key, _ in rows}, any(HIDDEN in key and stored_state(raw) is State.DISCARDED for key, raw in rows)
 
 
 def _may_have_been_conditional(item: Item) -> bool:
@@ -57,8 +69,8 @@ def _may_have_been_conditional(item: Item) -> bool:
 
 
 class Following:
-    def __init__(self, remote: RemoteTree) -> None:
-        self._remote, self._grid = remote, remote.grid
+    def __init__(self, remote: RemoteTree, synced: Tree[Synced]) -> None:
+        self._remote, self._grid, self._synced = remote, remote.grid, synced
         self._reads: dict[Hashable, asyncio.Future[Any]] = {}
 
     async def check(self, path: str, was: Remote) -> None:
@@ -68,7 +80,7 @@ class Following:
             if not (parent and isinstance(cap := parent.cap, WriteCap) and cap.directory):
                 continue
             listed = self._remote.tree.open.get(parent_of(at))
-            for item in (await self._shared((cap, listed), partial(self._removed_from, cap, at))).get(name_of(at), ()):
+            for item in (await self._shared((cap, listed), partial(self._removed_from, cap))).get(name_of(at), ()):
                 is_edited = partial(has_new_work, self._grid, item.entry, item.since_us)
                 if await self._has(item.entry, path[len(at) + 1 :], was) and await self._shared(item, is_edited):
                     with self._remote.changing(holder := self._grid.directory(cap)):
@@ -76,13 +88,35 @@ class Following:
                         await self._shared(item.entry, partial(_put_back, holder, item))
                     raise OutdatedError
 
-    async def _removed_from(self, directory: WriteCap, path: str) -> dict[str, list[Item]]:
+    async def check_not_last(self, path: str, was: Remote) -> None:
+        """See `planning/last_copies.py`. A row is dropped only once all under it is freed, so rows are read first.
+
+        The plan may have seen only part of a sweep, so each share is judged again as it is now.
+        """
+        shares = [*self._remote.shares.intersection(above(path))]
+        if was.kind is not Kind.FILE or not (shares or was.may_be_last):
+            return
+        looks = {share: await self._look(share) for share in shares}
+        is_freed = await has_ended(self._grid, was)
+        if is_freed or any(is_freeing for _, is_freeing in looks.values()):
+            swept = (self._is_swept(share, names) for share, (names, _) in looks.items())
+            if was.may_be_last or any(swept):
+                raise (PathError(DELETED_FOR_GOOD) if is_freed else ChangedError("it may be being deleted for good"))
+
+    async def _look(self, share: str) -> tuple[set[str], bool]:
+        if not ((entry := self._remote.entries.get(share)) and entry.cap):
+            raise ChangedError
+        with self._remote.doubting(node_of(entry).identity):
+            return await self._grid.chores.looks.look(self._grid.file(entry.cap), "freeing", _names_and_freeing)
+
+    def _is_swept(self, share: str, names: set[str]) -> bool:
+        left, nodes = {child_of(share, name) for name in names}, self._remote.nodes
+        return is_swept(share, self._synced, lambda at: at not in nodes or not is_within(at, left))
+
+    async def _removed_from(self, directory: WriteCap) -> dict[str, list[Item]]:
         """By name. A row is dropped only once it is filed, so this order misses none."""
         place, found = Place.of(directory), dict[str, list[Item]]()
-        version, entries, hidden = await listing(self._grid, directory)
-        is_being_freed = not entries and (not version or any(row.state is State.DISCARDED for row in hidden))
-        if is_being_freed and is_within(path, self._remote.tree.links):  # Release 0.6.0 gives no notice of that.
-            raise ChangedError("all of its directory is being deleted for good")
+        _, _, hidden = await listing(self._grid, directory)
         rows = filter(is_bound_for_trash, hidden)
         for item in [*(unfiled_item(place, row) for row in rows), *await Walk(self._grid).in_trash(place)]:
             if item and _may_have_been_conditional(item):

@@ -105,7 +105,7 @@ class Steps:
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
         self._suspicions, self._trashing = Suspicions(self._record), Trashing(self._record, remote)
-        self._following = Following(remote)
+        self._following = Following(remote, self._record.synced)
         self._overtaken: set[str] = set()
         """The paths of the files that changed during the last try at sending them."""
         self._copies: dict[str, str] = {}
@@ -662,6 +662,7 @@ class Steps:
         assert step.local
         if step.do is Do.REMOVE_LOCAL and step.synced:
             await self._following.check(step.path, step.synced.remote)
+            await self._following.check_not_last(step.path, step.synced.remote)
         await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
@@ -778,8 +779,8 @@ class Steps:
     async def _leave_link(self, step: Step) -> None:
         """Unless its share has ended, the link's files then go as any that were deleted."""
         assert step.synced
-        was = replace(step.synced.remote, is_link=False)
-        if not self._remote.tree.is_heir(step.path, was.identity) and await has_ended(self._grid, was):
+        was = replace(step.synced.remote, is_link=False, may_be_last=False)
+        if not self._remote.tree.is_heir(step.path, was.identity) and await has_ended(self._grid, step.synced.remote):
             was = replace(was, content=ENDED)
         self._record.put({step.path: Synced(step.synced.local, was)})
 

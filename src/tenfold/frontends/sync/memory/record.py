@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError, TenfoldError
@@ -51,11 +51,12 @@ def _encode(node: Synced) -> bytes:
 
 
 def _decode(raw: bytes) -> Synced:
-    """Before format 3 a row had no checksum."""
+    """Before format 3 a row had no checksum, and did not say whether it was a link's."""
     (kind, *local), (remote_kind, *remote), *checksum = row = msgspec.msgpack.decode(raw)
     if checksum not in ([], [zlib.crc32(msgspec.msgpack.encode(row[:2]))]):
         raise ValueError
-    return Synced(Local(_KINDS[kind], *local), Remote(_KINDS[remote_kind], *remote))
+    on_grid = Remote(_KINDS[remote_kind], *remote)
+    return Synced(Local(_KINDS[kind], *local), on_grid if checksum else replace(on_grid, may_be_last=True))
 
 
 def _decode_times(raw: bytes) -> Times:
