@@ -5,6 +5,7 @@ Holders differ only in their histories, so a case is a multiset of those. A hist
     v  the version arrives, from its writer or by repair     c, C  a rival's claim, and a later one, is granted
     r  the server restarts, which changes the stamp          t     a new tenure begins, after a stand-in's
     f  it fences the version                                 w     the rival's version arrives, unless it is fenced out
+    h  it adopts the version without a share                 x, g  a child of the version arrives, and it fences that
 """
 
 import functools
@@ -26,6 +27,7 @@ from tests.protocol.versions import claim, version
 BASE = version(1)
 UNFINISHED = version(20, saved=BASE, parent=BASE.id)
 RIVAL = version(40, saved=BASE, parent=BASE.id)
+CHILD = version(21, saved=BASE, parent=UNFINISHED.id)
 CLAIMS = {"c": claim(40), "C": claim(60)}
 HISTORIES = ("", "v", "c", "vc", "cv", "vcrC", "cvrC")
 SILENT = None
@@ -45,8 +47,12 @@ def state_after(slot, history):
         return accept.with_grant(state, CLAIMS[event], standing(slot, history))
     if event == "w" and not fences.keeps_out(state, RIVAL):
         return accept.with_copy(state, Copy(RIVAL, slot, 0))
-    if event == "f":
-        return fences.put_up(state, UNFINISHED, CLAIMS["C"])
+    if event in "fg":
+        return fences.put_up(state, UNFINISHED if event == "f" else CHILD, CLAIMS["C"])
+    if event == "h":
+        return accept.with_doubt(state, UNFINISHED)
+    if event == "x":
+        return accept.with_copy(state, Copy(CHILD, slot, 0))
     return accept.with_copy(state, Copy(UNFINISHED, slot, 0)) if event == "v" else state
 
 
@@ -55,7 +61,9 @@ def answer(slot, history, *, recorded=True):
     state, now = state_after(slot, history), standing(slot, history)
     copies, claimed = [(copy.header.raw, slot) for copy in state.copies], state.claim.raw if state.claim else b""
     late = grants.late(state.grant, state.headers(), state.floor(), now) if recorded else []
-    report = Report(now, copies, [], claimed, b"", 0, receipt=state.receipt, late=late)
+    report = Report(
+        now, copies, [doubt.raw for doubt in state.doubts], claimed, b"", 0, receipt=state.receipt, late=late
+    )
     report.unsure = grants.unsure(state.grant, state.claimed, state.headers(), state.floor(), now) if recorded else []
     report.fenced = state.fence and state.fence.version
     return Answer.of(bytes([slot]), True, report, parse_statement)
@@ -159,6 +167,33 @@ def test_no_read_goes_below_what_was_shown_once_the_rivals_version_has_arrived()
 def test_ten_holders_decide_once_they_all_have_the_rivals_version_late():
     for case in cases("vcCw", "cvCw", "cvtCw"):
         assert case.count("vcCw") > LIARS or case.count("cvtCw") > LIARS or read(case, overdue=True) == BASE, case
+
+
+BENEATH_A_CHILD = "vcx", "cx", "chtx", "vc"
+
+
+def test_holders_decide_by_fencing_a_late_child_of_what_readers_can_neither_show_nor_pass_over():
+    hidden = [case for case in cases(*BENEATH_A_CHILD[:3]) if not read(case, overdue=True)]
+    assert ("vcx", *["cx"] * 6, *["chtx"] * 3) in hidden
+    for case in hidden:
+        wanted = fences.needed_for([answer(slot, history) for slot, history in enumerate(case)])
+        assert read([history + "g" for history in case], overdue=True) == wanted == CHILD, case
+
+
+def test_once_a_read_has_shown_that_child_no_read_shows_less_whatever_the_rival_does():
+    for case in cases(*BENEATH_A_CHILD, "vcxg", "cxg", "chtxg"):
+        if read(case, overdue=True) == CHILD:
+            later = [history + "w" for history in case]
+            assert sum(state_after(*one).head == RIVAL for one in enumerate(later)) < 3, case
+            for first in range(10):
+                seven = [history if (slot - first) % 10 >= LIARS else SILENT for slot, history in enumerate(later)]
+                assert read(seven, overdue=True) in (CHILD, None), case
+
+
+def test_a_holder_does_not_rule_out_what_it_has_fenced():
+    ruled_out = accept.with_findings(state_after(0, "cx"), {CHILD.id: False})
+    fenced = fences.put_up(ruled_out, CHILD, CLAIMS["C"])
+    assert ruled_out.findings and fenced.findings == accept.with_findings(fenced, {CHILD.id: False}).findings == ()
 
 
 def test_the_search_finds_a_dropped_version_behind_seven_fences(monkeypatch):

@@ -3,9 +3,12 @@
 import asyncio
 import os
 
+import pytest
+
 from tenfold.admin.status_page.render import verdict
 from tenfold.client.api import health
 from tenfold.errors import UnavailableError
+from tenfold.protocol.file import fences
 from tenfold.protocol.wire.messages import Write
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
@@ -13,7 +16,6 @@ from tests.simulation.test_audits import overview
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_fences import empty
 from tests.simulation.test_follow import following
-from tests.simulation.test_open_limits import known
 from tests.simulation.test_staying import unfinished
 from tests.simulation.world import simulated
 
@@ -32,6 +34,13 @@ async def undecided(world):
     return file
 
 
+@pytest.fixture
+def no_fences(monkeypatch):
+    """As where holders withhold them."""
+    monkeypatch.setattr(fences, "needed_for", lambda *_: None)
+
+
+@pytest.mark.usefixtures("no_fences")
 @simulated()
 async def test_a_reader_with_the_write_cap_decides_the_file_for_everyone(world):
     file = await undecided(world)
@@ -52,12 +61,29 @@ async def test_a_piped_put_replaces_a_file_whose_read_is_undecided(world):
     assert await unrecorded(world, file, "read") == b"piped"
 
 
-@known("three shares are too few to show a version, and six denials too few to pass it over")
-@simulated(converges=False)
+@simulated(seeds=range(3), converges=False)
 async def test_a_reader_with_the_read_cap_needs_nobody_to_save(world):
-    assert await read_afresh(world, (await undecided(world)).cap)
+    assert await read_afresh(world, (await undecided(world)).cap) == b"second"
 
 
+@pytest.mark.parametrize("reached", [2, 3])
+@simulated(converges=False)
+async def test_nor_if_disks_are_lost_long_after_the_holders_have_ruled_both_saves_out(world, reached):
+    file, hand, first, starved = await unfinished(world, reached)
+    second = hand.sign(first.header, b"second")
+    for server in hand.holders:
+        await hand.claim(server, 2000)
+        await hand.send(second, server)
+    starved.release()
+    await asyncio.sleep(300)
+    assert await read_afresh(world, file.cap) == b"_"
+    for server in hand.holders[6 + reached :]:
+        await empty(world, server)
+    await asyncio.sleep(60)
+    assert await read_afresh(world, file.cap) is not None
+
+
+@pytest.mark.usefixtures("no_fences")
 @simulated(converges=False)
 async def test_until_then_reads_name_the_cure_and_repair_and_status_report_it(world):
     file, device = await undecided(world), world.device()
@@ -72,6 +98,7 @@ async def test_until_then_reads_name_the_cure_and_repair_and_status_report_it(wo
     assert (await device.run(health.repair(device.grid.peers, file.cap.index))).is_readable
 
 
+@pytest.mark.usefixtures("no_fences")
 @simulated(converges=False)
 async def test_a_reader_saves_nothing_while_under_seven_holders_answer(world):
     file = await undecided(world)
@@ -81,6 +108,7 @@ async def test_a_reader_saves_nothing_while_under_seven_holders_answer(world):
     assert isinstance(await outcome(file.read()), UnavailableError) and not writes.caught
 
 
+@pytest.mark.usefixtures("no_fences")
 @simulated(converges=False)
 async def test_a_save_that_cannot_be_confirmed_costs_the_reader_only_one_more_timeout(world):
     file = await undecided(world)

@@ -9,6 +9,10 @@ Once seven know the version, every claim that is still to come will build on it,
 that need not. So each holder that sees this *fences* the version: it takes no new write under those claims. Behind
 eight fences a rival's version cannot reach the three servers that a base needs, and its writer has to claim again.
 
+Readers may also have passed over a version that seven got late, only to meet one beneath it that they can neither show
+nor pass over. Every new claim would build on the upper one, so the holders fence that. With a fence each stops calling
+the version late, and calls itself unsure. Behind eight, too few deny it for any reader to pass it over again.
+
 A fence only refuses writers, so it cannot lose a save. Repair ignores it, and a slot's next holder inherits it.
 """
 
@@ -18,7 +22,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from tenfold.format.statements import Claim, Header
-from tenfold.protocol.file import accept, reading
+from tenfold.protocol.file import accept, grants, reading
 from tenfold.protocol.file.reading import READ_QUORUM, Answer, Verdict
 from tenfold.protocol.file.state import Fence, FileState
 
@@ -34,7 +38,16 @@ def needed_for(answers: Sequence[Answer], least_sequence: int = 0) -> Header | N
         return None
     if choice.verdict is Verdict.FOUND:
         return header if READ_QUORUM <= sum(one.fenced == header.id for one in answers) < len(answers) else None
-    return header if choose([replace(one, fenced=header.id) for one in answers]).verdict is Verdict.FOUND else None
+    for wanted in filter(None, (header, choose(answers, writing=True).header)):
+        then = choose([_having_fenced(one, wanted.id) for one in answers])
+        if then.verdict is Verdict.FOUND and then.header == wanted:
+            return wanted
+    return None
+
+
+def _having_fenced(answer: Answer, version_id: bytes) -> Answer:
+    late, unsaved = ({*ids} - {version_id} for ids in (answer.late, answer.unsaved))
+    return replace(answer, fenced=version_id, late=late, unsaved=unsaved, unsure={*answer.unsure, version_id})
 
 
 def put_up(state: FileState, header: Header, claim: Claim) -> FileState:
@@ -46,7 +59,9 @@ def put_up(state: FileState, header: Header, claim: Claim) -> FileState:
     if is_up or header not in state.headers() or claim.sequence <= state.floor().sequence:
         return state
     sequence = max(claim.sequence, state.fence.sequence if state.fence else 0)
-    return replace(accept.with_claim(state, claim), fence=Fence(sequence, header.id))
+    grant = state.grant and grants.without_late(state.grant, header)
+    fenced = replace(accept.with_claim(state, claim), fence=Fence(sequence, header.id), grant=grant)
+    return accept.with_findings(fenced, {})
 
 
 def inherited(state: FileState, source: FileState) -> FileState:

@@ -58,6 +58,13 @@ def unsure(
     return [one for one in below if one in grant.unsure] if grant and is_current(grant, standing) else below
 
 
+def without_late(grant: Grant, header: Header) -> Grant:
+    """Taking a denial back is always safe, as long as the holder does not pass for one that was in time."""
+    if header.id in grant.in_time or header.sequence >= grant.sequence:
+        return grant
+    return msgspec.structs.replace(grant, in_time=(*grant.in_time, header.id), unsure=(*grant.unsure, header.id))
+
+
 def is_current(grant: Grant | None, standing: Standing) -> bool:
     """Whether it is of this tenure. Then the holder's receipt counts under the present stamp too."""
     return grant is not None and (grant.slot, grant.tenure) == _tenure(standing)
