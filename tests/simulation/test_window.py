@@ -156,7 +156,15 @@ async def test_a_failed_line_narrows_the_window_and_holders_that_vanish_do_not(w
     await asyncio.gather(*saves)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the servers' overload makes a device refuse calls")
+@simulated(servers=0, converges=False)
+async def test_a_process_that_stays_behind_finishes_all_the_calls_that_it_started_at_once(world):
+    window, holders = Window(lambda: 4 * world.clock(), Crowding(world.clock)), [Holder() for _ in range(10)]
+    first = asyncio.gather(*(run(window, holders, b"", 2, []) for _ in range(10)))
+    await asyncio.sleep(1)
+    assert window.is_full
+    await asyncio.gather(first, *(run(window, holders, b"", 0.1, []) for _ in range(3000)))
+
+
 @simulated(servers=0, converges=False)
 async def test_a_process_that_stays_behind_does_not_queue_calls_without_bound(world):
     behind_s, calls = 0.0, []
