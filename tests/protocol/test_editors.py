@@ -41,3 +41,14 @@ def test_marks_rise_whatever_the_clock_does():
     base = version(5, editors={session(1): 10**15})
     for replaced in (), [session(1)]:
         assert next_editors(base, session(2), replaced, 6, 0)[0][session(2)] == 10**15 + 1
+
+
+def test_a_fast_clock_forgets_a_crowd_only_after_two_minutes_of_its_own():
+    now_us, crowd = 10**15, range(3 * ALWAYS_KEPT)
+    header = version(5, editors={session(by): now_us + by for by in crowd})
+    for second in range(180):
+        wall_us = now_us + 10 * RECENT_US + second * 10**6
+        editors, forgotten = next_editors(header, b"%8d" % second, [b"%8d" % (second - 1)], 6, wall_us)
+        header = version(6 + second, editors=editors, forgotten=forgotten)
+        assert (session(0) in editors) == (second * 10**6 < RECENT_US)
+    assert len(editors) == ALWAYS_KEPT + 1

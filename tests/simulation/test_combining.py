@@ -25,7 +25,6 @@ from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
 from tests.simulation.test_meddling_servers import always, answer
 from tests.simulation.test_replaced_files import Log
-from tests.simulation.test_server_limits import known
 from tests.simulation.world import simulated
 
 
@@ -196,7 +195,6 @@ async def test_every_append_succeeds_once_although_the_first_three_mailboxes_are
     assert combined_versions(world)
 
 
-@known("a version whose clock is over two minutes ahead makes the file forget all but twelve tags")
 @simulated(converges=False)
 async def test_a_wrong_clock_does_not_hide_the_outcome_of_appends_whose_receipt_is_lost(world):
     files = await crowd_of(world, 24)
@@ -204,7 +202,8 @@ async def test_a_wrong_clock_does_not_hide_the_outcome_of_appends_whose_receipt_
     ahead.device.skew_s = 300
     appending = asyncio.ensure_future(append_all(files))
     await world.until(lambda: lost.caught)
-    await ahead.write(0, b"H")
+    for _ in range(3):
+        await ahead.write(0, b"H")
     assert not [result for result in (await appending).values() if isinstance(result, TenfoldError)]
 
 

@@ -4,6 +4,10 @@ Each attempt to save draws a random *tag* as it is signed, so no copy of the dev
 tag and those of its recent ancestors, each with a *mark* that tells its age: about the time of day, and above every
 earlier mark. A writer takes out its own earlier tags once it no longer needs them, so a file that one device edits
 has one entry.
+
+One fast clock makes every mark look old. So an entry is forgotten only if a later one, the *milestone*, is old too. The
+first mark of a fast clock must itself grow old before those just under it can go. While a list is long, a writer
+therefore leaves one of its own tags in now and then.
 """
 
 from collections.abc import Collection, Mapping
@@ -32,15 +36,20 @@ def next_editors(
     """
     editors, forgotten = (base.editors, base.forgotten) if base else (dict.fromkeys(replaced, 0), 0)
     mark = max(sequence, clock_number(wall_us), max(editors.values(), default=0) + 1)
+    listed = editors
     if base:
-        editors = {other: number for other, number in editors.items() if other not in replaced}
+        editors = {other: number for other, number in listed.items() if other not in replaced}
     if len(editors) > ALWAYS_KEPT:
         room = MAX_EDITORS - len(offers)
+        milestone = max((number for number in listed.values() if number <= mark - RECENT_US), default=_SLACK_US)
         for other, number in sorted(editors.items(), key=lambda entry: entry[1]):
-            if len(editors) <= ALWAYS_KEPT or (len(editors) < room and number > mark - RECENT_US):
+            if len(editors) <= ALWAYS_KEPT or (len(editors) < room and number > milestone - _SLACK_US):
                 break
             del editors[other]
             forgotten = max(forgotten, number)
+        last = max(listed, key=listed.__getitem__)
+        if ALWAYS_KEPT < len(editors) < room - 1 and listed[last] >= max(editors.values()) + _SLACK_US:
+            editors[last] = listed[last]
     if offers:
         editors, mark = {**editors, **offers}, max(mark, max(offers.values()) + 1)
     return editors | {tag: mark}, forgotten
