@@ -36,7 +36,7 @@ An independent tester of the store showed the `rival` case on real processes, wh
 
 So "only a save can end that" was wrong: no fence can, but the rival's header is a proof in itself.
 
-**Left.** With only the read cap, a file stays unavailable if the version in the way is known to four and held by fewer. It may have been shown, so it cannot be passed over, and holders that have a later one must refuse its shares.
+**Left then, and [since fixed](read-caps-waited-for-a-save.md).** With only the read cap, a file stayed unavailable if the version in the way is known to four and held by fewer. It may have been shown, so it cannot be passed over, and holders that have a later one must refuse its shares.
 
 **Cost.** A read with the write cap may save a version, which settles an unknown outcome either way. If that save fails, the read fails after two timeouts. At first the save had its full patience, and such a read took a minute.
 
