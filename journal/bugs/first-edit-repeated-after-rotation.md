@@ -9,11 +9,18 @@
 **Fix.** A renamed file's row keeps hashes of its last 16 names. An edit numbered 1 by name lists the directory, and is refused if a file that had its name has counted its program.
 It fences those files, so a first attempt that is still on its way is refused instead. The refusal ends when the old file is removed.
 
+A file that has gone to another directory cannot be asked, and leaving its cap behind would leak it. So the edit also signs its row with a hash of name and program, and a move copies the row's signatures
+into the header of the directory that it leaves. Both are edits of that directory, so one sees the other.
+
 | Option | Outcome |
 |---|---|
-| Each first edit binds its name to its file, in the directory | Not built. It costs a save of the directory, and a file that is removed and made again could never count from 1 |
+| Each first edit binds its name to its file, in the directory | Not built. A file that is removed and made again could never count from 1 |
+| The edit fails whenever its row has gone | Built. It refused a first edit of an open file while vim had that set aside, so it now signs the row under its new name |
 | The row remembers its names | Chosen. A rename costs no more requests |
 
-**Cost.** An edit numbered 1 by name reads its whole directory, and enters its file's line twice. A renamed row grows by 9 bytes, and 6 for each further name.
+**Cost.** An edit numbered 1 by name reads its whole directory, saves it, and enters its file's line twice. A renamed row grows by 9 bytes, and 6 for each further name.
+
+**Left.** A new directory has no trace of the one whose name it took, so rotating a whole directory still lets number 1 apply again. That is an expected failure.
+It would take a signature in every directory on the path, and the editor may be unable to write those. Moves by 0.6.0 leave no trace either, nor do moves to another directory if the first attempt came by cap.
 
 **Tests.** `tests/simulation/test_counts_and_renames.py`, under "Rotation by several processes".

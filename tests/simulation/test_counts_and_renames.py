@@ -362,7 +362,7 @@ async def move_away(ledger, *names):
     await ledger.till.run(ledger.path.create(b""))
 
 
-@pytest.mark.parametrize("names", ["ledger.1", "ledger.1 ledger.2", "taken"])
+@pytest.mark.parametrize("names", ["ledger.1", "ledger.1 ledger.2", "taken", "old/ledger", "ledger.1 old/ledger"])
 @simulated(converges=False)
 async def test_a_first_edit_is_not_applied_again_after_two_processes_have_rotated_its_file(world, names):
     ledger = await Ledger().make(world)
@@ -370,7 +370,7 @@ async def test_a_first_edit_is_not_applied_again_after_two_processes_have_rotate
     await ledger.pay("till:1")
     await move_away(ledger, *names.split())
     await asyncio.sleep(600)
-    with pytest.raises(ConflictError, match="till:1 was applied"):
+    with pytest.raises(ConflictError, match="number its edits under another name"):
         await ledger.pay("till:1")
     assert [await ledger.pay("shop:1") for _ in range(2)] == [False, True]
     assert await ledger.text("ledger") == b"s"
@@ -390,3 +390,29 @@ async def test_nor_is_a_first_attempt_that_the_rotation_and_its_repeat_have_over
     with pytest.raises(ConflictError, match="open it again"):
         await paying
     assert await ledger.texts() == [b"t", b""]
+
+
+@simulated(converges=False)
+async def test_a_first_edit_does_not_follow_its_open_file_out_of_the_directory(world):
+    ledger = await Ledger().make(world)
+    file = await ledger.open()
+    await move_away(ledger, "old/ledger")
+    with pytest.raises(ConflictError, match="open it again"):
+        await ledger.pay("till:1", file)
+    assert not await ledger.pay("till:1")
+    assert [await ledger.text(name) for name in ("ledger", "old/ledger")] == [b"t", b""]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new directory has no trace of the old one's names")
+@simulated(converges=False)
+async def test_a_first_edit_is_not_applied_again_after_its_whole_directory_was_rotated(world):
+    ledger = await Ledger().make(world)
+    run, logs = ledger.till.run, ledger.path.parent / "logs"
+    ledger.path = logs / "ledger"
+    for old in "first", "second":
+        await run(logs.mkdir())
+        await run(ledger.path.create(b""))
+        with suppress(ConflictError):
+            await ledger.pay("till:1")
+        await run(logs.rename(logs.parent / old))
+    assert await run((await run((logs.parent / "second/ledger").open())).read()) == b""

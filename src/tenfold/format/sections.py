@@ -44,6 +44,7 @@ class Tag(IntEnum):
     REWRITTEN = 149
     LEASE = 150
     SIDE = 151
+    DEPARTED = 152
 
 
 OF_ONE_VERSION = Tag.HISTORY, Tag.UNCHANGED, Tag.AUTHOR, Tag.APPENDERS

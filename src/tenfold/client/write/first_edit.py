@@ -6,11 +6,11 @@ one has a hard link, or has been moved aside. If it ends instead, its last save 
 
 - Whoever relies on a file having no count *fences* it: they save it with a new random `FENCE`, unless it has one. A
   rename does so after it has read the row or the pointer that it changes, and before it saves that.
-- An edit numbered 1 that meets a fence first saves the row or the pointer that led it there, if that still does. It is
-  then applied only under that same fence.
+- An edit numbered 1 first saves the row that led it to the file, if that still does, and at a fence the pointer too. It
+  is then applied only under that same fence.
 
-So either the rename starts again and finds the count, or the edit finds the rename. A file that was never fenced costs
-nothing. `model/renames.py` checks this.
+So either the rename starts again and finds the count, or the edit finds the rename.
+`model/renames.py` checks this.
 """
 
 from typing import Protocol
@@ -25,12 +25,7 @@ FENCE_BYTES = 8
 class Origin(Protocol):
     """The name by which a file was opened. See `directory/renames/origin.py`."""
 
-    @property
-    def may_be_reused(self) -> bool: ...
-
-    async def rule_out_repeat(self, program: str) -> None: ...
-
-    async def confirm(self, file: Cap) -> None: ...
+    async def confirm(self, caps: set[Cap], program: str, *, is_fenced: bool) -> None: ...
 
 
 class Unconfirmed(Exception):
@@ -42,8 +37,8 @@ class Unconfirmed(Exception):
 
 class FirstEdit:
     def __init__(self, origin: Origin | None) -> None:
-        self.fence = None if origin and origin.may_be_reused else b""
-        """The one that it has confirmed its way under. None while it may be in a file that was moved aside."""
+        self.fence = None if origin else b""
+        """The one that it has confirmed its way under. None until it has saved the row of its name."""
 
     def check(self, program: str, draft: Draft) -> None:
         fence = draft.sections.get(Tag.FENCE, b"")

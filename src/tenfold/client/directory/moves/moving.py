@@ -45,7 +45,7 @@ from tenfold.client.directory.register import doubt_name
 from tenfold.client.directory.removal import notices, unlinking
 from tenfold.client.directory.removal.closing import has_nothing_to_restore, stop_closing
 from tenfold.client.directory.removal.unlinking import release
-from tenfold.client.directory.renames import pointers, pointing
+from tenfold.client.directory.renames import origin, pointers, pointing
 from tenfold.client.directory.renames.pointers import CalledOffError, Moved, Plan, SameFile, Terms
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored import rules
@@ -211,6 +211,7 @@ async def _move(
         await tickets.issue(session, ticket := tickets.for_move(session, source.cap.write_cap(), entry))
         if not legacy_marks.second_key(entry):
             await change.mark(source, rows, entry, Move(ticket, Role.LEAVING))
+        origin.note_departure(rows, entry)
         return entry, ticket
 
     async def arrive(change: Change, entry: Entry, ticket: Ticket, rows: Rows) -> Plan | None:
@@ -239,7 +240,12 @@ async def _move(
         if entry.kind is Kind.DIRECTORY:  # The mark would give its cap to those who have only the inner directory's.
             await _check_outside(target, entry)
         plan = await target.edit(
-            partial(arrive, change, as_open(without_trash_notes(entry)).but(name=new_name, former_names=()), ticket)
+            partial(
+                arrive,
+                change,
+                as_open(without_trash_notes(entry)).but(name=new_name, former_names=(), first_edits=()),
+                ticket,
+            )
         )
         if entry.kind is Kind.DIRECTORY and entry.counted:
             await _rule_out_a_ring(entry, target)

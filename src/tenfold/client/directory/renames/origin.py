@@ -3,6 +3,9 @@
 Number 1 may be the repeat of an edit that reached the name's former file, as after the rotation of a log. Nothing tells
 it from a new file's first edit. So a renamed file remembers its names, and the edit is refused while a file that had
 its name has counted its program. Such files are fenced too, in case the first attempt is still on its way.
+
+A file in another directory is out of sight. So the edit first signs its row, and a move copies those signatures into
+the header of the directory that it leaves. An edit that finds its own there is refused.
 """
 
 from contextlib import suppress
@@ -14,12 +17,15 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.renames.pointers import fence
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.write.once import Record
+from tenfold.client.write.once import MAX_NAMES, Record
 from tenfold.errors import ConflictError, DeletedError
 from tenfold.format.caps import Cap
 from tenfold.format.crypto import tagged_hash
+from tenfold.format.sections import Tag
 
 _MAX_FORMER_NAMES = 16
+_MAX_DEPARTED = 256
+_HASH_BYTES = 4
 
 
 def noting_name(entry: Entry) -> Entry:
@@ -29,8 +35,24 @@ def noting_name(entry: Entry) -> Entry:
     return entry.but(former_names=tuple(dict.fromkeys((_hashed(entry.name), *entry.former_names)))[:_MAX_FORMER_NAMES])
 
 
+def note_departure(rows: Rows, entry: Entry) -> None:
+    if entry.first_edits:
+        departed = dict.fromkeys([*(_veiled(rows, edit) for edit in entry.first_edits), *_departed(rows)])
+        rows.draft.sections[Tag.DEPARTED] = b"".join([*departed][:_MAX_DEPARTED])
+
+
+def _departed(rows: Rows) -> list[bytes]:
+    section = rows.draft.sections.get(Tag.DEPARTED, b"")
+    return [section[at : at + _HASH_BYTES] for at in range(0, len(section), _HASH_BYTES)]
+
+
+def _veiled(rows: Rows, edit: bytes) -> bytes:
+    """Servers read headers."""
+    return tagged_hash("departed", rows.draft.spool.key + edit)[:_HASH_BYTES]
+
+
 def _hashed(name: str) -> bytes:
-    return tagged_hash("former-name", fold(name).encode())[:4]
+    return tagged_hash("former-name", fold(name).encode(errors="surrogatepass"))[:_HASH_BYTES]
 
 
 @dataclass(frozen=True)
@@ -39,7 +61,34 @@ class OpenedName:
     entry: Entry
     may_be_reused: bool = True
 
-    async def rule_out_repeat(self, program: str) -> None:
+    async def confirm(self, caps: set[Cap], program: str, *, is_fenced: bool) -> None:
+        """Saves the row, so that a rename which has read it starts again. One that has marked it is settled first.
+
+        A file without a fence may have been renamed since it was opened. For its maker it may be anywhere.
+        """
+
+        async def sign(rows: Rows) -> None:
+            if not (row := await rows.get(now_named)) or caps.isdisjoint(row.caps):
+                raise ConflictError(f"{name!r} has been replaced or moved, and nothing was applied; open it again")
+            if self.may_be_reused and edit not in row.first_edits and _veiled(rows, edit) in _departed(rows):
+                raise ConflictError(
+                    f"{program}:1 was sent to a {name!r} that has since been moved to another directory; if this is a"
+                    " new file, number its edits under another name"
+                )
+            edits = tuple(dict.fromkeys((edit, *row.first_edits)))[:MAX_NAMES]
+            await rows.set(row.name, row.but(ctime_ns=max(row.ctime_ns + 1, now_ns), first_edits=edits))
+
+        name = now_named = self.entry.name
+        edit, now_ns = _hashed(f"{name}/{program}"), self.holder.session.peers.host.wall_us() * 1000
+        if self.may_be_reused:
+            entries = (await self.holder.table.listing()).entries
+            await self._rule_out_renamed(entries, program)
+            names = [entry.name for entry in entries if not caps.isdisjoint(entry.caps)]
+            now_named = names[0] if names and not (is_fenced or name in names) else name
+        with suppress(*[ConflictError, DeletedError] * (not (is_fenced or self.may_be_reused))):
+            await self.holder.edit(sign)
+
+    async def _rule_out_renamed(self, entries: list[Entry], program: str) -> None:
         """Raises if a file that was moved away from this name has counted the program's edits."""
 
         def check(former: Entry, counts: bytes) -> None:
@@ -50,23 +99,8 @@ class OpenedName:
                 )
 
         name = _hashed(self.entry.name)
-        try:
-            entries = (await self.holder.table.listing()).entries
-        except DeletedError:
-            return
         for former in entries:
             had_name = name in former.former_names or fold(former.name) == self.entry.aside
             if had_name and former.kind is Kind.FILE and former.counted and not former.names_same(self.entry):
                 with suppress(DeletedError):
                     await fence(self.holder.session, former, partial(check, former))
-
-    async def confirm(self, file: Cap) -> None:
-        """Saves the row, so that a rename which has read it starts again. One that has marked it is settled first."""
-
-        async def touch(rows: Rows) -> None:
-            if not (row := await rows.get(name)) or file not in row.caps:
-                raise ConflictError(f"{name!r} has been replaced or moved, and nothing was applied; open it again")
-            await rows.set(row.name, row.but(ctime_ns=max(row.ctime_ns + 1, now_ns)))
-
-        name, now_ns = self.entry.name, self.holder.session.peers.host.wall_us() * 1000
-        await self.holder.edit(touch)
