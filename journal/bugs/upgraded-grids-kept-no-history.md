@@ -8,8 +8,8 @@
 
 **Fix.** Once older devices are shut out, any roster that the keeper signs switches history on, if all servers that answer have it. `status` and `doctor` say what waiting costs. `coop enable history` still works.
 
-**What is left.** Older files still need `history --on`. Giving them history at their next save would download and seal the whole file inside that save. Nothing in a header tells such a file from one that was made with `history=False`, such as a synced folder's change log. It was not built.
+Older files were [mended later](old-files-kept-no-history.md).
 
 **Cost.** Until then, `coop` asks every server for its features.
 
-**Test.** `tests/operations/test_upgrades.py`, and for what is left `tests/keepers/test_open_limits.py`
+**Test.** `tests/operations/test_upgrades.py`
