@@ -110,10 +110,33 @@ def test_aliases_that_moved_with_their_tree_or_lead_to_nothing_are_not_named(mak
     assert [bool(zoe("ls", place, code=None).returncode) for place in (old, "gallery:", "home:link")] == [1, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records which caps the old list had")
 def test_an_alias_that_was_then_unshared_by_hand_is_not_named_again(make_grid):
     zoe = Member(grid := make_grid(), "zoe")
     zoe("alias", "add", "loose", zoe("mkdir").text)
     zoe("rekey", code := new_key(grid), "--unshare", code=None)
     zoe("unshare", "loose:")
     assert b"'loose'" not in zoe("rekey", code, "--unshare", code=None).stderr
+
+
+def test_a_read_only_link_is_named_until_its_owner_unshares_and_a_second_run_erases_nothing(make_grid):
+    zoe = Member(grid := make_grid(), "zoe")
+    grid.cli("alias", "create", "payroll")
+    zoe("ln", grid.cli("cap", "read", "payroll:").text, "home:payroll")
+    code = new_key(grid)
+    assert b"home:payroll is another member's" in zoe("rekey", code, "--unshare", code=4).stderr
+    home = zoe("cap", "read", "home:").text
+    grid.cli("unshare", "payroll:")
+    zoe("ln", grid.cli("cap", "read", "payroll:").text, "home:fresh")
+    zoe("rekey", code, "--unshare")
+    assert zoe("cap", "read", "home:").text == home
+
+
+def test_a_replacement_device_asks_too_and_takes_no_bare_enter_for_an_answer(make_grid, monkeypatch, tmp_path):
+    zoe = Member(grid := make_grid(), "zoe")
+    zoe("put", "-", "home:diary", stdin=b"dear")
+    recovery, thief, code = zoe("recovery-code").text, thief_of(grid, zoe.home), new_key(grid)
+    monkeypatch.setattr("sys.stdin", typed := io.StringIO("\nyes\n"))
+    monkeypatch.setattr(typed, "isatty", lambda: True)
+    assert main(["join", recovery, "--rekey", code, "--home", str(tmp_path / "new")]) == 0
+    assert thief("get", "home:diary", code=None).returncode
+    assert tenfold("get", "home:diary", "--home", tmp_path / "new").text == "dear"

@@ -14,7 +14,7 @@ from tenfold.config.device import load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import KEYS_FILE, add_badge, keep_roster
 from tenfold.config.records import write_record
-from tenfold.errors import RefusedError
+from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.deed import Role
 
 _UNCONFIRMED = (
@@ -33,11 +33,14 @@ def add_join(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--roster", type=Path, metavar="FILE", help="use this roster, and ask no server for one")
     parser.add_argument("--anew", action="store_true", help="use an invitation again, without the files made before")
     parser.add_argument("--rekey", metavar="CODE", help="the new key, if it is newer than the recovery code")
+    _add_unshare(parser)
     add_home(parser)
     parser.set_defaults(run=_join)
 
 
 async def _join(arguments: argparse.Namespace) -> None:
+    if arguments.unshare and not arguments.rekey:
+        raise BadInputError("--unshare goes with --rekey")
     invitation = read_invitation(arguments.code, Role.MEMBER)
     known = invitation.servers() if arguments.rekey else []
     if arguments.rekey:
@@ -54,19 +57,22 @@ async def _join(arguments: argparse.Namespace) -> None:
             print(_UNCONFIRMED, file=sys.stderr)
     if arguments.rekey:
         _say_rekeyed(arguments.home)
-        if is_exposed(arguments.home):
-            print(_EXPOSED, file=sys.stderr)
+        await _see_to_caps(arguments.home, arguments.unshare)
 
 
 def add_rekey(parser: argparse.ArgumentParser) -> None:
     add_code(parser)
+    _add_unshare(parser)
+    add_home(parser)
+    parser.set_defaults(run=_rekey)
+
+
+def _add_unshare(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--unshare",
         action=argparse.BooleanOptionalAction,
         help="whether to move your files to keys that the lost device lacks; at a terminal it asks",
     )
-    add_home(parser)
-    parser.set_defaults(run=_rekey)
 
 
 async def _rekey(arguments: argparse.Namespace) -> None:
@@ -85,19 +91,27 @@ async def _rekey(arguments: argparse.Namespace) -> None:
     write_record(arguments.home / KEYS_FILE, keys)
     _say_rekeyed(arguments.home)
     await follow_aliases(arguments.home)
-    if arguments.unshare or (arguments.unshare is None and is_exposed(arguments.home) and _wants_caps_back()):
-        if kept := await take_caps_back(arguments.home):
+    await _see_to_caps(arguments.home, arguments.unshare)
+
+
+async def _see_to_caps(home: Path, unshare: bool | None) -> None:
+    if unshare or (unshare is None and is_exposed(home) and _wants_caps_back()):
+        if kept := await take_caps_back(home):
             reasons = "".join(f"\n  {name!r}: {reason}" for name, reason in kept.items())
             raise RefusedError(f"these were not moved, so the lost device may still open them:{reasons}")
         print("The lost device's caps open nothing under your aliases. Run 'tenfold rekey' on each other device now.")
 
 
 def _wants_caps_back() -> bool:
+    """Either answer has a price, so a bare Enter is neither."""
     print(_EXPOSED, file=sys.stderr)
     if not (sys.stdin and sys.stdin.isatty()):
         return False
-    print("Do that now? [y/N] ", end="", file=sys.stderr, flush=True)
-    return sys.stdin.readline().strip().casefold() in ("y", "yes")
+    while True:
+        print("Do that now? [yes/no] ", end="", file=sys.stderr, flush=True)
+        line = sys.stdin.readline().casefold()
+        if not line or line.strip() in ("y", "yes", "n", "no"):
+            return "y" in line
 
 
 def _say_rekeyed(home: Path) -> None:

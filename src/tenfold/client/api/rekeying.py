@@ -11,10 +11,12 @@ key that also depends on the member's new device key. The keeper knows that one,
    directory may lie in a colleague's tree, which would lose it, so it moves only as a part of one of those.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from tenfold.client.api.grid import Grid, connect
@@ -25,8 +27,8 @@ from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.directory.unshare.outward_links import indexes_inside
 from tenfold.config.device import load_device
 from tenfold.config.keys import KEYS_FILE
-from tenfold.config.private import remove_durably, write_private
-from tenfold.config.records import write_record
+from tenfold.config.private import remove_durably
+from tenfold.config.records import read_record, write_record
 from tenfold.errors import (
     ConflictError,
     DeletedError,
@@ -35,12 +37,26 @@ from tenfold.errors import (
     TenfoldError,
     UnavailableError,
 )
-from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.caps import Cap, ReadCap, WriteCap
 from tenfold.format.deed import owner_of
 
 UNFINISHED_FILE = "taking-caps-back"
 _ATTEMPTS = 8
 _FOLLOWING_S = 10
+
+
+class _Progress(Struct):
+    """What lets a second run leave alone all that is safe by then. Files are named by their indexes."""
+
+    device_key: bytes
+    """A later theft makes all the rest void."""
+    known: list[bytes] = []
+    """Those of the aliases and outward links that the thief could read."""
+    fresh: list[bytes] = []
+    """The trees that have been unshared. Doing so again would erase the history that they have gained."""
+
+    def add(self, caps: Iterable[Cap | None]) -> None:
+        self.known = sorted({*self.known, *(cap.index for cap in caps if cap)})
 
 
 def is_exposed(home: Path) -> bool:
@@ -70,36 +86,63 @@ async def follow_aliases(home: Path) -> None:
 
 
 async def take_caps_back(home: Path) -> dict[str, str]:
-    """Returns the aliases that still have a cap which the thief knows, each with the reason."""
-    device = load_device(home)
+    """Returns the aliases and links that still have a cap which the thief knows, each with the reason."""
+    device, notes = load_device(home), home / UNFINISHED_FILE
     assert device.identity.device
     if device.roster.device_keys.get(device.identity.key) != device.identity.device.key:
         raise RefusedError("no cap was taken back; repeat this once the cooperative has published its roster")
-    write_private(home / UNFINISHED_FILE, b"")
+    progress = _Progress(device.identity.device.key)
+    with suppress(TenfoldError, OSError):  # Without its notes, it takes every cap for one that the thief knows.
+        if (noted := read_record(notes, _Progress)).device_key == progress.device_key:
+            progress = noted
+    write_record(notes, progress)
     if device.keys.lists_seed != device.keys.device_seed:
         moved = replace(device.keys, lists_seed=device.keys.device_seed)
         async with connect(home) as grid:
             await _move_list(grid.aliases, Aliases(grid, moved.lists_secret))
         write_record(home / KEYS_FILE, moved)
     async with connect(home) as grid:
-        known, tops, failures = await grid.aliases.directory.entries(), await grid.aliases.tops(), {}
-        for entry in known:
+        entries, tops, failures = await grid.aliases.directory.entries(), await grid.aliases.tops(), {}
+        if not progress.known:
+            progress.add([cap for entry in entries for cap in (entry.cap, entry.next_cap)])
+            write_record(notes, progress)
+        for entry in entries:
+            if entry.cap not in tops or (entry.write_cap.index in progress.fresh and not entry.next_cap):
+                continue
             try:
-                if entry.cap in tops and await grid.aliases.get(entry.name) == entry.cap:  # It may have moved already.
+                if await grid.aliases.get(entry.name) == entry.cap:  # It may have moved already.
                     await _refuse_if_linked(grid, entry.write_cap)
+                    progress.add((await _links_out(grid, entry.name)).values())
+                    write_record(notes, progress)
                     for _ in range(1 + bool(entry.next_cap)):  # The first run only finishes what the thief has seen.
                         await grid.path(f"{entry.name}:").unshare()
+                    progress.fresh.append((await grid.aliases.get(entry.name)).index)
+                    write_record(notes, progress)
             except TenfoldError as error:
                 failures[entry.name] = str(error)
-        old = {entry.cap for entry in known}
-        kept = {
-            name: failures.get(name, reason)
-            for name, cap in (await grid.aliases.all()).items()
-            if (name in failures or cap in old) and (reason := await _why_left(grid, name, cap))
-        }
+        kept = {}
+        for name, cap in (await grid.aliases.all()).items():
+            if (name in failures or cap.index in progress.known) and (why := await _why_left(grid, f"{name}:", cap)):
+                kept[name] = failures.get(name, why)
+            for path, target in (await _links_out(grid, name)).items() if cap.index in progress.fresh else ():
+                if target.index in progress.known and (why := await _why_left(grid, path, target)):
+                    kept[path] = why
     if not kept:
-        remove_durably(home / UNFINISHED_FILE)
+        remove_durably(notes)
     return kept
+
+
+async def _links_out(grid: Grid, alias: str) -> dict[str, Cap]:
+    """By path. What they lead to does not move with the alias's tree."""
+    if not isinstance(top := await grid.aliases.get(alias), WriteCap):
+        return {}
+    walk = await Walk(grid).through([Place.of(top)])
+    inside, caps = indexes_inside(top, walk), {item.path: item.entry.cap for item in walk.items if not item.removed_us}
+    return {
+        f"{alias}:{at}": cap
+        for at, cap in caps.items()
+        if isinstance(cap, ReadCap | WriteCap) and cap.index not in inside
+    }
 
 
 async def _refuse_if_linked(grid: Grid, top: WriteCap) -> None:
@@ -115,15 +158,15 @@ async def _refuse_if_linked(grid: Grid, top: WriteCap) -> None:
                     raise RefusedError(f"unsharing it would break the link {f'{alias}:{item.path}'!r}")
 
 
-async def _why_left(grid: Grid, alias: str, cap: Cap) -> str | None:
+async def _why_left(grid: Grid, place: str, cap: Cap) -> str | None:
     """None if the cap opens nothing."""
     try:
         header = await grid.file(cap).own_header()
     except TenfoldError as error:
-        return None if isinstance(error, DeletedError) else f"{alias}: could not be read: {error}"
+        return None if isinstance(error, DeletedError) else f"{place} could not be read: {error}"
     if owner_of(header.deed).key != grid.peers.identity.admission.key:
-        return f"{alias}: is another member's, so ask them to unshare it"
-    return f"{alias}: may lie in a colleague's tree, which would lose it; unshare it by its path there, if it has one"
+        return f"{place} is another member's, so ask them to unshare it"
+    return f"{place} may lie in a colleague's tree, which would lose it; unshare it by its path there, if it has one"
 
 
 async def _move_list(old: Aliases, new: Aliases) -> None:
