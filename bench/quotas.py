@@ -8,7 +8,7 @@ import random
 from statistics import median
 
 from tenfold.protocol.file.accounting import grid_total
-from tenfold.server.limits.audit import ALLOWANCE_FOR_CHANCE, SAMPLE
+from tenfold.server.limits.audit import ALLOWANCE_FOR_CHANCE, NEAR, SAMPLE
 
 SERVERS = 900
 QUOTA_GB = 15
@@ -28,8 +28,13 @@ class Model:
             return False
         if self.rule == "whole quota":
             return True
-        scale = (SERVERS - 1) / SAMPLE / (ALLOWANCE_FOR_CHANCE if self.rule == "audit" else 1)
-        return own / 10 + grid_total([self.used[other] for other in self.samples[server]], scale) + size <= QUOTA_GB
+        scale, here = (SERVERS - 1) / SAMPLE, own / 10 + size
+        reports = [self.used[other] for other in self.samples[server]]
+        if here + grid_total(reports, scale / (1 if "no allowance" in self.rule else ALLOWANCE_FOR_CHANCE)) > QUOTA_GB:
+            return False
+        if self.rule == "full count" and here + scale * sum(reports) / 10 >= NEAR * QUOTA_GB:
+            return here + grid_total(self.used[:server] + self.used[server + 1 :], 1) <= QUOTA_GB + 1e-9
+        return True
 
     def save(self, size):
         first = self.rng.randrange(SERVERS)
@@ -51,7 +56,7 @@ def main():
     rng = random.Random(1)
     samples = [rng.sample([other for other in range(SERVERS) if other != own], SAMPLE) for own in range(SERVERS)]
     print("rule                file GB   honest saves refused   greedy member's quotas")
-    for rule in ("fair part", "whole quota", "audit, no allowance", "audit"):
+    for rule in ("fair part", "whole quota", "audit, no allowance", "audit", "full count"):
         for size in (0.05, 0.5, 2, 4):
             members = [Model(rule, rng, samples) for _ in range(int(200 * size))]
             saves = [member.save(size) for member in members for _ in range(int(QUOTA_GB / size))]

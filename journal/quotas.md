@@ -19,7 +19,8 @@ fills the quota with files of one size. A greedy one tries new keys until 200 in
 | Its fair part of the quota | 29% / 100% / 100% / 100% | 0.9 / 0 / 0 / 0 |
 | One share of the whole quota | none | 90 / 91 / 84 / 71 |
 | That, and past the fair part ask 32 others | 0.6% / 2.5% / 1.3% / none | 1.2 / 1.4 / 2.1 / 3.7 |
-| The same, halving the sample's estimate (**chosen**) | none | 2.1 / 2.5 / 2.9 / 3.7 |
+| The same, halving the sample's estimate (chosen at first) | none | 2.1 / 2.5 / 2.9 / 3.7 |
+| That, and [near the quota ask all](bugs/large-grids-allowed-four-quotas.md) (**chosen**) | at most 0.04% | 1.1 / 1.0 / 1.1 / 1.1 |
 
 The two local rules fail for one reason: a single 2 GB file is twelve times a server's fair part, so no local limit
 both admits it and bounds the sum. Refusing an honest member is worse than letting a greedy one have three quotas, and

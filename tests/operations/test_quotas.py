@@ -16,6 +16,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 from tenfold.protocol.wire.messages import Announce, Stored, Write
 from tenfold.protocol.wire.status_messages import GetUsage, Leave, Usage
+from tenfold.server.limits import audit
 from tenfold.server.limits.audit import Finding
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
@@ -57,6 +58,34 @@ async def test_the_quota_holds_across_servers_and_deleting_frees_it_at_once(worl
         await file.delete()
     await asyncio.sleep(2)
     assert len(await fill(world, 5)) == 5
+
+
+@pytest.mark.parametrize("budget", [audit.ASKED_AT_ONCE, 2 * 44])
+@simulated(servers=45, group_bits=0, converges=False)
+async def test_a_server_of_a_large_grid_counts_all_that_a_member_stores(world, monkeypatch, budget):
+    async def verdict():
+        try:
+            audits.check(MEMBER, 100, 4400)
+        except Refusal as refusal:
+            return refusal.reason
+
+    async def verdicts(count):
+        found = set()
+        for _ in range(count):
+            await auditor.run(verdict())
+            await asyncio.sleep(0.7)
+            found.add(await auditor.run(verdict()))
+        return found
+
+    monkeypatch.setattr(audit, "ASKED_AT_ONCE", budget)
+    auditor, each = world.servers[0], 1000
+    for server in world.servers:
+        server.server.ledger.usage = lambda member: each
+    (audits := auditor.server.quota._audits)._usage = lambda member: 1000
+    assert await verdicts(20) - {Reason.BUSY} == {Reason.OVER_QUOTA}
+    each = 900
+    await asyncio.sleep(1.1 if budget > 1000 else 44 / audit.ASKED_PER_S)
+    assert await verdicts(1) == {None}
 
 
 @simulated(servers=14, converges=False)

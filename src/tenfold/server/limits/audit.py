@@ -1,11 +1,13 @@
 """What a member stores on the whole grid, estimated from what other servers report.
 
-A small grid is asked in full. On a large one each server asks its own secret sample and allows for chance. Silent
-servers count as empty and the highest answers are cut down, so neither absence nor three liars can lock a member out.
+A small grid is asked in full. On a large one each server asks its own secret sample and allows for chance. If that
+leaves open whether the member is over quota, it asks all, as often as a budget allows. Silent servers count as empty
+and the highest answers are cut down, so neither absence nor three liars can lock a member out.
 Saves do not wait for an audit unless the last one found the member over quota.
 """
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -19,6 +21,11 @@ from tenfold.protocol.wire.status_messages import GetUsage, Usage
 
 SAMPLE = 32
 ALLOWANCE_FOR_CHANCE = 2
+NEAR = 3 / 4
+"""Of the quota. A sample that suggests so much, with nothing cut down or allowed for, calls for a full count."""
+ASKED_PER_S = 4
+ASKED_AT_ONCE = 8192
+"""The budget for full counts, in servers. Its second half is kept for members who are being refused."""
 ASK_S = 2.0
 TRUST_FAR_S = 30.0
 TRUST_NEAR_S = 1.0
@@ -31,6 +38,8 @@ class Finding(NamedTuple):
     used_bytes: float
     """Of one share of each of the member's files."""
     own_bytes: int
+    is_counted_full: bool = False
+    """A full count has found no room, so a sample's allowance for chance does not make any."""
 
 
 class Sample(NamedTuple):
@@ -57,6 +66,8 @@ class Audits:
         self._sample = Sample(-1, [], 1, 1)
         self._findings: dict[bytes, Finding] = {}
         self._running: Tasks[bytes] = Tasks()
+        self._paid_until = -math.inf
+        """When the full counts so far would have ended at the allowed rate."""
 
     @property
     def fair_part(self) -> float:
@@ -69,14 +80,14 @@ class Audits:
             return
         finding = self._findings.get(member)
         if not finding:
-            self._start(member)
+            self._start(member, growth, limit)
             return
         room = limit - finding.used_bytes
         asked, growth = growth, growth + own - finding.own_bytes
         # If the member has grown as fast everywhere as here, the finding may be out of date sooner.
         trusted_s = TRUST_FAR_S if growth <= min(room, room * fair_part) else TRUST_NEAR_S
         if stale := self._peers.host.now() - finding.at > trusted_s:
-            self._start(member)
+            self._start(member, asked, limit)
         if growth > room:
             if stale:
                 raise Refusal(Reason.BUSY, "this server is checking the owner's quota again")
@@ -85,20 +96,43 @@ class Audits:
     async def close(self) -> None:
         await self._running.close()
 
-    def _start(self, member: bytes) -> None:
+    def _start(self, member: bytes, growth: int, limit: int) -> None:
         if len(self._running) < MAX_AUDITS:
-            self._running.start(member, self._audit(member))
+            self._running.start(member, self._audit(member, growth, limit))
 
     async def estimate(self, member: bytes) -> float:
-        sample, own = self._current_sample(), self._usage(member)
-        replies = await asyncio.gather(*(self._peers.ask(key, GetUsage([member]), ASK_S) for key in sample.keys))
-        reports = [sum(self._reported(reply)[:1]) if isinstance(reply, Usage) else 0 for reply in replies]
-        return own / TOTAL_SHARES + grid_total(reports, sample.scale)
+        """From the sample alone, and so too low on a large grid."""
+        return self._usage(member) / TOTAL_SHARES + (await self._sampled(member))[0]
 
-    async def _audit(self, member: bytes) -> None:
-        own, used = self._usage(member), await self.estimate(member)
+    async def _sampled(self, member: bytes) -> tuple[float, float]:
+        """What the others surely have, and what they have if the sample is taken at its word."""
+        sample = self._current_sample()
+        reports, scale = await self._reports(member, sample.keys), max(1.0, sample.scale / ALLOWANCE_FOR_CHANCE)
+        return grid_total(reports, scale), sample.scale * sum(reports) / TOTAL_SHARES
+
+    async def _reports(self, member: bytes, keys: list[bytes]) -> list[int]:
+        replies = await asyncio.gather(*(self._peers.ask(key, GetUsage([member]), ASK_S) for key in keys))
+        return [sum(self._reported(reply)[:1]) if isinstance(reply, Usage) else 0 for reply in replies]
+
+    def _can_afford(self, servers: int, *, is_refused: bool) -> bool:
+        now = self._peers.host.now()
+        until = max(self._paid_until, now) + servers / ASKED_PER_S
+        if fits := (until - now) * ASKED_PER_S <= ASKED_AT_ONCE / (1 if is_refused else 2):
+            self._paid_until = until
+        return fits
+
+    async def _audit(self, member: bytes, growth: int, limit: int) -> None:
+        own, (used, likely) = self._usage(member), await self._sampled(member)
+        others = [server.key for server in self._roster().placement.servers if server.key != self._peers.key]
+        here, last, is_full = own / TOTAL_SHARES + growth, self._findings.get(member), False
+        if len(others) > SAMPLE and here + used <= limit and here + likely >= NEAR * limit:
+            if self._can_afford(len(others), is_refused=bool(last and last.is_counted_full)):
+                used = grid_total(await self._reports(member, others), 1)
+                is_full = here + used > limit
+            elif last and last.is_counted_full:
+                return
         self._findings.pop(member, None)
-        self._findings[member] = Finding(self._peers.host.now(), used, own)
+        self._findings[member] = Finding(self._peers.host.now(), own / TOTAL_SHARES + used, own, is_full)
         if len(self._findings) > MAX_FINDINGS:
             del self._findings[next(iter(self._findings))]
 
@@ -112,7 +146,6 @@ class Audits:
             if len(keys) > SAMPLE:
                 keys = self._peers.host.random.sample(keys, SAMPLE)
                 scale = total / max(1, sum(others[key] for key in keys))
-                scale = max(1.0, scale / ALLOWANCE_FOR_CHANCE)
             fair_part = TOTAL_SHARES * max(1, own) / max(1, own + total) if len(others) >= TOTAL_SHARES else 1
             self._sample = Sample(roster.serial, keys, scale, fair_part)
         return self._sample
