@@ -11,21 +11,21 @@ from msgspec.structs import replace
 from model.keepers import FIRST, signer
 from tenfold.admin.census import Census
 from tenfold.admin.status_page.serve import PageServer
+from tenfold.format import chunks
 from tenfold.format.deed import Pass, Role
-from tenfold.format.refusal import Reason
 from tenfold.net import packets
 from tenfold.net.link import Link
+from tenfold.peers.fetch import decoded
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity
-from tenfold.protocol.wire.messages import Fetch, Refused
+from tenfold.protocol.wire.messages import Fetch, Records
 from tests.cluster.test_strangers import Caller, listener  # noqa: F401
 from tests.net.routers import PORT, Machine, routed
 from tests.net.test_sessions import ask
 from tests.net.wire import request, wired
-from tests.operations.test_quotas import MEMBER
 from tests.simulation.machines import outcome
-from tests.simulation.test_audits import accused, audit, hurried  # noqa: F401
+from tests.simulation.test_audits import accused, audit
 from tests.simulation.test_stolen_keys import seizures, view_on
 from tests.simulation.test_usurpers import tell
 from tests.simulation.world import simulated
@@ -80,28 +80,19 @@ def test_the_status_page_is_not_shown_to_whoever_reaches_its_port(port):
             assert response.status != 200
 
 
-@open_bug("beyond 33 servers each asks a sample, and halves what it finds")
-@simulated(servers=45, group_bits=0, converges=False)
-async def test_a_server_of_a_large_grid_counts_all_that_a_member_stores(world):
-    for server in world.servers:
-        server.server.ledger.usage = lambda member: 1000
-    auditor = world.servers[0]
-    assert await auditor.run(auditor.server.quota._audits.estimate(MEMBER)) >= 0.9 * 45 * 1000 / 10
-
-
-@open_bug("audits ask only for current versions")
-@simulated(history=True, converges=False)
-async def test_a_server_that_gives_no_earlier_version_fails_audits(world, hurried):  # noqa: F811
+@open_bug("any three shares give the rest, so a proof shows only that they are within reach")
+@simulated(converges=False)
+async def test_a_server_that_codes_its_share_from_three_others_fails_audits(world):
     async def fetch(peer, asked):
-        return await server.reads.fetch(peer, asked) if asked.version == current else Refused(Reason.DAMAGED)
+        found = [(at, await cheat.peers.ask(holders[at].key, replace(asked, share=at), 5)) for at in (1, 2, 3)]
+        records = chunks.encode(decoded([(at, reply.records) for at, reply in found]))[0]
+        return Records(asked.first, records, found[0][1].proof)
 
-    file, server = await world.device().create(world.random.randbytes(50_000)), world.servers[0].server
-    await file.replace(world.random.randbytes(50_000))
-    current = (await world.servers[0].run(server.store.peek(file.cap.index))).head.id
-    server.handle(Fetch, fetch)
+    holders = world.holders(await world.device().create(world.random.randbytes(50_000)))
     await asyncio.sleep(30)
-    await audit(world, 50)
-    assert accused(world) == {world.servers[0]}
+    (cheat := holders[0].server).handle(Fetch, fetch)
+    await audit(world, 20)
+    assert accused(world) == {holders[0]}
 
 
 @open_bug("a code has nothing but those addresses")

@@ -8,6 +8,9 @@ to fetch that share ahead of its other repairs. A day's reminders in vain count 
 holder was present and most others proved the same chunks, so that it had shares to rebuild from and this server was
 not cut off. Debts are kept only in memory, and end when the file or the slot changes. Nobody can rebuild a share
 that its writer coded wrongly, so a debt also ends if the holder can point to such a chunk.
+
+A holder that has proved the current version must also prove an earlier one, if both servers list it. That is never a
+debt: a holder may have had to give it up for room.
 """
 
 import asyncio
@@ -17,6 +20,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, NEEDED_SHARES
+from tenfold.format.history import NO_NAME
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
@@ -29,10 +33,12 @@ from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.file.summary import is_current
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.compare_messages import Range
+from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, MendKept
 from tenfold.protocol.wire.messages import Refused
 from tenfold.protocol.wire.repair_messages import Mend, Supply
 from tenfold.protocol.wire.status_messages import Conduct
-from tenfold.server.audit.challenge import TIMEOUT_S, Outcome, challenge, shows_newer
+from tenfold.server.audit.challenge import TIMEOUT_S, Outcome, challenge, challenge_kept, shows_newer
+from tenfold.server.history.serving import KeptReads
 from tenfold.server.membership import Membership
 from tenfold.server.repair.supply import BadVersionError, Intake
 from tenfold.store.store import Store, StoreError, Urgency
@@ -66,10 +72,15 @@ class _Audit:
 
 class Auditor:
     def __init__(
-        self, peers: Peers, store: Store, membership: Membership, note: Callable[[bytes, Conduct], None]
+        self,
+        peers: Peers,
+        store: Store,
+        kept: KeptReads,
+        membership: Membership,
+        note: Callable[[bytes, Conduct], None],
     ) -> None:
         self._peers, self._host = peers, peers.host
-        self._store = store
+        self._store, self._kept = store, kept
         self._membership = membership
         self._note = note
         self._debts: list[_Audit] = []
@@ -92,11 +103,32 @@ class Auditor:
             return
         outcome = await challenge(self._peers, audit.key, audit.header, audit.share, audit.span)
         if outcome is not Outcome.OWED:
-            return await self._conclude(audit, outcome)
+            await self._conclude(audit, outcome)
+            return await self._audit_earlier(audit.key, audit.header) if outcome is Outcome.PROVED else None
         owed = [debt.header for debt in self._debts if debt.key == audit.key]
         if audit.header not in owed and len(owed) < _MAX_DEBTS_EACH and len(self._debts) < _MAX_DEBTS:
             audit.due_at = self._host.now() + REMINDER_S
             self._debts.append(audit)
+
+    async def _audit_earlier(self, key: bytes, current: Header) -> None:
+        if not (header := await self._any_earlier(current)) or not header.chunks:
+            return
+        outcome = await challenge_kept(self._peers, key, header, self._any_span(header))
+        if outcome is Outcome.FAILED and await self._settled(header.index) == current:
+            self._note_failure(key, header.index)
+            await self._peers.ask(key, MendKept(header.index, verify=True), TIMEOUT_S)
+
+    async def _any_earlier(self, current: Header) -> Header | None:
+        if current.history and current.history.kept != NO_NAME:
+            with suppress(Refusal):  # This server's own list may have rotted.
+                if listed := (await self._kept.versions(None, GetKept(current.index))).versions:
+                    request = GetKeptHeaders(current.index, [self._host.random.choice(listed).id])
+                    return next(map(Header.parse, (await self._kept.headers(None, request)).headers), None)
+        return None
+
+    def _any_span(self, header: Header) -> Span:
+        first = self._host.random.randrange(0, header.chunks, CHUNKS)
+        return first, min(CHUNKS, header.chunks - first)
 
     async def _choose(self) -> _Audit | None:
         random, totals = self._host.random, self._store.totals
@@ -107,8 +139,8 @@ class Auditor:
         header, present = await self._any_version(seat.group), self._membership.present(seat.holders)
         if not (header and header.chunks and present):
             return None
-        share, first = random.choice(list(present)), random.randrange(0, header.chunks, CHUNKS)
-        return _Audit(present[share], header, share, (first, min(CHUNKS, header.chunks - first)))
+        share = random.choice(list(present))
+        return _Audit(present[share], header, share, self._any_span(header))
 
     async def _any_version(self, group: Group) -> Header | None:
         random, (lo, hi) = self._host.random, Range(group.bits, group.prefix).edges()
@@ -172,6 +204,9 @@ class Auditor:
         if outcome is Outcome.PROVED:
             self._note(audit.key, Conduct(audits=1))
         elif await self._still_stands(audit):
-            log.warning("a fellow holder failed an audit", extra={"server": audit.key, "file": index.hex()[:16]})
-            self._note(audit.key, Conduct(audits=1, failed=1))
+            self._note_failure(audit.key, index)
             await self._peers.ask(audit.key, Mend(index, audit.share), TIMEOUT_S)
+
+    def _note_failure(self, key: bytes, index: bytes) -> None:
+        log.warning("a fellow holder failed an audit", extra={"server": key, "file": index.hex()[:16]})
+        self._note(key, Conduct(audits=1, failed=1))

@@ -15,6 +15,7 @@ from tenfold.peers.fetch import records_in
 from tenfold.peers.peers import Peers
 from tenfold.peers.possession import admitted_gaps
 from tenfold.protocol.membership.view import NO_VIEW
+from tenfold.protocol.wire.history_messages import GetKept, KeptVersions
 from tenfold.protocol.wire.messages import AUDITOR, Fetch, Look, Pin, Records, Refused, Report
 
 TIMEOUT_S = 25.0
@@ -45,9 +46,26 @@ async def challenge(peers: Peers, key: bytes, header: Header, share: int, span: 
     return Outcome.OWED
 
 
-def _is_proof(reply: Records, header: Header, share: int, span: Span) -> bool:
+async def challenge_kept(peers: Peers, key: bytes, header: Header, span: Span) -> Outcome:
+    """For an earlier version. Holders thin, move and rewrite those at any moment, so a refusal must be repeated."""
+    for _ in range(2):
+        listing = await peers.ask(key, GetKept(header.index), TIMEOUT_S)
+        versions = listing.versions if isinstance(listing, KeptVersions) else []
+        if not (claim := next((one for one in versions if one.id == header.id and one.is_whole), None)):
+            return Outcome.OWED
+        request = Fetch(header.index, header.id, claim.share, *span, kept=True, audit=True)
+        reply = await peers.ask(key, request, TIMEOUT_S)
+        if isinstance(reply, Records):
+            return Outcome.PROVED if _is_proof(reply, header, claim.share, span, closed=True) else Outcome.FAILED
+        if not (isinstance(reply, Refused) and reply.reason in (Reason.DAMAGED, Reason.NOT_HELD)):
+            return Outcome.OWED
+    return Outcome.FAILED
+
+
+def _is_proof(reply: Records, header: Header, share: int, span: Span, *, closed: bool = False) -> bool:
     try:
-        validate.check_records(header, share, span[0], records_in(reply, span[1] * RECORD_BYTES).records, reply.proof)
+        leaves = validate.leaves_of(records_in(reply, span[1] * RECORD_BYTES).records, share, closed)
+        validate.check_leaves(header, span[0], leaves, reply.proof)
     except Refusal:
         return False
     return True

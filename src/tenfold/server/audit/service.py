@@ -9,6 +9,7 @@ from tenfold.protocol.wire.status_messages import Complaint, Conduct, GetStatus,
 from tenfold.server.audit.auditor import Auditor
 from tenfold.server.audit.challenge import TIMEOUT_S
 from tenfold.server.audit.logbook import Logbook
+from tenfold.server.history.serving import KeptReads
 from tenfold.server.membership import Membership
 from tenfold.store.disk import Disk
 from tenfold.store.store import Store
@@ -19,8 +20,8 @@ _FRESH_S = 5.0
 
 
 class Audits:
-    def __init__(self, peers: Peers, store: Store, membership: Membership, keys: Disk) -> None:
-        self.auditor = Auditor(peers, store, membership, self._note)
+    def __init__(self, peers: Peers, store: Store, kept: KeptReads, membership: Membership, keys: Disk) -> None:
+        self.auditor = Auditor(peers, store, kept, membership, self._note)
         self._now = peers.host.now
         self._membership = membership
         self._logbook = Logbook(peers.host, keys)
