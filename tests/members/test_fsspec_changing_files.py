@@ -2,11 +2,12 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 
 import duckdb
 import pandas
+import pyarrow.dataset
 import pytest
 
 import tenfold
@@ -202,6 +203,22 @@ def test_a_query_that_pauses_while_the_file_changes_fails(fs, top, pause, reader
             for _ in range(2):  # The query's other threads must not read on.
                 with pytest.raises(tenfold.ConflictError):
                     second.read(10)
+
+
+def test_a_pyarrow_dataset_never_goes_by_its_old_footer_whatever_other_queries_have_read(fs, top):  # noqa: F811
+    def amounts(first):
+        return pandas.DataFrame({"amount": range(first, first + 4)}).to_parquet(row_group_size=2, compression=None)
+
+    fs.pipe(path := f"{top}/ledger.parquet", amounts(10))
+    paused = pyarrow.dataset.dataset(path, filesystem=fs)
+    with ThreadPoolExecutor(1) as other:
+        other.submit(next(paused.get_fragments()).ensure_complete_metadata).result()
+        fs.grid.path(path).put(amounts(20))
+        for _ in range(3):
+            with suppress(tenfold.ConflictError):
+                assert list(pandas.read_parquet(path, filesystem=fs).amount) == [20, 21, 22, 23]
+            with pytest.raises(tenfold.ConflictError):
+                paused.to_table(filter=pyarrow.dataset.field("amount") > 11)
 
 
 ANOTHER_THREAD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names a reader's query")

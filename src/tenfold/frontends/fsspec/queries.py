@@ -1,6 +1,6 @@
 """Failing a query that would join parts of two versions of a file.
 
-pyarrow and DuckDB open a file several times in one query, and nothing says which of those belong together. But a
+pyarrow and DuckDB open a file several times in one query, and do not say which of those belong together. But a
 reader that depends on an earlier one shows it by its first read:
 
 - A Parquet file's rows can be found only by its footer. A reader that goes straight to them has an earlier one's.
@@ -29,6 +29,8 @@ class Part(Protocol):
     path: str
     opener: int | None
     """The thread that opened it, until its first read."""
+    dataset_footers: dict[str, str]
+    """See `datasets.py`."""
 
     @property
     def is_json(self) -> bool: ...
@@ -73,6 +75,7 @@ class Queries:
                 if len(self._footers) > _REMEMBERED:
                     self._footers.popitem(last=False)
                 self._unused[threading.get_ident()] = footer
+                part.dataset_footers[part.path] = part.content
             elif self._unused:
                 self._unused = {key: one for key, one in self._unused.items() if one.reader != id(part)}
 
@@ -114,4 +117,5 @@ class Queries:
         """The contents whose footers it may be going by. DuckDB keeps an idle reader in the thread that read one."""
         footers = [self._unused.get(one.opener) for one in measured if one.opener and one is not part]
         footers += [self._unused.pop(part.opener or 0, None), self._footers.get(part.path)]
-        return {footer.content for footer in footers if footer and footer.path == part.path}
+        contents = {footer.content for footer in footers if footer and footer.path == part.path}
+        return contents | {part.dataset_footers.get(part.path, part.content)}
