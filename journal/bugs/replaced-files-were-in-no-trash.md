@@ -6,7 +6,7 @@
 
 **Cause.** Each discarded the entry.
 
-**Fix.** A file that hands on neither caps nor history goes to the trash. `cp` leaves a file with its real name. A young file goes there labelled as spent, so it gives way first and comes back only by name. It still skips the trash if it is empty, open on its mount, or a log of a file beside it.
+**Fix.** A file that hands on neither caps nor history goes to the trash. `cp` leaves a file with its real name. A young file goes there labelled as spent, so it gives way first and comes back only by name. It still skips the trash if it is empty, or a log of a file beside it. At first one that was open on its mount skipped it too, for the sake of nameless temporary files. But those are empty when they are removed.
 
 **Cost.** The old cap works until the trash is emptied. Temporary files take quota until their room is needed.
 

@@ -1,7 +1,7 @@
 """Which names this session has made in the last moments.
 
 Journals, lock files and programs' temporary files are removed by whoever made them, and at once. They skip the trash
-if they are empty, still open, or a database's spent log. The others go there as a precaution: they give way first, and
+if they are empty, or a database's spent log. The others go there as a precaution: they give way first, and
 come back only by name. A file that anyone else has saved to, has been renamed, has replaced another, or was given an
 earlier time may hold older work, and never passes for a temporary one.
 

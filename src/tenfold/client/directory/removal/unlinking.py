@@ -66,7 +66,7 @@ async def remove(
         hold = entry.kind is Kind.FILE and in_use(entry)
         if not final and (sequence := await _version_if_temporary(holder, entry)) is None:
             await trash(rows, entry.but(began_us=began_us), await fingerprint(entry), how)
-        elif not (final or hold) and how is not How.SPENT and await _would_be_lost(rows, entry):
+        elif not final and how is not How.SPENT and await _would_be_lost(rows, entry):
             await rows.trash(entry.but(fingerprint=await fingerprint(entry)), how=How.SPENT, as_precaution=True)
         elif not final and entry.sole_name and entry.kind is Kind.FILE:
             nonce = holder.session.peers.host.random.randbytes(4)
