@@ -6,7 +6,13 @@
 
 **Fix.** An exclusive lock on a file that the mount cannot change fails with `ENOLCK`.
 
-**Left.** A shared one is still granted, since SQLite cannot read without it. Waiting while the lease is held, as a synced folder does, has not been tried; it would shut readers out for as long as a WAL connection lives.
+A shared one could be granted between two saves of a writer's turn, and so show half a change. Each version that is saved under a lock names the lease, so the reader now waits until it has seen the lease free, or unchanged for a term, and then the same version again.
+SQLite databases are exempt: their logs make them whole, and a WAL connection would shut readers out for as long as it lives.
+
+**Cost.** Two more reads for a shared lock through a read cap, on a file that was ever saved under a lock.
+
+**Left.** A reader cannot keep a writer out, nor see a lock on a file that was never saved under one, such as an empty lock file. The first has no fix: it would take a save, and a read cap signs nothing. If it could, any reader could block a file's writers for ever.
+The second would need every lock to save its file.
 FUSE has no request for a directory's lock, so the kernel grants that by itself.
 
-**Tests.** The last three of `mount/test_lockless_readers.py`.
+**Tests.** The last four of `mount/test_lockless_readers.py`.

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import signal
 import subprocess
 import tempfile
 from functools import partial
@@ -71,6 +72,34 @@ def test_one_that_came_first_is_told_that_it_has_lost_it(here, root, save, opene
     for step in reader.readall, reader.close:
         with pytest.raises(OSError, match=STALE):
             step()
+
+
+def test_so_is_one_that_gets_the_cache_all_the_same_by_sendfile(here, root, save, opened, locker, tmp_path):  # noqa: F811
+    stored = (root / "file").create(OLD)
+    locker("file")
+    with (
+        pytest.raises(OSError, match=STALE),
+        open(here / "file", "rb") as reader,
+        open(tmp_path / "copy", "wb") as copy,
+    ):
+        os.sendfile(copy.fileno(), reader.fileno(), 0, 10)
+        save(stored, b"n" * len(OLD))
+        opened(here / "file").read()
+        os.sendfile(copy.fileno(), reader.fileno(), 10, len(OLD))
+
+
+@pytest.mark.parametrize("by", ["another device", "this one"])
+def test_so_is_one_that_was_shown_a_smaller_size_although_the_file_has_grown_again(here, root, save, locker, by):
+    stored = (root / "file").create(b"old text")
+    locker("file")
+    with pytest.raises(OSError, match=STALE), open(here / "file", "rb", buffering=0) as reader:
+        os.pread(reader.fileno(), 100, 0)
+        save(stored, b"new" if by == "another device" else b"new text"), locker("file")
+        if by == "this one":
+            os.truncate(here / "file", 3)
+        size = os.fstat(reader.fileno()).st_size
+        save(stored, b"the newest text"), locker("file")
+        reader.read(size)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a namespace of processes needs root")
@@ -151,6 +180,21 @@ def test_an_exclusive_lock_that_would_exclude_no_other_device_is_refused(shared_
         with pytest.raises(OSError, match=os.strerror(errno.ENOLCK)):
             fcntl.flock(file, fcntl.LOCK_EX)
         fcntl.flock(file, fcntl.LOCK_SH)
+
+
+@pytest.mark.parametrize("end", ["unlocks", "is killed"])
+def test_a_read_caps_lock_waits_for_a_writer_that_has_saved_half(shared_grid, start_mount, root, opened, end):  # noqa: F811
+    (root / "file").create(b"50 50")
+    writing, reading = (start_mount(shared_grid.home, cap) for cap in (root.cap(), root.cap().read_cap()))
+    writer, reader = opened(writing / "file"), opened(reading / "file", "rb")
+    fcntl.flock(writer, fcntl.LOCK_EX)
+    writer.write(b"40"), os.fsync(writer)
+    with pytest.raises(BlockingIOError):
+        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    writer.write(b" 60"), os.fsync(writer)
+    fcntl.flock(writer, fcntl.LOCK_UN) if end == "unlocks" else writing.stop(signal.SIGKILL)
+    fcntl.flock(reader, fcntl.LOCK_SH)
+    assert reader.read() == b"40 60"
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a read cap cannot take the lease")

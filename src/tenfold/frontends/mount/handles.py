@@ -191,11 +191,18 @@ class Handle:
     """It only reads and has never locked, and its node has moved to other content."""
     earlier: View | None = None
     """What it goes on reading then, if it can."""
+    has_read_end: bool = False
+    """Past the cache. One that has not may be using `sendfile` or a mapping, which get the cache regardless."""
 
     @property
     def is_torn(self) -> bool:
-        """The kernel may cut even an uncached read at the node's size."""
-        return self.is_overtaken and not (self.earlier and self.earlier.size <= self.view.size)
+        return self.is_overtaken and not self.earlier
+
+    def note_size(self) -> None:
+        """`fstat` shows the node's size, and the kernel may cut even an uncached read there."""
+        if self.earlier and self.earlier.size > self.view.size:
+            self.earlier.close()
+            self.earlier = None
 
     def let_go_of_earlier(self) -> None:
         if self.earlier:

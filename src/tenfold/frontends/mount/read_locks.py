@@ -1,0 +1,42 @@
+"""When a read cap, which cannot take a file's lease, may lock it.
+
+Whatever is saved under a lock names the lease. Such a version may be half of a change until the lease has been free,
+or abandoned, at a moment when it was still the newest. A database needs no wait: its log says what is committed, and
+`companions.py` keeps the two together.
+"""
+
+from tenfold.client.directory.lease import TERM_S
+from tenfold.client.directory.session import Session
+from tenfold.client.read.snapshot import Stat
+from tenfold.errors import NotFoundError, vouched
+from tenfold.format.caps import Cap
+from tenfold.format.sections import Tag
+from tenfold.frontends.masked_caps import LEASE, revealed
+from tenfold.frontends.mount.clock import now
+from tenfold.frontends.mount.handles import Handle
+
+
+class ReadLocks:
+    def __init__(self, grid: Session) -> None:
+        self._grid = grid
+        self._watched: dict[Cap, tuple[Stat, float]] = {}
+        """For each lease that was last found held: that version, and since when."""
+
+    async def may_lock(self, handle: Handle) -> bool:
+        base, shared = handle.view.base, handle.shared
+        if not base or base.header.section(Tag.SIDE):
+            return True
+        lease = revealed(LEASE, base.header.section(Tag.LEASE), shared.file.cap)
+        return not lease or (await self._is_free(lease) and handle.view.shows(await shared.current()))
+
+    async def _is_free(self, lease: Cap) -> bool:
+        try:
+            with vouched():
+                stat = await self._grid.file(lease).stat()
+        except NotFoundError:
+            stat = None
+        seen, since = self._watched.pop(lease, (None, 0.0))
+        if not (stat and stat.size):
+            return True
+        self._watched[lease] = _, since = stat, since if seen == stat else now()
+        return now() - since > TERM_S
