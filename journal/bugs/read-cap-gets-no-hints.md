@@ -6,8 +6,8 @@
 
 **Cause:** Only a folder with the write cap made a change log.
 
-**Fix:** `tenfold cap read` and the app make it when they hand the cap out.
+**Fix:** A path's `read_cap()` makes it, for the API, `tenfold cap read` and the app alike.
 
-**Cost:** A small file for each such directory. A cap from the API still gets none.
+**Cost:** A small file for each such directory. A read cap that is derived from a bare write cap gets none, since that sends nothing, and its reader cannot write.
 
 **Test:** `tests/sync/test_links.py`, `test_handing_out_a_read_cap_gives_the_directory_a_change_log`.

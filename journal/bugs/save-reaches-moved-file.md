@@ -7,14 +7,10 @@
 **Cause:** The name and the content are in different files, on different servers. A server accepts a save by the file's own
 key and version, and a move changes neither.
 
-**Fix:** None is possible in the folder. Whatever it reads last, the move can come after that, and the file's holders then get
-the same messages as with no move. Only the mover could stop it, by changing each moved file, which is what `unshare`
-does. For every move that would be a save of each file in the tree, and would make colleagues' pending edits conflicts.
-Undoing the save needs the overwritten content, and a second change in the new place. The manual of 0.4.0 names this one save as its exception.
+**Fix:** The mover saves the file unchanged between its marks and its verdict. The folder checks the names inside its save, which starts again after any other, and first settles a move that is open. So a save either precedes the mover's, or sees the mark. The unchanged version fails no `if_version`, which had been the reason not to try. A first version lost the check for new hard links, which raised only once, while a save that is called off asks again.
 
-Both were weighed again for 0.7.0, and neither was built. A save by the mover would cover single files only, and would fail every program's
-`if_version` after a move. And the folder cannot tell whether its save came before the move, in which case undoing it would destroy what the mover meant to take.
+The move of a directory above the file is not covered, and the folder cannot cover it: whatever it reads last, the move can follow, and the file's holders then get the same messages. So the mover would have to save every file of the tree while its marks are open, and any colleague's save in the tree would call it off. Nor is a mover of 0.6.0 covered. The folder checks again afterwards, so the edit also stays in the directory.
 
-The folder does check again afterwards, so the edit also stays in the directory.
+**Cost:** One more save for each file that is moved between directories, and a longer wait if it is out of reach. The folder's check no longer overlaps its claim.
 
-**Test:** `tests/sync/test_limits.py`, `test_no_save_follows_a_file_that_is_moved_out_after_the_last_check`, is expected to fail.
+**Test:** `tests/sync/test_limits.py`, the first three. The case of a directory is expected to fail.

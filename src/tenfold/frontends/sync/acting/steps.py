@@ -34,6 +34,7 @@ from tenfold.client.local.source import Data
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
@@ -183,7 +184,17 @@ class Steps:
 
     async def _send(self, step: Step) -> None:
         async def check_names() -> None:
-            await self._remote.check_links_known(await self._remote.check_shared(step.path, entry))
+            """A save that is called off may ask again, and the links are not known until the next plan."""
+            nonlocal is_outdated
+            with suppress(OutdatedError):
+                if not is_outdated:
+                    return await self._remote.check_links_known(await self._remote.check_staying(step.path, entry))
+            is_outdated = True
+            raise OutdatedError
+
+        async def before(draft: Draft) -> None:
+            self._remote.check_not_removed(file.cap, draft.snapshot.header if draft.snapshot else None)
+            await check_names()
 
         async def after_upload() -> None:
             await check_names()
@@ -191,7 +202,7 @@ class Steps:
 
         assert step.local and step.remote and step.synced
         entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
-        unfinished, was = self._folder.origin.unfinished, step.synced.local
+        unfinished, was, is_outdated = self._folder.origin.unfinished, step.synced.local, False
         async with AsyncExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
@@ -207,13 +218,13 @@ class Steps:
                 unfinished.note(step.path, step.remote.identity, was.content, step.local.content)
             with self._sending(step.path, step.local):
                 await self._flush()
-                await check_names()
                 with self._remote.doubting(step.remote.identity):
                     version = step.remote.content.decode()
                     saved = await file.replace(
                         data,
                         if_version=version,
                         mtime_ns=mtime_ns,
+                        before=before,
                         after_upload=after_upload,
                         progress=partial(self.meter.note_sent, step),
                     )
