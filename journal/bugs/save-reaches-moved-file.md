@@ -9,7 +9,7 @@ key and version, and a move changes neither.
 
 **Fix:** The mover saves the file unchanged between its marks and its verdict. The folder checks the names inside its save, which starts again after any other, and first settles a move that is open. So a save either precedes the mover's, or sees the mark. The unchanged version fails no `if_version`, which had been the reason not to try. A first version lost the check for new hard links, which raised only once, while a save that is called off asks again.
 
-The move of a directory above the file is not covered, and the folder cannot cover it: whatever it reads last, the move can follow, and the file's holders then get the same messages. So the mover would have to save every file of the tree while its marks are open, and any colleague's save in the tree would call it off. Nor is a mover of 0.6.0 covered. The folder checks again afterwards, so the edit also stays in the directory.
+The move of a directory above the file is not covered, and the folder cannot cover it: whatever it reads last, the move can follow, and the file's holders then get the same messages. So the mover would have to save every file of the tree, at each move. Nor is a mover of 0.6.0 covered. The folder checks again afterwards, so the edit also stays in the directory.
 
 **Cost:** One more save for each file that is moved between directories, and a longer wait if it is out of reach. The folder's check no longer overlaps its claim.
 

@@ -38,6 +38,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 from tenfold.frontends.sides import Side, claim
 from tenfold.frontends.sync.acting import undoing
 from tenfold.frontends.sync.acting.checks import Checks, MountsDatabaseError
@@ -183,6 +184,8 @@ class Steps:
     # ---- Changing the grid ----
 
     async def _send(self, step: Step) -> None:
+        is_outdated = False
+
         async def check_names() -> None:
             """A save that is called off may ask again, and the links are not known until the next plan."""
             nonlocal is_outdated
@@ -202,7 +205,7 @@ class Steps:
 
         assert step.local and step.remote and step.synced
         entry, place = self._remote.entry(step.path, step.remote), self._local.on_disk(step.path)
-        unfinished, was, is_outdated = self._folder.origin.unfinished, step.synced.local, False
+        unfinished, was = self._folder.origin.unfinished, step.synced.local
         async with AsyncExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
@@ -421,6 +424,11 @@ class Steps:
     async def _move_remote(self, step: Step) -> None:
         assert step.remote
         await self._check.movable_on_grid(step, entry := self._remote.entry(step.path, step.remote))
+        if entry.cap and entry.kind is Kind.FILE and not entry.counted:  # An ended link is copied, and may be unread.
+            with self._remote.doubting(step.remote.identity):
+                self._remote.check_not_removed(
+                    entry.cap, Header.parse((await self._grid.file(entry.cap).stat()).header)
+                )
         name = os.path.basename(self._local.on_disk(to := step.to))
         source, target = self._remote.holder(step.path), self._remote.holder(to)
         trail = (self._grid.path(self._remote.top) / parent_of(to)).trail
