@@ -19,6 +19,8 @@ A reader that came first is already on the cache. It is failed wherever the kern
 
 A second tester broke that repair twice. A descriptor that had read nothing was simply moved, although `fstat` had shown its size; that is undone. And all programs that the mount cannot see passed for one; their readers now fail instead.
 
-**Left.** A mapping shows the new version. One that came first, reads only cached pages and ignores `close` hears nothing. Nor does a program that has the file open for writing and only reads.
+A program that has the file open for reading and writing, and never locks, now fails at the file's end too. That costs it a read which would have been whole, if it began after the change: the cache hides where it began. `test_an_fcntl_lock_covers_every_descriptor_of_its_process` had such a read, and now expects the error.
+
+**Left.** The kernel serves cached pages without asking the mount, and all who write or lock must share one cache. So a mapping shows the new version, and a program that stops short of the end hears of it only from `close`. If it could write, it does not hear even there, since that error would say that its changes were lost.
 
 **Tests.** `mount/test_lockless_readers.py`.

@@ -123,7 +123,9 @@ def test_an_fcntl_lock_covers_every_descriptor_of_its_process(here, root, opened
     first = opened(here / "file")
     stored.replace(b"two")
     second = opened(here / "file")
-    assert content(first) == content(second) == b"two"
+    assert content(second) == b"two"
+    with pytest.raises(OSError, match=STALE):
+        content(first)
     stored.replace(b"new")
     fcntl.lockf(first, fcntl.LOCK_SH)
     third = opened(here / "file")

@@ -163,14 +163,17 @@ def test_a_reader_that_maps_the_file_gets_one_version(here, root, save, opened, 
                 assert os.pread(copy.fileno(), 3, 0) == OLD[:3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it shares the kernel's cache with all who write")
-def test_a_reader_that_could_also_write_gets_one_version_or_an_error(here, root, opened):  # noqa: F811
+FROM_THE_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount is not asked for cached pages")
+
+
+@pytest.mark.parametrize("rest", [-1, pytest.param(1000, marks=FROM_THE_CACHE)])
+def test_a_reader_that_could_also_write_gets_one_version_or_an_error(here, root, opened, rest):  # noqa: F811
     stored = (root / "file").create(OLD)
     start = (reader := opened(here / "file")).read(10)
     stored.replace(b"n" * len(OLD))
     sh("wc file", here.path)
     with contextlib.suppress(OSError):
-        assert set(start + reader.readall()) == set(OLD)
+        assert set(start + reader.read(rest)) == set(OLD)
 
 
 def test_an_exclusive_lock_that_would_exclude_no_other_device_is_refused(shared_grid, start_mount, root):

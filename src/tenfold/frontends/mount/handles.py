@@ -13,6 +13,7 @@ If a program relies on its version, an open leaves that node behind instead.
 
 The node of a file that programs here lock moves even under a reader that does not, such as `cp`. If that reads past the
 kernel's cache, it is still given its own version. Otherwise it is *torn*, and fails wherever the kernel asks the mount.
+One that could also write fails only at the end of the file.
 """
 
 import asyncio
@@ -188,7 +189,7 @@ class Handle:
     is_uncached: bool = False
     """It only reads, and past the kernel's cache."""
     is_overtaken: bool = False
-    """It only reads and has never locked, and its node has moved to other content."""
+    """It can read and has never locked, and its node has moved to other content."""
     earlier: View | None = None
     """What it goes on reading then, if it can."""
     has_read_end: bool = False
