@@ -47,6 +47,8 @@ The search took 0.26 to 0.32 s there. We guessed that skipping sockets by `readl
 The needless copies are the price of never guessing. Keeping one only if the page changes bytes that the other device changed would spare workers that each have their own part of a file,
 though not a counter. It needs every outdated descriptor's version pinned, also for each idle SQLite connection, so we did not build it.
 
+Later we built the look in the page tables, as a second alibi: a bystander with no resident page of a shared mapping. The needless copy went away. But in four of the 16 orders below, those with `madvise` or a lock after the write, the colleague's save was overwritten with no copy. So that is undone.
+
 ## Tests
 
 `tests/mount/test_bystanders.py` replaces the expected failures. They asked for a refusal, and had holder and bystander in one process, whose lock covers all its descriptors.

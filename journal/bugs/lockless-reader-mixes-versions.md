@@ -19,7 +19,7 @@ A reader that came first is already on the cache. It is failed wherever the kern
 
 A second tester broke that repair twice. A descriptor that had read nothing was simply moved, although `fstat` had shown its size; that is undone. And all programs that the mount cannot see passed for one; their readers now fail instead.
 
-A program that has the file open for reading and writing, and never locks, now fails at the file's end too. That costs it a read which would have been whole, if it began after the change: the cache hides where it began. `test_an_fcntl_lock_covers_every_descriptor_of_its_process` had such a read, and now expects the error.
+A program that has the file open for reading and writing, and never locks, now fails at the file's end too. That costs it a read which would have been whole, if it began after the change: the cache hides where it began. `test_an_fcntl_lock_covers_every_descriptor_of_its_process` and `test_an_outdated_descriptor_cannot_write_until_it_locks_and_hinders_no_other` had such a read, and now expect the error.
 
 **Left.** The kernel serves cached pages without asking the mount, and all who write or lock must share one cache. So a mapping shows the new version, and a program that stops short of the end hears of it only from `close`. If it could write, it does not hear even there, since that error would say that its changes were lost.
 

@@ -208,10 +208,10 @@ def overtaken(here, root, opened):  # noqa: F811
 
 def test_an_outdated_descriptor_cannot_write_until_it_locks_and_hinders_no_other(overtaken):
     stored, early, late = overtaken
-    for change in (lambda: early.write(b"X"), lambda: early.truncate(1)):
+    for change in (lambda: early.write(b"X"), lambda: early.truncate(1), lambda: content(early)):
         with pytest.raises(OSError, match=STALE):
             change()
-    assert content(early) == content(late) == b"theirs"
+    assert content(late) == b"theirs"
     os.pwrite(late.fileno(), b"!", 6)
     late.close()
     assert stored.read() == b"theirs!"

@@ -14,6 +14,7 @@ from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
 from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.handles import Handle
+from tenfold.frontends.sides import MAGIC
 
 
 class ReadLocks:
@@ -23,11 +24,11 @@ class ReadLocks:
         """For each lease that was last found held: that version, and since when."""
 
     async def may_lock(self, handle: Handle) -> bool:
-        base, shared = handle.view.base, handle.shared
-        if not base or base.header.section(Tag.SIDE):
+        view, shared = handle.view, handle.shared
+        lease = view.base and revealed(LEASE, view.base.header.section(Tag.LEASE), shared.file.cap)
+        if not lease or await view.read(0, len(MAGIC), None) == MAGIC:
             return True
-        lease = revealed(LEASE, base.header.section(Tag.LEASE), shared.file.cap)
-        return not lease or (await self._is_free(lease) and handle.view.shows(await shared.current()))
+        return await self._is_free(lease) and view.shows(await shared.current())
 
     async def _is_free(self, lease: Cap) -> bool:
         try:
