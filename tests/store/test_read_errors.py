@@ -7,6 +7,7 @@ import pytest
 
 from tenfold.store import cells, cleaner
 from tenfold.store.errors import ForgottenError, StoreError
+from tenfold.store.mirrors import NAMES
 from tests.simulation.disk import SECTOR_BYTES, SimDisk
 from tests.store.machine import simulate
 from tests.store.model import ModelFile
@@ -233,4 +234,38 @@ def test_a_missing_pack_that_only_the_log_points_to_is_noticed_too(harm):
         await machine.run(small.check(store, small.head.header.id))
 
     small, uploaded = ModelFile("small"), ModelFile("uploaded")
+    simulate(scenario)
+
+
+def test_a_start_without_a_catalog_does_not_take_an_unreadable_log_for_an_empty_one():
+    async def scenario(machine):
+        (file,) = await saved_files(machine)
+        machine.kill()
+        machine.drive.restore({name: data for name, data in machine.drive.snapshot().items() if "catalog" not in name})
+        fail_reads(machine, "log", 0)
+        with pytest.raises(StoreError, match="fails to read"):
+            await machine.start()
+        mend_reads(machine)
+        await machine.run(file.check(await machine.start(), file.head.header.id))
+
+    simulate(scenario)
+
+
+def test_errors_while_a_lost_mirror_is_copied_cost_nothing_once_they_pass():
+    async def scenario(machine):
+        files = await saved_files(machine, count=3)
+        await machine.run(machine.store.close())
+        store = await machine.start()
+        machine.drive.files[NAMES[1]].truncate(0)
+        fail_reads(machine, NAMES[0], 0)
+        await machine.run(store._parts.catalog.mirrors.mend())
+        mend_reads(machine)
+        await machine.run(store._parts.catalog.mirrors.mend())
+        machine.kill()
+        machine.drive.files[NAMES[0]].truncate(0)
+        store = await machine.start()
+        assert not (store.fresh or store.lost)
+        for file in files:
+            await machine.run(file.check(store, file.head.header.id))
+
     simulate(scenario)

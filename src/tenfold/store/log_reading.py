@@ -81,7 +81,10 @@ async def read_log(
 
 async def find_start(volume: Volume) -> int:
     """Without a catalog: the oldest frame that begins a file, or 0. A member's data never lies there."""
-    heads = [next(cells.scan(await volume.read(name, 0, CELL_BYTES))) for name in LOG_NAMES]
+    failed = set[Sector]()
+    heads = [next(cells.scan(await _read(volume, file, 0, CELL_BYTES, failed))) for file in range(len(LOG_NAMES))]
+    if failed:
+        raise unreadable(*sorted(LOG_NAMES[file] for file, _ in failed))
     numbers = [frames.number_of(cell) for cell in heads if cell]
     # The second file may be left over from an earlier log, which had other numbers.
     return min((number for number in numbers if abs(number - numbers[0]) < NUMBERS), default=0)

@@ -138,6 +138,8 @@ class Mirrors:
         self._users = bytearray(b"\1").ljust(max(map(volume.size, NAMES)) // BLOCK_BYTES, b"\0")
         """How many pieces lie in each block."""
         self._following: dict[Spot, Spot] = {}
+        self._uncopied: set[tuple[str, str, int]] = set()
+        """The blocks that gave a read error as one file was filled up from the other."""
         self.serial = 1
         """Of the commit that is being written."""
 
@@ -220,6 +222,7 @@ class Mirrors:
             short, long = sorted(NAMES, key=self._names.__contains__)
             least, most = 0, volume.size(long) // BLOCK_BYTES
         if least >= len(self):
+            await self._copy_again()
             return True
         if not least and await self._has_root(short) and not await self._has_root(long):
             short, long, most = long, short, 0
@@ -253,7 +256,17 @@ class Mirrors:
 
         for first in blocks[::PIECE_BLOCKS]:
             offset, length = first * BLOCK_BYTES, min(PIECE_BLOCKS, blocks.stop - first) * BLOCK_BYTES
-            await write(partial(put, offset, await self._volume.read(source, offset, length)))
+            data, failed = await self._volume.try_read(source, offset, length)
+            self._uncopied.update((source, name, at // BLOCK_BYTES) for at in failed)
+            await write(partial(put, offset, data))
+
+    async def _copy_again(self) -> None:
+        self._uncopied = {one for one in self._uncopied if one[2] < len(self) and self._users[one[2]]}
+        for source, name, block in sorted(self._uncopied):
+            data, failed = await self._volume.try_read(source, block * BLOCK_BYTES, BLOCK_BYTES)
+            if not failed:
+                await self._volume.put(name, block * BLOCK_BYTES, data)
+                self._uncopied.remove((source, name, block))
 
     # ---- Writing ----
 
