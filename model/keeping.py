@@ -9,6 +9,7 @@ little apart, losses, and adoptions.
 |---|---|
 | early | An honest holder drops the version before its days are up |
 | invented | An honest holder keeps a version that was never saved |
+| unrepaired | Four honest holders have it on its first day, and no other can adopt it |
 | prolonged | An honest holder has it after twice its days, though the writer's clock was not ahead |
 
 Liars can make a holder that has lost its disk keep a version for its days afresh. They cannot do that again and again.
@@ -29,6 +30,7 @@ RULES = {
     "lowest-age": "from three it gets the lowest of their ages, and that only if no holder is silent",
     "fourth-age": "it gets the fourth highest of their ages, not the middle one",
     "lapsing": "one that fewer than seven list is not adopted once its days are up by the signed time",
+    "agreement": "unless four give the same age, which leaves it over a day",
 }
 
 
@@ -41,16 +43,17 @@ class State(NamedTuple):
     is_named: bool = False
 
 
-def _adopted_ages(state, writer_ahead, without):
+def _adopted_ages(state, writer_ahead, without, liars=LIARS):
     """Each age that a holder which lacks the version can be brought to give it."""
     signed_age = state.day - writer_ahead
-    for count in range(LIARS + 1):
+    for count in range(liars + 1):
         for lies in combinations_with_replacement((0, DAYS - 1, DAYS), count):
             for heard in {state.ages[:some] for some in range(HONEST)} | {state.ages[some:] for some in range(HONEST)}:
                 listed = sorted([*heard, *lies])
                 if len(listed) < (1 if without == "four" else LIARS + 1 - state.is_named):
                     continue
-                if without != "lapsing" and len(listed) < HONEST and signed_age >= DAYS:
+                is_agreed = without != "agreement" and any(listed.count(age) > LIARS for age in range(DAYS - 1))
+                if without != "lapsing" and len(listed) < HONEST and signed_age >= DAYS and not is_agreed:
                     continue
                 age = listed[len(listed) // 2] if without == "fourth-age" else listed[max(0, len(listed) - LIARS - 1)]
                 if len(listed) <= LIARS and without != "lowest-age":
@@ -89,6 +92,9 @@ def exhaust_keeping(losses, without=""):
                     failures = {
                         "early": step == ("drop",) and state.day < DAYS,
                         "invented": after.ages and not was_saved,
+                        "unrepaired": not after.day
+                        and after.ages.count(0) > LIARS
+                        and 0 not in _adopted_ages(after, writer_ahead, without, liars=0),
                         "prolonged": after.ages and after.day > 2 * DAYS and writer_ahead <= 0,
                     }
                     for failure in filter(failures.get, failures):

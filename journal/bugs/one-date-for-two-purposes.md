@@ -20,6 +20,6 @@ They must now lie within 30 s, and the middle one of the closest four counts. A 
 
 **Cost.** A clock that is fast by under 30 days prolongs the version that it replaces by as much. `model/keeping.py` does not cover seen dates.
 
-**Left.** A forward step of the clocks on eight holders looks like time passing, and makes versions expire.
+A forward step of the holders' clocks was [fixed later](clock-step-erased-history.md).
 
 **Tests:** `tests/versions/test_dates_after_outages.py`.

@@ -53,3 +53,8 @@ Test: `tests/versions/test_rot.py::test_a_version_on_three_holders_is_not_listed
 
 A review found that `--at` still gave the version before a lost one, with only a warning. If a header names a kept version that is not listed and cannot have expired, that time is now unavailable, and `history` says so.
 A device cannot tell lost from given way, so a restore after a burst may need `--partial`. Three tests in `versions/test_gaps.py` and `test_full_lists.py` demanded the warning, and now demand the error.
+
+## Rot that only a read had met (K14)
+
+A holder that refused a read for rot went on listing the version as whole until it scrubbed. It now checks that file at once, so the version is repaired, or ceases to be listed, within seconds of the first read.
+Rot that nobody has read cannot be known. The test of rot near the end has both ways of finding it.

@@ -39,9 +39,17 @@ async def settled():
 
 
 async def later(world, days, *, reviewed=True):
-    """Sets every clock forward."""
+    """Sets every clock forward, and has the running servers count that as time in which they ran."""
+
+    async def run_on(timekeeper):
+        timekeeper._read_at -= days * DAY_S
+        timekeeper.read_clock()
+
     for machine in world.network.machines.values():
         machine.skew_s += days * DAY_S
+    for server in world.servers:
+        if server.server:
+            await server.run(run_on(server.server.history.keeper.timekeeper))
     await asyncio.sleep((REVIEW_S + SETTLE_S + 1) * reviewed)
 
 

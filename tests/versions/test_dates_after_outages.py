@@ -7,10 +7,12 @@ import pytest
 
 from tenfold.protocol.file.keeping import DAY_S
 from tenfold.protocol.wire.history_messages import GetKept, KeptVersions, Listed
+from tenfold.server.history.keeper import REVIEW_S
 from tests.simulation.test_meddling_servers import always
-from tests.versions.helpers import contents, later, moment, on_device, settled
+from tests.versions.helpers import contents, kept_bytes, later, moment, on_device, settled
 from tests.versions.test_full_lists import give_way
-from tests.versions.test_mending import empty_and_wait, until_up
+from tests.versions.test_keeping import publish
+from tests.versions.test_mending import edited, empty_and_wait, until_up
 
 OUTAGE_S = 900
 
@@ -175,7 +177,7 @@ async def test_so_does_one_whose_parent_is_not_kept(world, grid):
 
 
 @on_device()
-async def test_a_slow_clocks_later_edit_is_not_given_for_an_earlier_time_without_a_warning(world, grid):
+async def test_a_slow_clocks_later_edit_is_not_given_for_an_earlier_time(world, grid):
     file = await grid.create(b"0")
     await save_with_skew(world, lambda: file.append(b"1"), -DAY_S)
     await asyncio.sleep(5)
@@ -183,7 +185,7 @@ async def test_a_slow_clocks_later_edit_is_not_given_for_an_earlier_time_without
     await asyncio.sleep(5)
     await save_with_skew(world, lambda: file.append(b"2"), -DAY_S)
     text, doubt = await read_at(file, time)
-    assert text == b"01" or "saved later" in doubt
+    assert text == b"0" and "not kept" in doubt
 
 
 @on_device()
@@ -246,3 +248,95 @@ async def test_servers_that_only_a_liar_calls_former_holders_are_not_asked(world
     always(liar, GetKept, KeptVersions(invented, 0, former=tuple(server.key for server in strangers)))
     assert await contents(file) == [b"0", b"1"]
     assert strangers and not asked.caught
+
+
+async def step_clocks(servers, days, *, restarts=False):
+    for server in servers:
+        if restarts:
+            server.kill()
+        server.skew_s += days * DAY_S
+        server.start()
+    await asyncio.sleep(2 * REVIEW_S)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_shelved", [False, True])
+@on_device()
+async def test_a_wrong_date_on_eight_holders_erases_no_version(world, grid, restarts, is_shelved):
+    file, texts = await edited(world, grid)
+    await (settled() if is_shelved else asyncio.sleep(5))
+    for days in 40, -40:
+        await step_clocks(world.servers[:8], days, restarts=restarts)
+    assert await contents(file) == texts
+
+
+@on_device()
+async def test_a_version_that_expired_in_an_outage_is_freed_once_its_holders_have_run_for_its_days(world, grid):
+    file, texts = await edited(world, grid)
+    await settled()
+    world.devices[0].skew_s += 400 * DAY_S
+    await step_clocks(world.servers, 400, restarts=True)
+    assert await contents(file) == texts[-1:] and all(map(kept_bytes, world.servers))
+    await later(world, 30)
+    assert not any(map(kept_bytes, world.servers))
+
+
+@on_device()
+async def test_until_then_it_is_the_first_to_give_way(world, grid):
+    await publish(world, grid, quotas={grid.peers.key: 1_000_000})
+    old = await grid.create(world.random.randbytes(300_000))
+    await later(world, 0.5, reviewed=False)
+    await old.replace(b"")
+    await settled()
+    world.devices[0].skew_s += 40 * DAY_S
+    await step_clocks(world.servers, 40)
+    file = await grid.create((texts := [world.random.randbytes(100_000) for _ in range(4)])[0])
+    for text in texts[1:]:
+        await file.replace(text)
+    await settled()
+    assert await contents(file) == texts
+
+
+@pytest.mark.parametrize("skew_s", [-DAY_S, DAY_S])
+@on_device()
+async def test_a_wrong_clocks_later_edit_is_given_only_for_times_after_it(world, grid, skew_s):
+    async def restart_when_settled():
+        await settled()
+        await outage(world, grid, world.servers)
+
+    file = await grid.create(b"0")
+    await save_with_skew(world, lambda: file.append(b"1"), skew_s)
+    await settled()
+    before = await moment(grid)
+    await save_with_skew(world, lambda: file.append(b"2"), skew_s)
+    assert b"2" not in (await read_at(file, before))[0]
+    await asyncio.sleep(2)
+    after = await moment(grid)
+    await asyncio.sleep(2)
+    for step in restart_when_settled, partial(file.replace, b"3"), restart_when_settled:
+        await step()
+        assert ((await read_at(file, before))[0], await read_at(file, after)) == (b"0", (b"012", ""))
+
+
+@on_device()
+async def test_a_fast_clocks_save_just_before_a_crash_is_dated_no_later_than_the_restart(world, grid):
+    file = await grid.create(b"old")
+    await settled()
+    await save_with_skew(world, lambda: file.replace(b"new"), DAY_S / 4)
+    await asyncio.sleep(1)
+    during, after = await outage(world, grid, world.servers), await moment(grid)
+    await later(world, 1, reviewed=False)
+    assert (await read_at(file, after))[0] == b"new"
+    text, doubt = await read_at(file, during)
+    assert text == b"new" or doubt
+
+
+@on_device()
+async def test_six_holders_that_crashed_repair_the_versions_of_a_slow_clock(world, grid):
+    world.devices[0].skew_s -= 40 * DAY_S
+    file = await just_replaced(grid)
+    world.devices[0].skew_s += 40 * DAY_S
+    await outage(world, grid, world.servers)
+    for first in 0, 4:
+        await empty_and_wait(grid, world.servers[first : first + 4])
+    assert await contents(file) == [b"old", b"new"]

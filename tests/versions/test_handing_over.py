@@ -4,12 +4,13 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tenfold.admin import holdups
 from tenfold.client.api.health import repair
 from tenfold.protocol.file.keeping import DAYS
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.wire.history_messages import GetKept, MendKept
+from tenfold.protocol.wire.history_messages import GetKept, KeptLacking, MendKept
 from tenfold.protocol.wire.messages import Done, Fetch
 from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.server.history.space import AUDIT_S
@@ -292,3 +293,40 @@ async def test_a_leaver_with_a_leftover_does_not_wait_for_servers_that_left_befo
     await leave(leaver)
     await until_left(leaver, 120)
     assert await shelved(leaver, file) == 1
+
+
+@on_device(servers=12, group_bits=0, converges=False)
+async def test_a_former_holder_erases_history_at_once(world, grid):
+    file, _, _, leaver = await leaver_with_one_of_the_last_shares(world, grid)
+    await file.forget_history()
+    await asyncio.sleep(0.5)
+    assert not kept_bytes(leaver)
+
+
+@on_device(servers=12, group_bits=0, converges=False)
+async def test_a_holders_bare_word_erases_nothing_there(world, grid):
+    file, _, _, leaver = await leaver_with_one_of_the_last_shares(world, grid)
+    liar, size = world.holders(file)[-1], kept_bytes(leaver)
+    reply = await liar.run(liar.server.peers.ask(leaver.key, MendKept(file.cap.index, is_erased=True), 5))
+    assert (reply, kept_bytes(leaver)) == (KeptLacking(0), size)
+
+
+@on_device(servers=11, group_bits=0)
+async def test_four_servers_that_have_swapped_slots_in_a_ring_get_their_own_shares(world, grid):
+    async def unseat(server):
+        world.amend(servers=tuple(replace(one, retired=one.key == server.key) for one in world.roster.servers))
+        await publish(world)
+        await world.until(lambda: server not in world.holders(file), 600)
+        await settled()
+
+    file, texts = await edited(world, grid)
+    await settled()
+    ring, [spare] = world.holders(file)[:4], set(world.servers) - set(world.holders(file))
+    copying = world.hold(GetKept, sources=world.servers)
+    for server in *ring, spare:
+        await unseat(server)
+    assert world.holders(file)[:4] == [ring[-1], *ring[:-1]]
+    copying.lift()
+    await asyncio.sleep(600)
+    assert [one.server.store.archive.card(file.cap.index).share for one in world.holders(file)] == list(range(10))
+    assert await read_anew(world, file.cap) == texts

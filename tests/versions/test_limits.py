@@ -5,7 +5,6 @@ from contextlib import suppress
 
 from tenfold.client.api.health import repair
 from tenfold.errors import RefusedError
-from tenfold.protocol.file.keeping import DAY_S
 from tenfold.protocol.wire.messages import Fetch
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.history.keeper import REVIEW_S
@@ -13,9 +12,7 @@ from tenfold.server.history.lists import KeptList
 from tests.repair.test_leaving import has_left, leave
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_server_limits import known
-from tests.versions.helpers import contents, kept_bytes, later, moment, on_device, settled, shelved
-from tests.versions.test_dates_after_outages import save_with_skew
-from tests.versions.test_handing_over import leaver_with_one_of_the_last_shares
+from tests.versions.helpers import contents, later, on_device, settled, shelved
 from tests.versions.test_mending import edited
 from tests.versions.test_read_errors import fail_reads
 from tests.versions.test_removed_files import two_days_old
@@ -48,17 +45,6 @@ async def test_a_version_has_ten_shares_or_none_although_one_disk_is_full(world,
     await settled()
     await repair(grid.peers, file.cap.index)
     assert await shelved(small, file) == await shelved(world.servers[1], file)
-
-
-@known("a clock that steps forward looks like time passing")
-@on_device()
-async def test_a_wrong_date_on_eight_holders_erases_no_version(world, grid):
-    file, texts = await edited(world, grid)
-    for step_s in 40 * DAY_S, -40 * DAY_S:
-        for server in world.servers[:8]:
-            server.skew_s += step_s
-        await settled()
-    assert await contents(file) == texts
 
 
 @known("three shares could be rebuilt, but no holder may believe three that no header names")
@@ -112,26 +98,6 @@ async def test_a_pack_with_a_bad_sector_gives_its_dead_bytes_back(world, grid):
     await files[1].delete()
     await asyncio.sleep(120)
     assert stored_bytes(server) < 100_000
-
-
-@known("nobody tells a former holder, which asks ever more rarely")
-@on_device(servers=12, group_bits=0, converges=False)
-async def test_a_former_holder_erases_history_at_once(world, grid):
-    file, _, _, leaver = await leaver_with_one_of_the_last_shares(world, grid)
-    await file.forget_history()
-    await asyncio.sleep(0.5)
-    assert not kept_bytes(leaver)
-
-
-@known("no holder knows when an edit came whose parent is not kept")
-@on_device()
-async def test_a_slow_clocks_later_edit_is_not_given_for_an_earlier_time(world, grid):
-    file = await grid.create(b"0")
-    await save_with_skew(world, lambda: file.append(b"1"), -DAY_S)
-    await settled()
-    time = await moment(grid)
-    await save_with_skew(world, lambda: file.append(b"2"), -DAY_S)
-    assert b"2" not in await (await file.revision(at=time)).read()
 
 
 @known("no rewrite is refused for a version that is minutes old")

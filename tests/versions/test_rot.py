@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from tenfold.client.history import listing
+from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.store import slips
 from tenfold.store.archive import Card
@@ -88,8 +89,9 @@ async def test_versions_outlast_bad_sectors_on_every_shelf_again_and_again(world
         assert [await shelved(server, file) for server in world.servers] == [len(texts) - 1] * 10
 
 
+@pytest.mark.parametrize("finder", ["scrubbing", "a read"])
 @on_device()
-async def test_a_version_on_three_holders_is_not_listed_once_one_has_found_rot_near_its_end(world, grid):
+async def test_a_version_on_three_holders_is_not_listed_once_one_has_found_rot_near_its_end(world, grid, finder):
     world.patches.enter_context(mock.patch.object(listing, "_TRIED_CHUNKS", 8))
     file = await grid.create(b"0")
     for text in world.random.randbytes(64 * CHUNK_BYTES), b"2":
@@ -97,6 +99,10 @@ async def test_a_version_on_three_holders_is_not_listed_once_one_has_found_rot_n
     await settled()
     spoil(world.servers[0], "kept-0", 0.8)
     await give_way(world.servers[3:], file, (await file.history())[1])
-    await scrub(world.servers)
-    await settled()
+    if finder == "scrubbing":
+        await scrub(world.servers)
+    else:
+        with pytest.raises(UnavailableError):
+            await contents(file)
+    await (settled() if finder == "scrubbing" else asyncio.sleep(12))
     assert await contents(file) == [b"0", b"2"]

@@ -18,6 +18,7 @@ from tenfold.format.history import NO_NAME, History
 from tenfold.format.sections import Tag
 from tenfold.format.statements import NO_ID, Header
 from tenfold.protocol.file import keeping
+from tenfold.protocol.file.calendar import Calendar
 from tenfold.protocol.file.keeping import DAY_S, Kept
 from tests.format import reference
 from tests.refusals import flipped
@@ -45,10 +46,23 @@ def test_no_hand_over_loses_a_version_or_waits_for_ever():
 
 
 @pytest.mark.parametrize(
-    ("mistake", "failure"), [("done", "lost"), ("six", "lost"), ("silence", "lost"), ("never", "stuck")]
+    ("mistake", "failure"),
+    [
+        ("done", "lost"),
+        ("six", "lost"),
+        ("silence", "lost"),
+        ("never", "stuck"),
+        ("current", "lost"),
+        ("early", "lost"),
+    ],
 )
 def test_the_model_of_a_hand_over_fails_with_any_one_mistake(mistake, failure):
     assert handing.exhaust_handing(handing.MISTAKES[mistake]).failure == failure
+
+
+@pytest.mark.parametrize(("miscount", "failure"), [("only seated", "stuck"), ("each other", "lost")])
+def test_servers_that_swap_in_a_ring_count_on_each_other_one_way_only(miscount, failure):
+    assert handing.exhaust_handing(counting=handing.MISCOUNTS[miscount]).failure == failure
 
 
 def test_holders_thin_alike_however_far_each_has_got_although_signed_times_go_backwards():
@@ -177,3 +191,16 @@ def test_closed_records_are_validated_and_rebuilt_with_no_key_and_pass_for_no_op
 def test_a_salt_shows_no_checksum_without_its_opener():
     salt = chunks.code_new(KEY, 0, PLAINTEXT, SALT, OPENER)[0][:SALT_BYTES]
     assert checksums.in_salts(KEY, salt, OPENER) == checksums.of_chunks(KEY, PLAINTEXT) != checksums.in_salts(KEY, salt)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_by_the_sure_date_nothing_expires_before_the_server_has_run_for_its_days_nor_long_after(seed):
+    rng, calendar, clock_s, readings = random.Random(seed), Calendar(), 10**9, []
+    for _ in range(1000):
+        elapsed_s = rng.randrange(DAY_S // 4)
+        clock_s += elapsed_s + rng.choice([0, 1, 3600, 40 * DAY_S, -40 * DAY_S * (seed % 2)])
+        calendar = calendar.after(elapsed_s, clock_s)
+        readings.append((calendar.running_s, clock_s))
+        for running_s, date_s in readings[-400:]:
+            days, has_expired = (calendar.running_s - running_s) / DAY_S, calendar.sure_s >= date_s + 30 * DAY_S
+            assert days >= 30 if has_expired else days < 33 or seed % 2

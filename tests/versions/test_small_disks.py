@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from tenfold.protocol.wire.history_messages import GetKept
+from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.store import volume
 from tenfold.store.archive import Card
 from tenfold.store.errors import DiskFullError
@@ -138,3 +139,18 @@ def test_a_pack_that_could_not_be_made_is_not_synced_once_it_is_dead():
         await machine.run(script((await machine.start()).archive))
 
     simulate(scenario)
+
+
+@on_device()
+async def test_a_server_has_not_caught_up_while_it_has_no_room_to_record_what_it_has_fetched(world, grid):
+    await (await grid.create(b"old")).replace(b"new")
+    await settled()
+    (server := world.servers[0]).wipe()
+    server.start()
+    await world.until(lambda: server.server)
+    mender = server.server.history.mender
+    with mock.patch.object(server.server.store.archive, "sync", side_effect=DiskFullError):
+        await settled()
+        assert mender.is_behind and list(mender.holdups().values()) == [Holdup.NO_ROOM]
+    await settled()
+    assert not (mender.is_behind or mender.holdups())

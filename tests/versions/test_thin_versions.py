@@ -1,12 +1,16 @@
 """An earlier version whose successor some of its holders missed, when three other disks are lost before repair."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.file.keeping import DAYS
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Look, Write
+from tenfold.server.history.space import Space
+from tenfold.store.store import Store
 from tests.versions.helpers import contents, later, on_device, settled, shelved
 from tests.versions.test_full_lists import give_way
 from tests.versions.test_mending import empty_and_wait
@@ -154,3 +158,26 @@ async def test_nor_on_a_former_holder_which_would_never_hear_that_it_is_erased(w
     world.retire(*holders[:3])
     await world.add_servers(3, wait=False)
     await world.until(lambda: not any(holds(old, file)), 600)
+
+
+@pytest.mark.parametrize(("short_bytes", "left"), [(RECORD_BYTES, [0, 1]), (1 << 30, [1, 1])])
+@on_device(converges=False)
+async def test_repair_that_wants_room_takes_only_the_undecided_copies_that_help(world, grid, short_bytes, left):
+    async def want_room(store):
+        store.ask_for_room(store.free_bytes + short_bytes, True)
+
+    world.hold(GetKept, sources=world.servers)
+    server, files = world.servers[0], [await grid.create(b"0") for _ in range(2)]
+    for file in files:
+        await file.write(0, b"1")
+        await settled()
+        unrepaired = world.hold(Look, sources=world.servers)
+        await save(world, file.write(0, b"2"), [server])
+        await save(world, file.replace(b"3"), [server])
+        await file.replace(b"4")
+        unrepaired.release()
+    await settled()
+    with mock.patch.object(Space, "want", return_value=False), mock.patch.object(Store, "reclaim", return_value=False):
+        await server.run(want_room(server.server.store))
+        await settled()
+    assert [holds([server], file)[0] for file in files] == left

@@ -5,8 +5,9 @@ The *giver* names its versions, and the slot's holder gives a verdict on each. A
 1. The holder has that share, whole and on its disk, and has read it back.
 2. The version has given way there, to its owner's allowance or to the limit on a file's versions.
 3. A saved header has erased it, or it has expired by the giver's own clock. Those are rules of `keeping.py`.
-4. The giver has taken another slot of the group, and seven holders have the version whole in their own slots.
+4. The giver has taken another slot of the group, and seven holders have different shares of the version whole.
    A shelf has one share of a file, so servers that have swapped slots would otherwise wait for each other.
+   One that has yet to swap counts only for givers with lower keys, so no two count on each other.
    Four of those seven are honest, which is enough to vouch for the version and to rebuild it.
 
 A holder that lies costs only its own share. Silence, an empty list, a full disk and any number of failed tries prove
@@ -16,6 +17,7 @@ ones that lost their slots before the giver do not count, so of those who have a
 """
 
 import enum
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from tenfold.format.chunks import NEEDED_SHARES
@@ -40,8 +42,8 @@ class Custody(enum.IntEnum):
 class Spread(NamedTuple):
     """Where a version is, by the word of every server that may have it."""
 
-    seated: int
-    """How many holders list it whole, under the shares of their own slots."""
+    firm: int
+    """By `firm_shares`."""
     listed: int
     """How many servers have it at all, with the giver."""
     silent: int
@@ -54,11 +56,16 @@ class Fate(enum.Enum):
     """It stays, but nobody waits for it."""
 
 
+def firm_shares(giver: bytes, holders: Sequence[bytes], whole: Mapping[bytes, int]) -> int:
+    """Rule 4, given the share of each server that lists the version whole."""
+    return len({share for key, share in whole.items() if holders[share] == key or (key in holders and key > giver)})
+
+
 def fate(custody: Custody, spread: Spread | None, *, is_current: bool, has_other_slot: bool) -> Fate:
     """A version that `is_current` on the giver is in the file's state. That has its own proof, in `surplus.py`."""
     if custody in (Custody.WHOLE, Custody.GAVE_WAY) or (is_current and custody is Custody.CURRENT):
         return Fate.FREED
-    if spread and has_other_slot and spread.seated >= WRITE_QUORUM:
+    if spread and has_other_slot and spread.firm >= WRITE_QUORUM:
         return Fate.FREED
     if spread and custody is not Custody.CURRENT and spread.listed + spread.silent < NEEDED_SHARES:
         # Nobody can read it, and it must not keep the versions that can be read off the shelf.

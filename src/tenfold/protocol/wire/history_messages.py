@@ -48,6 +48,8 @@ class MendKept(Message):
     """First read those that it has, for rot."""
     versions: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
     """Those that a former holder wants to free. It is answered by KeptCustody instead, but not by release 0.6.0."""
+    is_erased: bool = False
+    """To a former holder instead: ask what has been erased. Done then means that it owes the group no history."""
 
 
 class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -74,6 +76,8 @@ class KeptVersions(Message):
     """It may have yet to fetch some, or is no holder. So its list does not show that a version is gone."""
     former: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_FORMER)] = ()
     """If it is behind or lists none, the former holders who may have them."""
+    arrivals: Annotated[tuple[tuple[int, Amount], ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
+    """The signed times that were far out when their saves came, each with how many seconds ago that was."""
 
 
 class KeptHeaders(Message):

@@ -1,9 +1,10 @@
 """A former holder's part in handing earlier versions over. `protocol/file/handing.py` has the rule."""
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Sequence
+from contextlib import suppress
 from itertools import takewhile
 
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.kept import Lists
 from tenfold.peers.timing import LATE_S
@@ -30,6 +31,7 @@ from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.lists import KeptList, digest_of
 from tenfold.server.history.mending import ANSWER_S
 from tenfold.server.membership import Membership
+from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
 
 _HOLDUPS = {
@@ -83,10 +85,7 @@ class Giver:
         verdicts = await self._ask(holder, index, share, list(own)[:MAX_LISTED])
         fates = {} if isinstance(verdicts, Holdup) else await self._fates(index, view, verdicts)
         if any(fates.get(version) is not Fate.FREED for version in own):
-            await (inquiry := Inquiry(self._peers, index)).take(
-                [holder] if verdicts is Holdup.COPYING else view.servers
-            )
-            erased_below = keeping.erased_by(saved) if (saved := recovery.saved_header(inquiry.heard)) else 0
+            erased_below = await self._erased_below(index, [holder] if verdicts is Holdup.COPYING else view.servers)
         freed = {version for version in own if fates.get(version) is Fate.FREED or own[version] < erased_below}
         if freed and share in self.shares(index):
             await self._free(index, share, view, freed)
@@ -98,6 +97,25 @@ class Giver:
         if verdicts.get(owed[0]) is Custody.EARLY and (self._membership.departing or self._has_other_slot(index)):
             await self._peers.ask(holder, Mend(index, share, awaited=False), LATE_S)  # A stand-in would put it off.
         return _HOLDUPS[verdicts[owed[0]]] if owed[0] in verdicts else Holdup.COPYING
+
+    async def erase(self, peer: Connection, request: MendKept) -> Done | KeptLacking:
+        """Frees what a saved header on the sender has erased."""
+        index, seat = request.index, self._membership.seat(request.index)
+        if peer.admission.key not in seat.holders:
+            raise Refusal(Reason.NOT_ADMITTED, "only a holder may say that")
+        if shares := self.shares(index) - {seat.share}:
+            erased_below = await self._erased_below(index, [peer.admission.key])
+            for share in shares:
+                own = await self._versions(index, share)
+                if erased := {version for version, sequence in own.items() if sequence < erased_below}:
+                    with suppress(_MovedError):
+                        await self._free(index, share, seat.view, erased)
+        is_owing = any(shares - {seat.share} for shares in (await self.files(seat.group)).values())
+        return KeptLacking(0) if is_owing else Done()
+
+    async def _erased_below(self, index: bytes, holders: Sequence[bytes]) -> int:
+        await (inquiry := Inquiry(self._peers, index)).take(holders)
+        return keeping.erased_by(saved) if (saved := recovery.saved_header(inquiry.heard)) else 0
 
     def _has_other_slot(self, index: bytes) -> bool:
         return self._peers.key in self._membership.seat(index).holders
@@ -144,8 +162,10 @@ class Giver:
             silent = len(self._may_have_shares(index) - {*lists.clocks_s, self._peers.key})
             for version in verdicts:
                 listers = offer.by_server if (offer := lists.offers.get(version)) else {}
-                seated = sum(one.is_whole and view.servers[one.share] == key for key, one in listers.items())
-                spreads[version] = Spread(seated, len(listers) + 1, silent)
+                whole = {key: one.share for key, one in listers.items() if one.is_whole}
+                spreads[version] = Spread(
+                    handing.firm_shares(self._peers.key, view.servers, whole), len(listers) + 1, silent
+                )
         return {
             one: handing.fate(custody, spreads.get(one), is_current=one in current, has_other_slot=has_other_slot)
             for one, custody in verdicts.items()

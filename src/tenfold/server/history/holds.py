@@ -56,6 +56,8 @@ class Holds:
         """Each with how many free bytes are worth another try before the next review."""
         self.unread: set[bytes] = set()
         """The files of which the disk has failed to read something, until repair has seen to it."""
+        self.arrivals: dict[bytes, dict[int, int]] = {}
+        """By file and signed time, when a save came whose time was far out. Settling moves them to the shelf."""
         self.wake = asyncio.Event()
         self._settle_s = SETTLE_S * (1 - shares.peers.key[0] / 1024)
         """A file's holders see the same saves. If they settled it together, no seven would be quick."""
@@ -125,10 +127,14 @@ class Holds:
             del self.undecided[header.index]
         self.queue(header.index)
 
-    def give_up_undecided(self, age_s: float) -> None:
-        for header, ending in [one for file in self.undecided.values() for one in file.items()]:
-            if abs(self.now_s() - ending.latest_s) >= age_s:
-                self.end_doubt(header)
+    def all_undecided(self) -> list[tuple[Header, Ending]]:
+        """Those that were replaced longest ago come first."""
+        return sorted((one for file in self.undecided.values() for one in file.items()), key=lambda one: one[1])
+
+    def signed_times_us(self, index: bytes) -> set[int]:
+        """Of the copies in a file's row."""
+        copies = *self._store.head(index).copies, *(copy for copy, _ in self._store.holds(index))
+        return {copy.header.history.time_us for copy in copies if copy.header.history}
 
     def note_unread(self, index: bytes) -> None:
         if index not in self.unread:

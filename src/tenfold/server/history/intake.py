@@ -8,7 +8,7 @@ copy without listing it, until repair brings the fellow holders' lists and heade
 """
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.history import NO_NAME, WHOLE
@@ -17,7 +17,7 @@ from tenfold.format.statements import Header
 from tenfold.peers.kept import Lists
 from tenfold.protocol.file import keeping
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.server.history.holds import HURRIED_HOLDS, Holds
+from tenfold.server.history.holds import HURRIED_FILES, HURRIED_HOLDS, Holds
 from tenfold.server.history.space import Space
 from tenfold.server.serving.shares import Shares
 from tenfold.store.arm import urgency
@@ -36,6 +36,7 @@ def _complete(copies: Iterable[Copy]) -> Iterator[Header]:
 class Intake:
     def __init__(self, shares: Shares, holds: Holds, space: Space) -> None:
         self._store, self._archive, self._holds, self._space = shares.store, shares.store.archive, holds, space
+        self.on_erasure: Callable[[bytes], None] = lambda index: None
         self._overtaken: dict[bytes, bytes] = {}
         """By file, a copy that was saved. The notice of a save that this server missed has replaced its own."""
 
@@ -49,6 +50,7 @@ class Intake:
             self._store.record_holds()  # The log is being written again, so another start could not date them.
 
     def note(self, index: bytes, old: FileState, new: FileState) -> None:
+        self._note_arrival(old, new)
         if not (leaving := [copy for copy in old.copies if not new.copy(copy.header.id, copy.share)]):
             if new.notice is not old.notice and old.copies and old.copies[0].header.version == old.floor():
                 self._overtaken[index] = old.floor().id
@@ -66,12 +68,28 @@ class Intake:
             self._hold(index, leaving, new, overtaken or old.floor().id)
         after = new.copies[0].header.history if new.copies else None
         if not after or after.since != before.since:
+            self.on_erasure(index)
             if index in self._holds.waiting or self._store.holds(index) or self._archive.card(index):
                 self._holds.queue(index, hurried=True)
         elif after.kept != before.kept and all(copy.header.id != new.copies[0].header.parent for copy in leaving):
             self._holds.on_gap(index)
         if after and index in self._holds.waiting:
             self._space.expect(leaving[0].header, new.copies[0])
+
+    def _note_arrival(self, old: FileState, new: FileState) -> None:
+        """Unless its parent is kept, nothing else would show when a save from a wrong clock was made."""
+        if not (old.copies and new.copies and (history := (header := new.copies[-1].header).history)):
+            return
+        now_s, parent, holds = self._holds.now_s(), old.copies[-1].header, self._holds
+        if header.parent != parent.id or abs(history.time_us // 10**6 - now_s) <= keeping.CLOCK_SLACK_S:
+            return
+        is_edit = history.kept != NO_NAME and parent.history and parent.history.time_us != history.time_us
+        if is_edit and urgency.get() is not Urgency.REPAIR and len(holds.waiting) < HURRIED_FILES:
+            times_us, earlier = holds.signed_times_us(header.index), holds.arrivals.get(header.index, {})
+            times_us.update(one.history.time_us for one in old.headers() if one.history)
+            earlier = {time_us: at_s for time_us, at_s in earlier.items() if time_us in times_us}
+            holds.arrivals[header.index] = {history.time_us: now_s} | earlier
+            holds.queue(header.index)
 
     def admit(self, state: FileState, header: Header, added_chunks: int) -> None:
         if (head := state.head) and head.history and keeping.is_rewrite(head, header, added_chunks):

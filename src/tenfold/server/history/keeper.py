@@ -5,9 +5,11 @@ import logging
 import math
 from collections.abc import Callable, Collection
 from contextlib import suppress
-from itertools import islice, takewhile
+from itertools import accumulate, islice, takewhile
 
 from tenfold.base.waiting import wait
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.statements import Header
 from tenfold.protocol.file import keeping
 from tenfold.protocol.file.state import Copy
 from tenfold.server.history.holds import HURRIED_FILES, SETTLE_S, Holds
@@ -15,6 +17,7 @@ from tenfold.server.history.intake import Intake
 from tenfold.server.history.lists import NEVER, KeptList, UnreadError
 from tenfold.server.history.settling import Settler
 from tenfold.server.history.space import Space
+from tenfold.server.history.timekeeping import Timekeeper, sure_date_s
 from tenfold.server.limits.reserve import reserved_bytes
 from tenfold.server.membership import Membership
 from tenfold.server.serving.shares import Shares
@@ -35,6 +38,7 @@ class Keeper:
         self.holds = Holds(shares, on_gap)
         self.intake = Intake(shares, self.holds, space)
         self.settler = Settler(shares, membership, self.holds, space)
+        self.timekeeper = Timekeeper(shares)
         self._wanted = 0, False
         """The most room that has been asked for since the last pass, and whether for repair."""
         self._pass_ended = asyncio.Event()
@@ -43,8 +47,7 @@ class Keeper:
     def ask_for_room(self, size: int, for_repair: bool) -> asyncio.Event | None:
         """Has history give way until the store has so much free. The event is set when it has done what it can."""
         is_enough = self._space.want(size, for_repair=for_repair)
-        if for_repair and not is_enough and size > self._store.free_bytes:  # They may be guarded, so they go last.
-            self.holds.give_up_undecided(0)
+        is_enough = is_enough or (for_repair and bool(self._undecided_for(size)))
         self._wanted = max(self._wanted, (size, for_repair))
         if not (is_enough or self.holds.waiting or self.holds.stuck):
             return None
@@ -63,16 +66,15 @@ class Keeper:
                         await self._pass()
                 finally:
                     ended.set()
-                if (
-                    self.holds.waiting
-                    or self.holds.undecided
-                    or self.holds.stuck
-                    or self.holds.settled
-                    or self._archive.size
-                ):
+                if self._has_history:
                     await wait(self.holds.wake, 0 if self._due(0) else _BATCH_S if self.holds.waiting else SETTLE_S)
                 else:
                     await self.holds.wake.wait()
+
+    @property
+    def _has_history(self) -> bool:
+        holds = self.holds
+        return bool(holds.waiting or holds.undecided or holds.stuck or holds.settled or self._archive.size)
 
     def _due(self, within_s: float) -> list[bytes]:
         until = math.inf if len(self.holds.waiting) > HURRIED_FILES else self._host.now() + within_s
@@ -93,9 +95,13 @@ class Keeper:
                 with suppress(DiskFullError):
                     await self.holds.sync()
             await asyncio.sleep(0)
-        if is_review := self._host.now() >= self._reviewed_at + REVIEW_S:
+        is_review = self._host.now() >= self._reviewed_at + REVIEW_S
+        if self._has_history and (is_review or not self.timekeeper.has_begun):
+            self.timekeeper.read_clock()
+        if is_review:
             self._reviewed_at = self._host.now()
-            self.holds.give_up_undecided(keeping.DAYS * keeping.DAY_S)
+            oldest_s = sure_date_s(self._shares) - keeping.DAYS * keeping.DAY_S
+            self.holds.free([header for header, ending in self.holds.all_undecided() if ending.latest_s <= oldest_s])
             for index in self.holds.undecided:
                 self.holds.on_gap(index)
             await self._review()
@@ -128,18 +134,34 @@ class Keeper:
         return kept.stored.owner
 
     async def _relieve(self) -> None:
-        """Once the shelf has given what it can, stuck versions give way. One goes in each pass."""
+        """Once the shelf has given what it can, a stuck version gives way. Undecided ones go after those that may."""
         (wanted_bytes, for_repair), self._wanted = self._wanted, (0, False)
         reserved = reserved_bytes(self._store)
-        if not self.holds.stuck or await self._store.reclaim(max(wanted_bytes, reserved)):
+        if not (self.holds.stuck or (for_repair and self.holds.undecided)) or await self._store.reclaim(
+            max(wanted_bytes, reserved)
+        ):
             return
         ranked = [one for index in list(self.holds.stuck) for one in self.holds.ranked(index)[:1]]
+        if for_repair and all(rank == NEVER for rank, _ in ranked) and (going := self._undecided_for(wanted_bytes)):
+            self.holds.free(going)
+            for header in going:
+                self.holds.queue(header.index, hurried=True)
+            return
         guarded_too = self._store.free_bytes < (wanted_bytes if for_repair else reserved // 2)
         if ranked := [one for one in ranked if guarded_too or one[0] < NEVER]:
             _, copy = min(ranked, key=lambda one: one[0])
             log.warning("there is no room for an earlier version of file %s", copy.header.index.hex()[:16])
             await self._settle_file(copy.header.index, [copy])
             await self.holds.sync()
+
+    def _undecided_for(self, wanted_bytes: int) -> list[Header]:
+        """The oldest that could leave so much free, or none if even all would not."""
+        headers, short_bytes = (
+            [header for header, _ in self.holds.all_undecided()],
+            wanted_bytes - self._store.free_bytes,
+        )
+        sizes = accumulate((header.chunks * RECORD_BYTES for header in headers), initial=0)
+        return headers[: next((count for count, size in enumerate(sizes) if size >= short_bytes), 0)]
 
     async def _review(self) -> None:
         async for card in self._archive.cards():

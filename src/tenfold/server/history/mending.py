@@ -118,7 +118,9 @@ class Mender:
         self._comparing: Tasks[Group] = Tasks()
         self._running: Tasks[object] = Tasks()
         self._mended: dict[bytes, asyncio.Future[Result]] = {}
-        self._unsynced: list[_Want] = []
+        self._unsynced: list[tuple[bytes, _Want]] = []
+        self._unwritten: set[bytes] = set()
+        """The files of the backlog that have been fetched, and that the disk has had no room to record."""
         self._custodian = Custodian(shares, membership, keeper.holds, self._verify)
         self._wake = asyncio.Event()
         membership.on_change(self._on_change)
@@ -135,6 +137,14 @@ class Mender:
             want.due_at = min(want.due_at, self._now() + COMPARE_S[0] * (not want.is_backlog))
         return True
 
+    def suspect(self, index: bytes) -> None:
+        """A read has met damage, which the list may not show yet."""
+        if self.want(index):
+            self._ask_to_verify(self._wanted[index])
+
+    def _ask_to_verify(self, want: _Want) -> None:
+        want.verify |= self._now() > want.verified_at + REVIEW_S
+
     def _want(self, index: bytes) -> _Want:
         return self._wanted.setdefault(index, _Want(self._now(), self._now() + COMPARE_S[0]))
 
@@ -148,7 +158,11 @@ class Mender:
         if features.HISTORY not in self._membership.roster.features:
             return False
         seats = {seat.group: seat.slot for seat in self._membership.held() if self._can_catch_up(seat)}
-        if not self._surveyed.issuperset(seats.items()) or any(want.is_backlog for want in self._unsynced):
+        if (
+            not self._surveyed.issuperset(seats.items())
+            or self._unwritten
+            or any(want.is_backlog for _, want in self._unsynced)
+        ):
             return True
         backlog = (index for index, want in self._wanted.items() if want.is_backlog and not want.is_hopeless)
         return any(self._membership.seat(index).group in seats for index in backlog)
@@ -168,7 +182,7 @@ class Mender:
             is_lacking = want.shortfall.versions or (want.is_backlog and want.result is not Result.FAILED)
             if want.result and want.futile >= FUTILE_TRIES and is_lacking:
                 found.setdefault(index, _HOLDUPS.get(want.result, Holdup.FEW_SHARES))
-        return found
+        return dict.fromkeys(self._unwritten, Holdup.NO_ROOM) | found
 
     def _can_catch_up(self, seat: Seat) -> bool:
         has_quorum = len(self._membership.present(seat.holders)) + 1 >= WRITE_QUORUM
@@ -203,12 +217,21 @@ class Mender:
                     want.due_at = math.inf
                     self._due.put_nowait(index)
             is_idle = self._due.empty() and not self._mended
-            if (count := len(self._unsynced)) and (is_idle or now >= synced_at + COMPARE_S[0]):
-                with suppress(DiskFullError):
-                    await self._holds.sync()
+            if (self._unsynced and is_idle) or (
+                (self._unsynced or self._unwritten) and now >= synced_at + COMPARE_S[0]
+            ):
+                await self._sync()
                 synced_at = self._now()
-                del self._unsynced[:count]
             await wait(self._wake, _BACKLOG_TICK_S if self.is_behind else COMPARE_S[0])
+
+    async def _sync(self) -> None:
+        mended = self._unsynced.copy()
+        try:
+            await self._holds.sync()
+            self._unwritten.clear()
+        except DiskFullError:
+            self._unwritten.update(index for index, want in mended if want.is_backlog)
+        del self._unsynced[: len(mended)]
 
     async def _work(self) -> None:
         while True:
@@ -319,7 +342,8 @@ class Mender:
             raise Refusal(Reason.BUSY, "too many files' earlier versions are being fetched")
         has_sat = self._membership.roster.has_sat(sender, self._membership.seat(index).group)
         want, ended = self._want(index), asyncio.Event()
-        want.verify |= request.verify and self._now() > want.verified_at + REVIEW_S
+        if request.verify:
+            self._ask_to_verify(want)
         want.shortfall.is_demanded |= peer.admission.role != Role.SERVER
         want.givers |= dict.fromkeys([sender] * has_sat)
         mended = self._start(index)
@@ -397,7 +421,7 @@ class Mender:
         elif not want.again or want.due_at == math.inf:
             want.due_at = now + min(_BACKLOG_TICK_S + (now - want.since) / 4, COMPARE_S[not want.again])
         if result is Result.DONE:
-            self._unsynced.append(want)
+            self._unsynced.append((index, want))
             if want.again:
                 self.want(index)
 

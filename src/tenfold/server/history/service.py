@@ -6,6 +6,8 @@ from contextlib import suppress
 
 from tenfold.base.tasks import Supervisor, stop
 from tenfold.protocol.wire.history_messages import CompareKept, GetKept, GetKeptHeaders, MendKept
+from tenfold.protocol.wire.message import Message
+from tenfold.server.history.erasures import Erasures
 from tenfold.server.history.giving import Giver
 from tenfold.server.history.keeper import Keeper
 from tenfold.server.history.mending import Mender
@@ -13,7 +15,7 @@ from tenfold.server.history.serving import KeptReads
 from tenfold.server.history.space import Space
 from tenfold.server.membership import Membership
 from tenfold.server.repair.scrub import FILE_BYTES, Pay
-from tenfold.server.serving.connection import Connections
+from tenfold.server.serving.connection import Connection, Connections
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DiskFullError
 
@@ -25,17 +27,22 @@ class History:
         self.mender: Mender = Mender(shares, membership, self.keeper, space)
         self.reads = KeptReads(shares, membership, self.keeper.holds, self.mender.is_behind_with)
         self.giver = Giver(shares, membership, self.keeper, self.mender.want)
+        self._erasures = Erasures(shares.peers, membership)
+        self.keeper.intake.on_erasure, self.reads.on_damage = self._erasures.note, self.mender.suspect
         self._archive = shares.store.archive
         self._tasks: list[asyncio.Task[None]] = []
         shares.store.ask_for_room = self.keeper.ask_for_room
         connections.handlers[GetKept] = self.reads.versions
         connections.handlers[GetKeptHeaders] = self.reads.headers
         connections.handlers[CompareKept] = self.mender.compare
-        connections.handlers[MendKept] = self.mender.mend_now
+        connections.handlers[MendKept] = self._mend
         self.keeper.intake.resume()
 
+    async def _mend(self, peer: Connection, request: MendKept) -> Message:
+        return await (self.giver.erase if request.is_erased else self.mender.mend_now)(peer, request)
+
     def start(self, supervisor: Supervisor) -> None:
-        self._tasks = supervisor.start(self.keeper.run(), self.mender.run())
+        self._tasks = supervisor.start(self.keeper.run(), self.mender.run(), self._erasures.run())
 
     async def close(self) -> None:
         await stop(self._tasks)

@@ -38,6 +38,7 @@ class KeptReads:
     ) -> None:
         self._membership, self._is_behind = membership, is_behind
         self._shares, self._holds, self._archive = shares, holds, shares.store.archive
+        self.on_damage: Callable[[bytes], None] = lambda index: None
         self._views: dict[tuple[Card | None, bytes], tuple[KeptList, View]] = {}
 
     async def versions(self, peer: object, request: GetKept) -> KeptVersions:
@@ -57,7 +58,9 @@ class KeptReads:
         for entry in entries:
             add(entry.kept, kept.stored.share, entry.size, entry.kept.id in whole)
         former = self._membership.former(request.index) if is_behind or not listed else ()
-        return KeptVersions(list(listed.values())[-MAX_LISTED:], max(0, now_s), is_behind, former)
+        arrivals = self._holds.arrivals.get(request.index, {}) | kept.stored.arrivals
+        ages = tuple((time_us, now_s - at_s) for time_us, at_s in arrivals.items() if at_s <= now_s)
+        return KeptVersions(list(listed.values())[-MAX_LISTED:], max(0, now_s), is_behind, former, ages[:MAX_LISTED])
 
     async def headers(self, peer: object, request: GetKeptHeaders) -> KeptHeaders:
         held, kept, entries = await self._all(request.index)
@@ -74,9 +77,11 @@ class KeptReads:
             card = self._archive.card(request.index)
             try:
                 return await self._read(request, card)
-            except Refusal:
-                self._views.pop((card, request.version), None)
+            except Refusal as refusal:
+                kept, _ = self._views.pop((card, request.version), (None, None))
                 if self._archive.card(request.index) == card:
+                    if refusal.reason == Reason.DAMAGED and kept and kept.find(request.version) in kept.whole():
+                        self.on_damage(request.index)
                     raise
 
     async def _read(self, request: Fetch | GetHashes, card: Card | None) -> Records | Hashes:

@@ -22,6 +22,7 @@ from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.server.history.holds import MAX_STUCK_HOLDS, Held, Holds
 from tenfold.server.history.lists import KeptList, UnreadError, source_of
 from tenfold.server.history.space import NoRoomError, Space
+from tenfold.server.history.timekeeping import sure_date_s
 from tenfold.server.history.undo import difference
 from tenfold.server.limits.reserve import reserved_bytes
 from tenfold.server.membership import Membership
@@ -85,6 +86,7 @@ class Settler:
             if (newest := current.header if current else state.newest()) and newest.history:
                 kept.newest, stored.current_us = newest, newest.history.time_us
             await kept.tidy(erased_below)
+            self._shelve_arrivals(kept)
             kept.put()
         for share in sorted(kept_shares.union([stored.share] * bool(kept.entries)) - {seated}):
             self.on_surplus(index, share)
@@ -98,8 +100,13 @@ class Settler:
         }
         return current
 
+    def _shelve_arrivals(self, kept: KeptList) -> None:
+        if arrivals := self._holds.arrivals.pop(kept.index, {}) | kept.stored.arrivals:
+            times_us = self._holds.signed_times_us(kept.index).union(entry.kept.time_us for entry in kept.entries)
+            kept.stored.arrivals = {time_us: at_s for time_us, at_s in arrivals.items() if time_us in times_us}
+
     def _is_expired(self, copy: Copy, ending: Ending | None) -> bool:
-        return bool(ending and Kept.of(copy.header, *ending).expires_s <= self._holds.now_s())
+        return bool(ending and Kept.of(copy.header, *ending).expires_s <= sure_date_s(self._shares))
 
     def _count_at_once(self, held: list[Held]) -> int:
         """The oldest that surely fit, and at least one that is kept. They leave room for the next."""
