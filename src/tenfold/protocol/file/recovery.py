@@ -9,7 +9,7 @@ from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.format.tree import Span
 from tenfold.protocol.file import twins
 from tenfold.protocol.file.accept import is_floor
-from tenfold.protocol.file.reading import LIARS, Answer, Source, distinct_shares, sources
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM, Answer, Source, distinct_shares, sources
 from tenfold.protocol.membership.view import NO_SLOT
 
 
@@ -35,6 +35,15 @@ def twinned(answers: Sequence[Answer], own: Iterable[Header] = ()) -> list[Heade
 def saved_header(answers: Sequence[Answer]) -> Header | None:
     floor = floor_of(answers)
     return next((answer.known[floor] for answer in answers if floor in answer.known), None)
+
+
+def has_lost(witnesses: Sequence[Answer], header: Header) -> bool:
+    """Whether a twin of this version is the one that counts, and this one cannot have been confirmed."""
+    if (saved := saved_header(witnesses)) and header.version > saved.version and twins.are_twins(header, saved):
+        return True
+    witnesses = [witness for witness in witnesses if witness.floor < header.version]
+    is_judged = sum(header.version in witness.votes.lost for witness in witnesses) > LIARS
+    return is_judged and len(twins.deniers(header.version, witnesses)) >= WRITE_QUORUM
 
 
 def is_current(answer: Answer, header: Header) -> bool:

@@ -70,6 +70,13 @@ def _has_passed(answer: Answer | None, copy: Copy) -> bool:
     return bool(answer and any(one.version > max(answer.floor, copy.header.version) for one, _ in answer.copies))
 
 
+async def _has_failed(inquiry: Inquiry, header: Header) -> bool:
+    """Whether a version can never have been saved."""
+    witnesses = [inquiry.answers[key] for key in inquiry.counted]
+    has_lost = header.sequence >= inquiry.least_sequence and recovery.has_lost(witnesses, header)
+    return has_lost or await inquiry.is_denied(header, WRITE_QUORUM, False)
+
+
 class Surplus:
     """Marks are on disk before the copies that they stand for, so no scan is needed to know where to look."""
 
@@ -274,28 +281,29 @@ class Surplus:
         return covered
 
     async def _hand_over(self, mark: Mark, view: View, index: bytes, covered: list[Copy]) -> Holdup | None:
-        """None if nobody can need a file's copies here. Seven witnesses deny a version that was never saved."""
+        """None if nobody can need a file's copies here."""
         share, state, inquiry = mark[1], await self._store.peek(index), Inquiry(self._peers, index)
         for copy in () if state.final_deletion() else state.copies:
             if copy.share != share or copy in covered:
                 continue
-            if copy.header.version > state.floor():
-                await inquiry.take(view.servers)
-                if await inquiry.is_denied(copy.header, WRITE_QUORUM, False):
-                    continue
+            await inquiry.take(view.servers)
+            if copy.header.version > state.floor() and await _has_failed(inquiry, copy.header):
+                continue
             if await self._is_bygone(inquiry, view, copy):
                 continue
             await self._hurry_stand_ins(mark, view, inquiry)
             has_passed = _has_passed(inquiry.answers.get(view.servers[share]), copy)
-            return Holdup.UNCONFIRMED if has_passed else Holdup.CURRENT
+            return (
+                Holdup.UNCONFIRMED if has_passed or recovery.twinned(inquiry.heard, state.headers()) else Holdup.CURRENT
+            )
         return None
 
     async def _is_bygone(self, inquiry: Inquiry, view: View, copy: Copy) -> bool:
         """As `_is_covered`, where a later version that seven witnesses show to stay counts, at any link."""
-        await inquiry.take(view.servers)
-        found = inquiry.findings()
+        found, held = inquiry.findings(), {header for answer in inquiry.heard for header, _ in answer.copies}
+        failed = {header for header in held if await _has_failed(inquiry, header)}
         return await self._is_covered(
-            inquiry, view, copy, lambda one: found.get(one.id) or inquiry.is_acknowledged(one)
+            inquiry, view, copy, lambda one: found.get(one.id) or inquiry.is_acknowledged(one), failed
         )
 
     async def _hurry_stand_ins(self, mark: Mark, view: View, inquiry: Inquiry) -> None:
@@ -309,7 +317,12 @@ class Surplus:
                 shares += sorted({other for _, other in answer.copies}.difference(shares))
 
     async def _is_covered(
-        self, inquiry: Inquiry, view: View, surplus: Copy, is_cover: Callable[[Header], bool]
+        self,
+        inquiry: Inquiry,
+        view: View,
+        surplus: Copy,
+        is_cover: Callable[[Header], bool],
+        failed: Collection[Header] = (),
     ) -> bool:
         """Whether the slot's holder has this copy, and each other share that it has is covered in the same way."""
         copies, replacements = [surplus], []
@@ -324,7 +337,7 @@ class Surplus:
                 return False
             replacements.append((holder, copy, replacement))
             others = (Copy(header, share, 0) for header, share in answer.copies if share != copy.share)
-            copies += [other for other in others if other not in copies]
+            copies += [other for other in others if other not in copies and other.header not in failed]
         for holder, copy, replacement in reversed(replacements):
             if not (
                 await self._is_read_back(holder, copy, replacement.sequence)
