@@ -199,10 +199,14 @@ async def test_files_are_not_said_to_wait_for_a_council_while_all_ten_holders_sa
     assert (await reports(world))[:2] == ("short", "11 servers down")
 
 
+@pytest.mark.parametrize("restart", [False, True])
 @simulated(group_bits=3, converges=False)
-async def test_holders_that_only_cannot_reach_each_other_have_their_shares_counted(world):
+async def test_holders_that_only_cannot_reach_each_other_have_their_shares_counted(world, restart):
     for _ in range(20):
         await world.device().create(b"minutes")
     world.network.partition(world.servers[:3], world.servers[:3])
+    for server in world.servers[:3] * restart:
+        server.kill()
+        server.start()
     await asyncio.sleep(60)
     assert (await overview(world)).files_by_shares == [0] * 10 + [20]

@@ -210,7 +210,7 @@ async def take_stock(census: Census, book: AddressBook) -> Stocktake:
         await census.exchange_news(book)
     statuses = await census.all_statuses(book)
     silent = [server.key for server, one in statuses.items() if not one or is_hung(one) or one.failing_disk]
-    misses = Counter(key for one in statuses.values() if one for key in dict(one.silent_s))
+    misses = Counter(key for one in statuses.values() if one for key in {*dict(one.silent_s), *one.absent})
     # One that more fellows miss gets no repairs, and may be about to lose its slots.
     heard = [server.key for server in statuses if 0 < misses[server.key] <= LIARS and server.key not in silent]
     if silent or heard:

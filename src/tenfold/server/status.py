@@ -130,6 +130,7 @@ class Reporter:
             failing_disk=membership.has_failing_disk,
             councils=len(councils),
             owed_files=len(owed_files),
+            absent=tuple(filter(membership.is_absent, sorted({key for seat in held for key in seat.holders}))),
             unreached=tuple(membership.unreached()[:TOTAL_SHARES]),
             owed_examples=tuple(owed_files)[:MAX_EXAMPLES],
             owed=_by_cause(owed_files),

@@ -220,6 +220,8 @@ class Status(Message):
     """Its `blank_groups` are all that there are, since no join in its notes is from release 0.4.0."""
     undecided: tuple[tuple[Count, Count], ...] = ()
     """For each group, the prefix and the number of files that an unfinished save keeps from being read."""
+    absent: tuple[Key, ...] = ()
+    """The fellow holders that do not answer it. `silent_s` lacks those that have not done so since its start."""
 
     @property
     def is_for_guest(self) -> bool:
