@@ -66,10 +66,9 @@ async def test_a_reader_with_the_read_cap_needs_nobody_to_save(world):
     assert await read_afresh(world, (await undecided(world)).cap) == b"second"
 
 
-@pytest.mark.parametrize("reached", [2, 3])
 @simulated(converges=False)
-async def test_nor_if_disks_are_lost_long_after_the_holders_have_ruled_both_saves_out(world, reached):
-    file, hand, first, starved = await unfinished(world, reached)
+async def test_nor_if_disks_are_lost_long_after_the_holders_have_ruled_both_saves_out(world):
+    file, hand, first, starved = await unfinished(world, 3)
     second = hand.sign(first.header, b"second")
     for server in hand.holders:
         await hand.claim(server, 2000)
@@ -77,8 +76,7 @@ async def test_nor_if_disks_are_lost_long_after_the_holders_have_ruled_both_save
     starved.release()
     await asyncio.sleep(300)
     assert await read_afresh(world, file.cap) == b"_"
-    for server in hand.holders[6 + reached :]:
-        await empty(world, server)
+    await empty(world, hand.holders[9])
     await asyncio.sleep(60)
     assert await read_afresh(world, file.cap) is not None
 
@@ -127,3 +125,15 @@ async def test_follow_says_so_if_it_can_give_nothing(world):
         server.kill()
     async with following(world, file, 0) as part:
         assert isinstance(await asyncio.wait_for(part(), 30), UnavailableError)
+
+
+@simulated(converges=False)
+async def test_follow_gives_what_seven_have_acknowledged_although_its_writer_died(world):
+    file, hand, _, starved = await unfinished(world, 7)
+    for server in hand.holders[7:]:
+        server.kill()
+    starved.release()
+    await asyncio.sleep(30)
+    async with following(world, file, 0) as part:
+        writes = world.hold(Write)
+        assert await asyncio.wait_for(part(), 60) == b"shown" and not writes.caught

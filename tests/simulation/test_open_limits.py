@@ -210,9 +210,11 @@ async def test_what_four_holders_show_stays_although_one_of_them_loses_its_disk(
     assert shown in (None, await read_afresh(world, file.cap))
 
 
-@known("nothing on a machine shows a save that both its folders have lost")
+@pytest.mark.parametrize(
+    "power_cut", [True, pytest.param(False, marks=known("nothing shows a save that both folders have lost"))]
+)
 @simulated(servers=13, group_bits=0, converges=False)
-async def test_a_holder_that_has_lost_a_save_unawares_gives_no_old_read_beside_three_that_missed_it(world):
+async def test_a_holder_that_has_lost_a_save_unawares_gives_no_old_read_beside_three_that_missed_it(world, power_cut):
     file = await world.device().create(b"_")
     await asyncio.sleep(10)
     holders = world.holders(file)
@@ -220,9 +222,12 @@ async def test_a_holder_that_has_lost_a_save_unawares_gives_no_old_read_beside_t
     world.isolate(*holders[:3])
     await file.append(b"A")
     for server in holders[3:]:
-        server.kill()
+        server.kill(power=power_cut)
     file.device.kill()
-    holders[3].revert(before)
+    if power_cut:
+        holders[3].restore(before[0])
+    else:
+        holders[3].revert(before)
     for server in holders[:3]:
         server.kill()
     world.calm(dead=holders[4:])

@@ -155,3 +155,17 @@ async def test_a_conflict_with_a_saved_version_saves_nothing(world):
     theirs = await (await world.device().open(file.cap)).append(b" theirs")
     assert isinstance(await outcome(file.append(b" mine", read)), ConflictError)
     assert await file.stat() == theirs
+
+
+@simulated(converges=False)
+async def test_an_edit_that_two_took_and_five_refused_does_not_hide_its_file_while_three_are_away(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    for server in holders[:3]:
+        server.kill()
+    for server in holders[3:8]:
+        server.drive.fill()
+    await asyncio.sleep(5)
+    await outcome(file.append(bytes(range(256)) * 100))
+    assert await outcome((await world.device().open(file.cap.read_cap())).read()) == b"_"

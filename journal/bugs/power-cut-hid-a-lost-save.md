@@ -1,0 +1,22 @@
+# After a power cut, a server could vouch for a disk that had lost a confirmed save (K31)
+
+**Found by** the review of 0.6.0's limits. The simulator showed it.
+
+**How it showed.** Three holders missed a save. The other seven lost power, and one returned with no trace of the save in its log. With the three, it gave the old version.
+
+**Cause.** Only the key folder's copy of the change number shows such a loss, and that was synced every 30 s. The same power cut took it back.
+
+**Fix.** A server syncs that copy before it confirms a notice. So each of the seven on which a returned save rests either has the notice, or knows that its folder is old. Notices that wait together share one sync.
+
+| Option | Outcome |
+|---|---|
+| No folder counts as current until it has caught up | Built. It also covers both folders going back. But four sound disks could then not restart a group: `test_three_founders_that_are_set_up_a_second_time_learn_from_four_current_disks` read nothing |
+| Sync the copy with every sync of the store | Built, and it cured the case. It doubles all syncs, and ran on the event loop |
+| Sync it before confirming a notice | Chosen |
+
+**Cost.** A save waits for one more sync on each holder, three in place of two. It is on the key folder's disk, so a slow one there now slows saves, and a card wears faster.
+
+**Left.** A machine whose two folders go back together is byte for byte one that missed the save, and counts as a liar. The row's other two cases, a liar beside seven lost disks and four replaced holders beside four that lost both folders,
+have more than three such. See [the limits](../limits-of-seven-and-four.md).
+
+**Test.** `test_a_holder_that_has_lost_a_save_unawares_gives_no_old_read_beside_three_that_missed_it` in `tests/simulation/test_open_limits.py`. It is an expected failure where both folders go back.
