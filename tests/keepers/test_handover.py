@@ -8,7 +8,7 @@ from model.keepers import FIRST, NAMED, SERVERS, signer
 from tenfold.admin.foresight import missed_under
 from tenfold.client.api.health import check
 from tenfold.format.deed import Pass, Role
-from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.addresses import AddressBook, Move
 from tenfold.protocol.membership.enrolment import Enrolment, Inherited, believed, copied
 from tenfold.protocol.membership.keepers import NO_TERM, Succession, first_serial
 from tenfold.protocol.membership.takeover import Estate, first_roster, with_key
@@ -148,3 +148,11 @@ async def test_servers_that_have_left_are_not_counted_on_to_hold_shares(world):
     assert rekeyed in await with_census(world.device(), missed)
     running = {server.key: server.key for server in (*world.servers[:4], *world.servers[8:])}
     assert Estate(running, left=frozenset(list(running)[:4])).missed_under(world.roster)
+
+
+def test_a_rekeyed_servers_old_move_hides_no_other():
+    movers = signer("rekeyed"), signer("other")
+    first, second = (replace(SERVERS[at], key=one.key) for at, one in enumerate(movers))
+    book = AddressBook(replace(NAMED, servers=(with_key(first, signer("new").key, NAMED.serial), second)))
+    book.take_moves([Move.sign(one, 1, "old:1", "new:1") for one in movers])
+    assert list(book.moves) == [second.key]
