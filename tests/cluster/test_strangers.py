@@ -19,6 +19,7 @@ from tenfold.server.serving.connection import Connections
 
 SERVER = signer("server")
 MEMBER = Identity(signer("member"), Pass.issue(FIRST, Role.MEMBER, signer("member").key))
+FLOODER = Identity(signer("flooder"), Pass.issue(FIRST, Role.MEMBER, signer("flooder").key))
 IMPOSTOR = Identity(signer("stranger"), MEMBER.admission)
 
 
@@ -99,3 +100,16 @@ async def test_strangers_push_out_no_members_half_sent_request(listener):
     for number in range(1, 50):
         stranger.say(packets.PIECE, number, 0, bytes(half), half + 1)
     assert 1 in member.answer._exchanges and 1 not in stranger.answer._exchanges
+
+
+async def test_a_member_cannot_push_out_anothers_stream(listener, monkeypatch):
+    monkeypatch.setattr("tenfold.net.listener.MAX_STREAMS", 4)
+    first, *others = (Caller(listener, who) for who in (MEMBER, *[FLOODER] * 10))
+    assert not first.stream.closed and sum(not other.stream.closed for other in others) == 3
+
+
+async def test_nor_anothers_half_sent_request(listener):
+    first, *others = callers = [Caller(listener, who) for who in (MEMBER, *[FLOODER] * 100)]
+    for caller in callers:
+        caller.stream.data_received((60_000).to_bytes(4) + bytes(50_000))
+    assert not first.stream.closed and others[0].stream.closed

@@ -8,19 +8,15 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from model.keepers import FIRST, signer
 from tenfold.admin.census import Census
 from tenfold.admin.status_page.serve import PageServer
 from tenfold.format import chunks
-from tenfold.format.deed import Pass, Role
 from tenfold.net import packets
 from tenfold.net.link import Link
 from tenfold.peers.fetch import decoded
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.roster import Identity
 from tenfold.protocol.wire.messages import Fetch, Records
-from tests.cluster.test_strangers import Caller, listener  # noqa: F401
 from tests.net.routers import PORT, Machine, routed
 from tests.net.test_sessions import ask
 from tests.net.wire import request, wired
@@ -51,14 +47,6 @@ async def test_a_servers_key_does_not_open_a_recorded_session(wire):
     await ask(wire, wire.device()[0])
     opening, called = wire.recorded[0]
     assert not packets.unseal_opening(packets.private_key(called.signer), opening)
-
-
-@open_bug("streams are not shared out among members")
-async def test_a_member_cannot_push_out_anothers_stream(listener, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("tenfold.net.listener.MAX_STREAMS", 4)
-    victim, flooder = (Identity(one, Pass.issue(FIRST, Role.MEMBER, one.key)) for one in map(signer, "ab"))
-    first, *_ = (Caller(listener, who) for who in (victim, *[flooder] * 10))
-    assert not first.stream.closed
 
 
 @open_bug("first requests leave before the server has proved its key")
