@@ -9,6 +9,7 @@ from tenfold.config.keys import Keys
 from tenfold.errors import BadInputError
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
+from tenfold.net.names import numeric
 from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
 from tenfold.protocol.membership.handicaps import CLOSED
 from tenfold.protocol.membership.keepers import KeeperTerm, leads_on
@@ -78,12 +79,12 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
 
 
 def _contacts(keys: Keys, book: AddressBook) -> list[ServerEntry]:
-    """Open servers, and first those that have never moved, since they are likeliest to stay. Each key has its own."""
+    """Open servers, and first the likeliest to stay: those that have never moved, by name. Each key has its own."""
 
-    def rank(server: ServerEntry) -> tuple[bool, bool, bytes]:
+    def rank(server: ServerEntry) -> tuple[bool, tuple[bool, bool], bytes]:
         is_closed = bool(introducers_of(server)) or CLOSED in server.handicaps
         has_moved = server.address != book.roster.by_key[server.key].address
-        return is_closed, has_moved, hashlib.sha256(salt + server.key).digest()
+        return is_closed, (has_moved, bool(numeric(server.address))), hashlib.sha256(salt + server.key).digest()
 
     salt = keys.identity().signer.key
     serving = sorted((book.find(one.key) or one for one in book.roster.servers if not one.retired), key=rank)
