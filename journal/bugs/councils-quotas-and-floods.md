@@ -1,16 +1,50 @@
-# Councils, quotas and floods: what stays open
+# Councils, keepers and floods: what was tried, and stays open
 
-**Found by** a review of the project's documents and journal. None of these is fixed. Each has a test in `tests/keepers/test_open_limits.py` that is expected to fail.
-The cures below were reasoned about, and neither modelled nor built.
+**Found by** a review of the project's documents and journal. The tests that show these are in `tests/keepers/`, and are expected to fail.
+[Quotas](large-grids-allowed-four-quotas.md), [audits](earlier-versions-were-not-audited.md) and [streams](a-member-pushed-out-others-streams.md) have been mended.
 
-| Bug | Cause | The cure that was considered, and why it was left |
+## Four councillors who hold nothing can take a group over
+
+`model/councillors.py` compares who could sign a forgery with who is left to sign after a storm. From 15 councillors on, the two overlap as soon as a device has missed one replacement of a holder that is gone. So no rule on signers is both safe and live.
+Two cures were built, and run against 46 simulations of membership.
+
+| Cure | The four | What else happened |
 |---|---|---|
-| Four councillors who hold nothing can take a group over | Any four that have sat on the council make a certificate | *Four present holders sign.* A device would then need the whole chain of views since the founding. *Eight of 21 sign.* A bid already needs 11 up, so with three liars this stalls nothing by count. But it doubles every certificate, needs eight to see a holder as silent, changes nothing on grids of up to 13, and devices of 0.6.0 would still believe four. Polls also allow for only three liars in a council |
-| The keeper's key can destroy any file | It admits servers, so it can fill any council | Trustees would have to sign every roster |
-| A server's key opens recorded sessions, and first requests can be replayed | The first request leaves before any answer | A round trip more for each session. Contents stay encrypted under their caps, and only harmless requests leave early |
-| A member can push out others' streams, and two can take all of a server's time | Streams, CPU, disk and bandwidth are not shared out | Each would need a queue for every member. [Sessions and requests](two-members-took-all-sessions.md) are mended |
-| A server can aim devices' first requests at a bystander | As for replays | The same round trip |
-| The status page has no password | It is meant for loopback | A password would break existing scrapers |
-| Beyond 33 servers a member can store two to four quotas | Each server asks 32 others, and halves the estimate | *Count on all 900 when the sample comes near the quota.* That is 900 requests from each holder, too many to repeat every second. Repeated seldom, a deletion would count only after a minute, while a device whose trash has given way waits 3 s. It needs an accountant for each member |
-| Earlier versions are not audited, and a server can pass by fetching what it is asked for | Audits pick current versions. Any three shares give the rest | The first is only work. The second cannot be told from a slow disk unless shares are sealed for each server, which repair could not redo |
-| A recovery code fails once its seven servers have moved | It has no other address | None without some lasting name. Servers that are listed by name keep a code alive, and `--roster` gets past it |
+| [Four of the holders that the reader knows must sign](../patches/holders-endorse.patch) | Stopped | 14 failed. Saves did not resume after the loss of four holders, stale devices never found their files, and founders could not retire |
+| [Any eight must sign](../patches/eight-endorsers.patch) | Stopped | All passed. But eight of the eleven who hold nothing still take the group, so the promise stays broken at the brief's size. Release 0.6.0 cannot decode such a view, and its own certificates would have to stay valid |
+
+Only a chain of every view since the founding, each signed by the holders before, would tell the two apart. It grows without bound, and ends for good when seven holders lose their keys. Neither cure is kept.
+
+## The keeper's key can destroy any file
+
+An honest keeper must be able to replace all servers, one after another. A thief does the same with servers of their own, by rosters that differ in nothing, and then wipes them. No server can refuse the one and obey the other, unless trustees sign every roster.
+
+A server that alone has taken a thief's split refuses the successor's roster. Letting the successor believe any one server's split cured that test, and failed `test_scattered_liars_cannot_have_a_successor_split_the_groups`.
+Asking for the signed roster would not help, since the thief can give one to a liar. One liar could then split the whole grid for good, which is worse than one server that has to join again.
+
+## First requests can be replayed, and aimed at a bystander
+
+[Holding every request until the welcome](../patches/wait-for-the-welcome.patch) ends both: the bystander's test passed, and the replayed request was no longer carried out.
+It failed seven other tests in `tests/net/test_sessions.py`, four of them for the promise that a first request takes one round trip.
+It is not kept. `model/replays.py` shows that a replay loses nothing and makes no answer wrong, and the bystander gets at most 80 KiB of ciphertext. Forward secrecy was never promised.
+
+Two copies of one snapshot, whose kernel does not reseed, are in the same state and so draw the same nonces. No program can differ from itself.
+
+## Two members can take all of a server's time
+
+Sessions, requests, streams and memory are shared out. Processor, disk and line are not. A server learns whose a packet is only by opening it, and strangers can fill its line without any pass, so no queue inside it could promise a member time. Nothing was built for these three.
+
+## The status page has no password
+
+Demanding one passed the open test, and failed three in `tests/operations/test_status_page.py`, which fetch the page as 0.6.0's manual says. Every scraper would fail likewise, and with it all alerts.
+It is not kept: the page is on loopback unless its owner names another address, and metrics are off.
+
+## A former keeper can have a version shown as "NAME (unverified)"
+
+That keeper can derive the member's key, so its signature has the very bytes of one that the member made before the succession, or makes with 0.6.0. No reader can tell them apart.
+Showing all such authors as "unknown" passed the open test, and failed the three cases of `test_a_former_keeper_cannot_name_another_as_an_author`. It takes the names from all of an inherited member's versions, so the true label stays.
+
+## A recovery code fails once its seven servers have moved
+
+A device that knows only dead addresses has nobody to ask. More addresses only put that off: seven take 672 characters, 30 take 2,850, and all 900 take 85,680.
+Only a name can follow a server. So a code now begins with up to three servers that are listed by name (`tests/config/test_contacts.py`).

@@ -15,3 +15,10 @@
 **A second tester** kept a server from leaving, as a member with more keys than a registrar has room for. A leaver no longer waits for such members, or for revoked ones.
 
 **Test.** `tests/keepers/test_handover.py`
+
+## The model
+
+`model/enrolments.py` was written afterwards. It runs these rules with three lying newcomers, three missed answers and a thief. They hold, and fail if a leaver is content with six or a copy keeps its date.
+
+It also shows a limit. If only four honest servers have an enrolment and one is away, a leaver does not take it for owed, and the member needs `rekey` after a succession.
+Waiting for whatever absent servers might have would let any member keep a server from leaving, by enrolling with three. It is an expected failure in `tests/keepers/test_handover_model.py`.
