@@ -12,6 +12,7 @@ from tenfold.admin.census import Census
 from tenfold.admin.estate import Heir
 from tenfold.base import system
 from tenfold.cli.main import main
+from tenfold.config import key_file
 from tenfold.config.cooperative import Cooperative
 from tenfold.config.proposal import read_proposal
 from tenfold.config.server import load_server
@@ -201,3 +202,62 @@ def test_neither_an_invitation_nor_an_older_device_begins_a_succession(coop):  #
         assert main(["publish", str(new / "roster"), "--force", "--home", str(coop.grid.home)]) == 5
     assert "server-9.txt" in coop.take_over(new, codes, range(9))
     assert "former keeper" in tenfold("doctor", "--home", sleeper, code=1).text
+
+
+def kill_at_each_step(*arguments, then=lambda: None):
+    for steps in itertools.count(1):
+        if not is_killed(steps, *arguments):
+            return
+        then()
+
+
+def test_the_commands_that_ask_servers_are_finished_by_repeating_them(coop):  # noqa: F811
+    folder, sam = ("--dir", coop.keeper), coop.join("sam", coop.run("invite", "Sam").text)
+    with mock.patch("tenfold.cli.succession.ask_own_keys", return_value={}):
+        kill_at_each_step("coop", "trustees", *coop.trustees(NAMES), *folder)
+    steps = itertools.count(1)
+    while "own keys of 0 of 10" in coop.run("trustees").text:
+        assert is_killed(next(steps), "coop", "refresh", *folder)
+    coop.run("revoke", "Sam")
+    kill_at_each_step(
+        "publish", coop.keeper / "roster", "--home", coop.grid.home, then=lambda: coop.grid.cli("put", "-")
+    )
+    wait_for(lambda: tenfold("put", "-", "--home", sam, code=None).returncode == 4)
+    assert "own keys of 10 of 10" in coop.run("trustees").text
+
+
+def test_a_killed_change_of_passphrase_leaves_a_key_that_opens(run, tmp_path, monkeypatch):  # noqa: F811
+    (tmp_path / "words").write_text("crème brûlée at noon")
+    monkeypatch.setenv(key_file.PASSPHRASE_FILE, "words")
+    kill_at_each_step("coop", "passphrase", "--new", "words", then=lambda: run("coop", "code", "s1", "--server"))
+
+
+def test_a_table_gives_no_new_id_to_a_member_who_has_files_but_never_enrolled(coop):  # noqa: F811
+    rip = coop.join("rip", coop.run("invite", "Rip").text)
+    tenfold("put", "-", "home:diary", "--home", rip, stdin=b"dear")
+    coop.run("invite", "Late")
+    coop.name_trustees()
+    coop.enrol(coop.grid.home)
+    members = "--members", coop.keeper / "members.json"
+    coop.take_over(*coop.propose("new", coop.keeper / "roster", "--not-stolen", *members))
+    (table := coop.path / "members.csv").write_text("name\nLate\nRip\n")
+    assert b"'Rip' has files" in coop.run("code", "--table", table, "--anew", code=2).stderr
+    table.write_text("name\nLate\n")
+    coop.run("code", "--table", table, "--anew")
+
+
+def test_a_former_keepers_code_leads_an_old_recovery_code_to_the_aliases(coop):  # noqa: F811
+    sam = coop.join("sam", coop.run("invite", "Sam").text)
+    tenfold("put", "-", "home:diary", "--home", sam, stdin=b"dear")
+    paper, first = tenfold("recovery-code", "--home", sam).text, coop.run("rekey", "Sam").text
+    coop.name_trustees()
+    tenfold("rekey", first, "--unshare", "--home", sam)
+    coop.enrol(coop.grid.home, sam)
+    members = "--members", coop.keeper / "members.json"
+    coop.take_over(*coop.propose("new", coop.keeper / "roster", "--not-stolen", *members))
+    second = coop.run("rekey", "Sam").text
+    coop.publish()
+    get = "get", "home:diary", "--home", coop.join("later", paper, "--rekey", second)
+    assert b"former keeper's code" in tenfold(*get, code=4).stderr
+    tenfold("rekey", first, *get[-2:])
+    assert tenfold(*get).text == "dear"

@@ -152,7 +152,7 @@ async def test_servers_that_have_left_are_not_counted_on_to_hold_shares(world):
 
 def test_a_rekeyed_servers_old_move_hides_no_other():
     movers = signer("rekeyed"), signer("other")
-    first, second = (replace(SERVERS[at], key=one.key) for at, one in enumerate(movers))
+    first, second = (replace(NAMED.servers[at], key=one.key) for at, one in enumerate(movers))
     book = AddressBook(replace(NAMED, servers=(with_key(first, signer("new").key, NAMED.serial), second)))
     book.take_moves([Move.sign(one, 1, "old:1", "new:1") for one in movers])
     assert list(book.moves) == [second.key]

@@ -301,8 +301,21 @@ async def _code(arguments: argparse.Namespace) -> None:
         else:
             members = _members_in(cooperative, table := members_table(arguments.table))
             revoked = _revoked(cooperative, members)
+            if arguments.anew:
+                await _refuse_owners(cooperative, members)
             _invite_anew(cooperative, [one.name for one in members] * arguments.anew)
             _print_codes(table, [None if one in revoked else invitation(one.name).code() for one in members])
+
+
+async def _refuse_owners(cooperative: Cooperative, members: list[Member]) -> None:
+    """A member who never enrolled looks, in the folder, like one who never joined."""
+    if former := [*cooperative.new_ids(members)]:
+        used = await ask_usage(cooperative.identity(), cooperative.book, former)
+        if owner := next((one for one in former if used[one.key]), None):
+            raise BadInputError(
+                f"{owner.name!r} has files, which a new code would not open; if their devices are shut out, run"
+                " 'tenfold coop rekey', and if they have lost all, name them alone"
+            )
 
 
 def _invite_anew(cooperative: Cooperative, names: list[str]) -> None:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.client.api.joining import begin_as_member, fetch_roster, join, recovery_code
-from tenfold.client.api.rekeying import follow_aliases, is_exposed, take_caps_back
+from tenfold.client.api.rekeying import follow_aliases, is_exposed, note_former_key, take_caps_back
 from tenfold.config.device import load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import KEYS_FILE, add_badge, keep_roster
@@ -80,6 +80,9 @@ async def _rekey(arguments: argparse.Namespace) -> None:
     invitation = read_invitation(arguments.code, Role.MEMBER)
     device = load_device(arguments.home)
     keys = device.keys.rekeyed(invitation.keys)
+    if invitation.term < device.roster.term and device.keys.keeper == device.roster.keeper:
+        await note_former_key(arguments.home, invitation.keys)
+        return print("That code is a former keeper's. It was used only to look for your aliases, so this key stays.")
     book = await fetch_roster(
         replace(invitation, keys=keys), Invitation.for_member(device.keys, device.book()).servers()
     )
@@ -100,6 +103,7 @@ async def _see_to_caps(home: Path, unshare: bool | None) -> None:
             reasons = "".join(f"\n  {name!r}: {reason}" for name, reason in kept.items())
             raise RefusedError(f"these were not moved, so the lost device may still open them:{reasons}")
         print("The lost device's caps open nothing under your aliases. Run 'tenfold rekey' on each other device now.")
+        print("Then keep a new 'tenfold recovery-code': one from before the theft may not lead to your files.")
 
 
 def _wants_caps_back() -> bool:

@@ -69,7 +69,7 @@ async def ask_own_keys(cooperative: Cooperative) -> dict[bytes, bytes]:
 async def _trustees(arguments: argparse.Namespace) -> None:
     trustees = read_trustees(arguments.codes) if arguments.codes else ()
     with Cooperative.open(arguments.dir) as cooperative:
-        if trustees:
+        if trustees and [one.trustees for one in cooperative.roster.successions] != [trustees]:  # It may be a repeat.
             cooperative.check_may_name_trustees()
             cooperative.name_trustees(trustees, await ask_own_keys(cooperative))
     if not (roster := cooperative.roster).successions:

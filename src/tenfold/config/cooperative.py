@@ -261,10 +261,14 @@ class Cooperative:
             keys = replace(keys, device_seed=self._device_seed(member.key, serial), former_seeds=former)
         return Invitation.for_member(keys, self.book)
 
+    def new_ids(self, members: Sequence[Member]) -> dict[Member, bytes]:
+        """For those of them whom a former keeper invited, and who are not revoked."""
+        ids = {one: Signer(self._seed(Role.MEMBER, one.name)).key for one in members}
+        return {one: key for one, key in ids.items() if key != one.key and one.key not in self.roster.barred}
+
     def invite_anew(self, names: Sequence[str]) -> bool:
         """Gives those whom a former keeper invited new ids, which own no files. Whether it revoked any old one."""
-        ids = {one: Signer(self._seed(Role.MEMBER, one.name)).key for one in map(self.member, names)}
-        ids = {one: key for one, key in ids.items() if key != one.key and one.key not in self.roster.barred}
+        ids = self.new_ids([*map(self.member, names)])
         admitted = [one.name for one in ids if one.inherited or self._rekeyed_at(self.roster, one.key)]
         if admitted and len(names) > 1:
             raise BadInputError(

@@ -1,6 +1,7 @@
 """What an invitation or a recovery code holds: keys, and enough to find the grid."""
 
 import hashlib
+import re
 
 import msgspec
 
@@ -9,7 +10,6 @@ from tenfold.config.keys import Keys
 from tenfold.errors import BadInputError
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
-from tenfold.net.names import numeric
 from tenfold.protocol.membership.addresses import AddressBook, Move, introducers_of
 from tenfold.protocol.membership.handicaps import CLOSED
 from tenfold.protocol.membership.keepers import KeeperTerm, leads_on
@@ -17,6 +17,7 @@ from tenfold.protocol.membership.roster import Key, Roster, ServerEntry, ServerK
 
 CONTACTS = 7
 """A grid with six of any seven servers down is still found."""
+_NUMERIC = re.compile(r"([\d.]+|\[.*\]):\d+")
 
 
 class Invitation(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -84,7 +85,11 @@ def _contacts(keys: Keys, book: AddressBook) -> list[ServerEntry]:
     def rank(server: ServerEntry) -> tuple[bool, tuple[bool, bool], bytes]:
         is_closed = bool(introducers_of(server)) or CLOSED in server.handicaps
         has_moved = server.address != book.roster.by_key[server.key].address
-        return is_closed, (has_moved, bool(numeric(server.address))), hashlib.sha256(salt + server.key).digest()
+        return (
+            is_closed,
+            (has_moved, bool(_NUMERIC.fullmatch(server.address))),
+            hashlib.sha256(salt + server.key).digest(),
+        )
 
     salt = keys.identity().signer.key
     serving = sorted((book.find(one.key) or one for one in book.roster.servers if not one.retired), key=rank)

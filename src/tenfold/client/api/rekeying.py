@@ -26,7 +26,7 @@ from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.directory.unshare.outward_links import indexes_inside
 from tenfold.config.device import load_device
-from tenfold.config.keys import KEYS_FILE
+from tenfold.config.keys import KEYS_FILE, Keys
 from tenfold.config.private import remove_durably
 from tenfold.config.records import read_record, write_record
 from tenfold.errors import (
@@ -83,6 +83,14 @@ async def follow_aliases(home: Path) -> None:
                 with suppress(NotFoundError):
                     await Aliases(grid, moved.lists_secret).directory.file.stat()
                     return write_record(home / KEYS_FILE, moved)
+
+
+async def note_former_key(home: Path, former: Keys) -> None:
+    """A successor's code lacks the device keys that a former keeper made, and the list may be under one of those."""
+    keys = load_device(home).keys
+    seeds = dict.fromkeys((*former.former_seeds, former.device_seed, *keys.former_seeds))
+    write_record(home / KEYS_FILE, replace(keys, former_seeds=tuple(seeds)))
+    await follow_aliases(home)
 
 
 async def take_caps_back(home: Path) -> dict[str, str]:
