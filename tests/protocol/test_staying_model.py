@@ -190,6 +190,15 @@ def test_once_a_read_has_shown_that_child_no_read_shows_less_whatever_the_rival_
                 assert read(seven, overdue=True) in (CHILD, None), case
 
 
+@pytest.mark.parametrize("older", range(7))
+def test_no_read_shows_less_where_older_holders_fence_the_child_and_still_rule_it_out(older):
+    case = ("vcxg",) * 3 + ("cxg",) * 7
+    heard = [answer(slot, history) for slot, history in enumerate(case)]
+    heard[9 - older : 9] = [replace(one, late=[CHILD.id], unsaved=[CHILD.id]) for one in heard[9 - older : 9]]
+    first, then = (choose(some, more=False, overdue=True, floor=BASE.version) for some in (heard[:8], heard))
+    assert first.verdict is not Verdict.FOUND or then.header.version >= first.header.version
+
+
 def test_a_holder_does_not_rule_out_what_it_has_fenced():
     ruled_out = accept.with_findings(state_after(0, "cx"), {CHILD.id: False})
     fenced = fences.put_up(ruled_out, CHILD, CLAIMS["C"])
@@ -214,6 +223,14 @@ def test_a_fence_does_not_count_against_a_version_that_its_holder_had_before():
     heard = [answer(slot, history) for slot, history in enumerate(case)]
     heard[3] = replace(heard[3], copies=[*heard[3].copies, (RIVAL, 3)])
     assert choose(heard, more=False, overdue=True, floor=BASE.version).verdict is Verdict.UNDECIDED
+
+
+def test_a_spare_share_does_not_make_a_base_of_a_rival_that_eight_have_fenced_out():
+    case = ("vcf",) * 3 + ("cvf",) * 4 + ("cvtf", "cv", "cv")
+    assert read(case, overdue=True) == UNFINISHED
+    heard = [answer(slot, history + "w") for slot, history in enumerate(case)]
+    heard[9] = replace(heard[9], copies=[*heard[9].copies, (RIVAL, 0)])
+    assert choose(heard[3:], more=False, overdue=True, writing=True).verdict is Verdict.SHORT
 
 
 def test_a_fence_is_stored_and_inherited_but_never_above_a_signed_claim():

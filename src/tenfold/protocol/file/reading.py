@@ -381,8 +381,11 @@ def _stays(
 
 
 def _is_fenced(header: Header, answers: Sequence[Answer]) -> bool:
-    """A fence does not count against a rival's version that was there before it."""
-    fenced = [answer for answer in answers if answer.fenced == header.id]
+    """A fence does not count against a rival's version that was there before it.
+
+    Release 0.6.0 fences a version and goes on ruling it out. Four such answers would take it from the next reader.
+    """
+    fenced = [answer for answer in answers if answer.fenced == header.id and header.id not in answer.unsaved]
     held = (other for answer in fenced for other in {other for other, _ in answer.copies})
     line = {header.id}
     for _, other in sorted({version: other for answer in answers for version, other in answer.known.items()}.items()):
