@@ -18,6 +18,8 @@ into the header of the directory that it leaves. Both are edits of that director
 | The edit fails whenever its row has gone | Built. It refused a first edit of an open file while vim had that set aside, so it now signs the row under its new name |
 | The row remembers its names | Chosen. A rename costs no more requests |
 
+An independent tester found three gaps in this fix. A row lost its notes on its way back from the trash, `unshare` lost the directory's, and `ln` and `rm` left none. All three now keep them.
+
 **Cost.** An edit numbered 1 by name reads its whole directory, saves it, and enters its file's line twice. A renamed row grows by 9 bytes, and 6 for each further name.
 
 **Left.** A new directory has no trace of the one whose name it took, so rotating a whole directory still lets number 1 apply again. That is an expected failure.

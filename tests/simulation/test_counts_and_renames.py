@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from contextlib import suppress
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -376,6 +377,31 @@ async def test_a_first_edit_is_not_applied_again_after_two_processes_have_rotate
     assert await ledger.text("ledger") == b"s"
 
 
+@pytest.mark.parametrize("detour", ["trash", "link", "unshare"])
+@simulated(converges=False)
+async def test_nor_is_it_after_a_rotation_with_a_detour(world, detour):
+    ledger = await Ledger().make(world)
+    run, logs = ledger.till.run, ledger.path.parent / "logs"
+    log = ledger.path = logs / "ledger"
+    await run(logs.mkdir())
+    await run(log.create(b""))
+    await ledger.pay("till:1")
+    if detour == "link":
+        await run((logs.parent / "old").link(log))
+    if detour != "unshare":
+        await asyncio.sleep(10)
+        await run(log.remove())
+    if detour == "trash":
+        await run(log.restore())
+    if detour != "link":
+        await run(log.rename(logs.parent / "old"))
+    if detour == "unshare":
+        await run(logs.unshare())
+    await run(log.create(b""))
+    with pytest.raises(ConflictError, match="moved to another directory"):
+        await ledger.pay("till:1")
+
+
 @simulated(converges=False)
 async def test_nor_is_a_first_attempt_that_the_rotation_and_its_repeat_have_overtaken(world):
     ledger = await Ledger().make(world)
@@ -416,3 +442,36 @@ async def test_a_first_edit_is_not_applied_again_after_its_whole_directory_was_r
             await ledger.pay("till:1")
         await run(logs.rename(logs.parent / old))
     assert await run((await run((logs.parent / "second/ledger").open())).read()) == b""
+
+
+RIVALS = {
+    "remove": lambda path: path.remove(),
+    "rename": lambda path: path.rename(path.parent / "ledger.1"),
+    "move": lambda path: path.rename(path.parent / "old/ledger"),
+    "rename over": lambda path: (path.parent / "new").rename(path),
+    "move over": lambda path: (path.parent / "old/new").rename(path),
+    "link": lambda path: (path.parent / "twin").link(path),
+    "put": lambda path: path.put(b"P"),
+    "replace": lambda path: path.create(b"R", replace=True),
+    "time": lambda path: path.set_attributes(mtime_ns=1),
+    "cap": lambda path: path.cap(),
+    "unshare": lambda path: path.unshare(),
+}
+
+
+@pytest.mark.parametrize("rival", RIVALS)
+@simulated(converges=False, history=True)
+async def test_a_first_edit_and_its_own_sessions_change_of_the_name_do_not_wait_for_each_other(world, rival):
+    async def after(pause_s, call):
+        await asyncio.sleep(max(0, pause_s))
+        with suppress(ConflictError, DeletedError, HasCountsError):
+            await call()
+
+    for lead_s in -0.05, -0.01, 0, 0.01, 0.05:
+        ledger = await Ledger().make(world, is_one_session=True)
+        run = ledger.till.run
+        await run((ledger.folder / "old").mkdir())
+        for name in "new", "old/new":
+            await run((ledger.folder / name).create(b""))
+        pay, change = partial(ledger.pay, "till:1", await ledger.open()), partial(RIVALS[rival], ledger.path)
+        await asyncio.wait_for(asyncio.gather(after(-lead_s, pay), run(after(lead_s, change))), 9)

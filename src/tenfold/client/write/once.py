@@ -26,7 +26,7 @@ from tenfold.format.statements import NO_ID
 MAX_NAMES = 64
 _FORMER = 136
 """A section in which release 0.5.0 named a replaced file. A full record needs its room."""
-_SALT_BYTES = 16
+SALT_BYTES = 16
 _ENTRY = struct.Struct(">8sIq")
 """A salted hash of the name, its last number, and the offset at which that edit appended.
 
@@ -70,7 +70,7 @@ class Record:
 
     @classmethod
     def parse(cls, section: bytes, read_key: bytes) -> "Record":
-        record = cls(_masked(section[:_SALT_BYTES], read_key))
+        record = cls(masked(section[:SALT_BYTES], read_key))
         for name, last, place in _entries_in(section):
             if last:
                 record.own[name] = last, place
@@ -85,7 +85,7 @@ class Record:
                 hidden = self._hidden(salt)
                 entries += [*list(counts.items())[:room], (hidden[:8], (0, int.from_bytes(hidden[8:], signed=True)))]
         packed = (_ENTRY.pack(name, *count) for name, count in (*entries, *self.own.items()))
-        return _masked(self.salt, read_key) + b"".join(packed)
+        return masked(self.salt, read_key) + b"".join(packed)
 
     def take(self, name: str) -> tuple[bytes, int, int]:
         """The name's key, last number and place. Its count leaves the record, to be put among its own."""
@@ -100,12 +100,12 @@ class Record:
 
     def _hidden(self, older_salt: bytes) -> bytes:
         """Its own inverse."""
-        return xor(older_salt, tagged_hash("once-older", self.salt)[:_SALT_BYTES])
+        return xor(older_salt, tagged_hash("once-older", self.salt)[:SALT_BYTES])
 
 
-def _masked(salt: bytes, read_key: bytes) -> bytes:
+def masked(salt: bytes, read_key: bytes) -> bytes:
     """Its own inverse."""
-    return xor(salt.ljust(_SALT_BYTES, b"\0"), tagged_hash("once", read_key)[:_SALT_BYTES])
+    return xor(salt.ljust(SALT_BYTES, b"\0"), tagged_hash("once", read_key)[:SALT_BYTES])
 
 
 def rekeyed(section: bytes, old_key: bytes, new_key: bytes) -> bytes:
@@ -161,5 +161,5 @@ def only_once(edit_id: str, apply: Apply, first: FirstEdit | None) -> Apply:
 
 
 def _entries_in(section: bytes) -> Iterator[tuple[bytes, int, int]]:
-    entries = section[_SALT_BYTES:]
+    entries = section[SALT_BYTES:]
     return _ENTRY.iter_unpack(entries[: len(entries) - len(entries) % _ENTRY.size])

@@ -214,8 +214,7 @@ async def _move(
         await tickets.issue(session, ticket := tickets.for_move(session, source.cap.write_cap(), entry))
         if not legacy_marks.second_key(entry):
             await change.mark(source, rows, entry, Move(ticket, Role.LEAVING))
-        origin.note_departure(rows, entry)
-        return entry, ticket
+        return origin.departing(rows, entry), ticket
 
     async def arrive(change: Change, entry: Entry, ticket: Ticket, rows: Rows) -> Plan | None:
         nonlocal moved
@@ -243,12 +242,7 @@ async def _move(
         if entry.kind is Kind.DIRECTORY:  # The mark would give its cap to those who have only the inner directory's.
             await _check_outside(target, entry)
         plan = await target.edit(
-            partial(
-                arrive,
-                change,
-                as_open(without_trash_notes(entry)).but(name=new_name, former_names=(), first_edits=()),
-                ticket,
-            )
+            partial(arrive, change, as_open(without_trash_notes(entry)).but(name=new_name), ticket)
         )
         if entry.kind is Kind.DIRECTORY and entry.counted:
             await _rule_out_a_ring(entry, target)

@@ -16,6 +16,7 @@ from tenfold.client.directory.removal import notices
 from tenfold.client.directory.removal.births import young_row
 from tenfold.client.directory.removal.closing import remove_directory, stop_closing
 from tenfold.client.directory.renames import pointing
+from tenfold.client.directory.renames.origin import departing
 from tenfold.client.directory.renames.pointers import InUse, trash, unused
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows, removal_time_us
@@ -63,6 +64,8 @@ async def remove(
         if entry.state is State.CLOSING and entry.counted and entry.cap != holder.cap and not final:
             await stop_closing(holder.session, entry)
         await rows.set(entry.name, None)
+        if entry.register:  # A link and a removal are a move.
+            departing(rows, entry)
         hold = entry.kind is Kind.FILE and in_use(entry)
         if not final and (sequence := await _version_if_temporary(holder, entry)) is None:
             await trash(rows, entry.but(began_us=began_us), await fingerprint(entry), how)

@@ -14,10 +14,11 @@ from functools import partial
 
 from tenfold.client.directory.background.holder import Holder
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.names import fold
+from tenfold.client.directory.names import TRASH_LABEL, fold
 from tenfold.client.directory.renames.pointers import fence
 from tenfold.client.directory.stored.rows import Rows
-from tenfold.client.write.once import MAX_NAMES, Record
+from tenfold.client.write.draft import Draft
+from tenfold.client.write.once import MAX_NAMES, SALT_BYTES, Record, masked
 from tenfold.errors import ConflictError, DeletedError
 from tenfold.format.caps import Cap
 from tenfold.format.crypto import tagged_hash
@@ -35,20 +36,29 @@ def noting_name(entry: Entry) -> Entry:
     return entry.but(former_names=tuple(dict.fromkeys((_hashed(entry.name), *entry.former_names)))[:_MAX_FORMER_NAMES])
 
 
-def note_departure(rows: Rows, entry: Entry) -> None:
+def departing(rows: Rows, entry: Entry) -> Entry:
+    """Leaves the entry's signatures behind, and returns it without. One that leaves a trash keeps them."""
     if entry.first_edits:
-        departed = dict.fromkeys([*(_veiled(rows, edit) for edit in entry.first_edits), *_departed(rows)])
-        rows.draft.sections[Tag.DEPARTED] = b"".join([*departed][:_MAX_DEPARTED])
+        salt, earlier = _departed(rows.draft)
+        edits = [*dict.fromkeys([*(_salted(salt, edit) for edit in entry.first_edits), *earlier])][:_MAX_DEPARTED]
+        rows.draft.sections[Tag.DEPARTED] = masked(salt, rows.draft.spool.key) + b"".join(edits)
+    return entry if TRASH_LABEL.match(entry.name) else entry.but(former_names=(), first_edits=())
 
 
-def _departed(rows: Rows) -> list[bytes]:
-    section = rows.draft.sections.get(Tag.DEPARTED, b"")
-    return [section[at : at + _HASH_BYTES] for at in range(0, len(section), _HASH_BYTES)]
+def copy_departed(section: bytes, directory: Cap, copy: Draft) -> None:
+    salt = masked(section[:SALT_BYTES], directory.read_cap().read_key)
+    copy.sections[Tag.DEPARTED] = section and masked(salt, copy.spool.key) + section[SALT_BYTES:]
 
 
-def _veiled(rows: Rows, edit: bytes) -> bytes:
-    """Servers read headers."""
-    return tagged_hash("departed", rows.draft.spool.key + edit)[:_HASH_BYTES]
+def _departed(draft: Draft) -> tuple[bytes, list[bytes]]:
+    """Servers read headers, so the signatures have a salt, as the counts do."""
+    section = draft.sections.get(Tag.DEPARTED, b"")
+    edits = [section[at : at + _HASH_BYTES] for at in range(SALT_BYTES, len(section), _HASH_BYTES)]
+    return masked(section[:SALT_BYTES], draft.spool.key), edits
+
+
+def _salted(salt: bytes, edit: bytes) -> bytes:
+    return tagged_hash("departed", salt + edit)[:_HASH_BYTES]
 
 
 def _hashed(name: str) -> bytes:
@@ -70,7 +80,8 @@ class OpenedName:
         async def sign(rows: Rows) -> None:
             if not (row := await rows.get(now_named)) or caps.isdisjoint(row.caps):
                 raise ConflictError(f"{name!r} has been replaced or moved, and nothing was applied; open it again")
-            if self.may_be_reused and edit not in row.first_edits and _veiled(rows, edit) in _departed(rows):
+            salt, departed = _departed(rows.draft)
+            if self.may_be_reused and edit not in row.first_edits and _salted(salt, edit) in departed:
                 raise ConflictError(
                     f"{program}:1 was sent to a {name!r} that has since been moved to another directory; if this is a"
                     " new file, number its edits under another name"

@@ -37,6 +37,7 @@ from tenfold.client.directory.links.link_copies import Ending, LinkCopies
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.removal.removing import Removal
+from tenfold.client.directory.renames.origin import copy_departed
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.shortages.overdraft import making
 from tenfold.client.directory.stored.asking import Presence, is_superseded, presence
@@ -456,6 +457,7 @@ class _Copy:
             await tree.set(fold(row.name), row.pack(self._cap))
         await tree.flush(draft)
         draft.sections[Tag.ANCESTORS] = ancestry.for_copy(version.header.section(Tag.ANCESTORS), old, self._cap)
+        copy_departed(version.header.section(Tag.DEPARTED), old, draft)
         draft.sections[Tag.SEAL] = self._seal.section_for(self._cap) if self._seal else b""
         if Label.split(self._entry.name):  # A directory that `rmdir` put in the trash goes on refusing names.
             draft.sections[Tag.EMPTIED] = version.header.section(Tag.EMPTIED)
