@@ -22,6 +22,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [A save goes on waiting for seven stored notices](seven-notices.md)
 - [Lost notices, and deletions that stay](lost-notices.md)
 - [What seven of ten, and four, cannot decide](limits-of-seven-and-four.md)
+- [Attempts at those limits](attempts-at-the-limits.md)
 - [When a writer may say "not applied"](refusals.md)
 - [Repeating an edit exactly once](repeating.md)
 - [A claim that two copies of a device use](twins.md)

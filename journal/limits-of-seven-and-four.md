@@ -20,6 +20,8 @@ Where Tenfold returns a version, "unavailable" would be safe in both histories. 
 no copied device. For the fourth and fifth rows [that was tried](bugs/shown-edit-dropped-on-ten.md), and hid whole trees when four servers failed. For the sixth,
 [saves pay that price](bugs/one_liar_two_grids.md), and reads do not: a small grid with half its servers down could then read nothing.
 
+Each row was later [checked again, and its cures built](attempts-at-the-limits.md).
+
 ## Weighed or tried in vain
 
 **Count only a notice as a save.** The second row would then be decided, since a save that has returned shows its notice in any seven answers. But a 0.4.0 device returns without one,

@@ -30,5 +30,6 @@ That costs a large grid's read its tenth holder or 14 councillors, where eight h
 An independent tester showed a further cost on real processes: eight of 15, or nine of 16 or 17, are too few to fill ten slots, so they no longer read. That is kept, since three of them could be liars who have saved with the other seven.
 
 **Left.** On 11 to 17 servers the poll spares under three. A save's poll does not make those who answer it record the new holders, so if devices reach servers that cannot reach each other, liars can still hide a replacement.
+Two cures were built for that, and [both failed](../attempts-at-the-limits.md#k26-on-11-to-17-servers).
 
 **Test.** `tests/simulation/test_two_grids.py`.
