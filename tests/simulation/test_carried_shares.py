@@ -1,12 +1,14 @@
 """What is saved while eight or more disks are missing is still there when they are all put back at once."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tenfold.admin.groups import STRANDED_ADVICE, SUBSTITUTES_ADVICE, Losses, what_is_full
 from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
+from tenfold.server.membership.carrier import Carrier
 from tests.repair.scripts import head, restored
 from tests.simulation.disk import CAPACITY_BYTES
 from tests.simulation.machines import outcome
@@ -36,8 +38,10 @@ def limit_room(world, size):
     world.patches.enter_context(swap("server.membership.carrier.DISK_PART", CAPACITY_BYTES // max(size, 1))())
 
 
-def lose_room(world, size):
+def lose_room(world, size, *, reserved_too=True):
     """The same, as if the rest went just after each save had been admitted."""
+    if reserved_too:
+        world.patches.enter_context(swap("server.membership.carried.Carried.has_reserved", nothing)())
     world.patches.enter_context(swap("server.membership.carrier.Carrier.admit", nothing)())
     limit_room(world, size)
 
@@ -137,6 +141,30 @@ async def test_an_edit_is_refused_if_its_copy_would_not_fit_beside_the_one_that_
     assert isinstance(await unrecorded(world, file, *edit), TenfoldError)
     await put_back(world, disks)
     assert await unrecorded(world, file, "read") == content
+
+
+@simulated(converges=False)
+async def test_a_file_outlasts_the_return_of_eight_disks_if_the_key_folders_filled_up_under_an_edit(world):
+    _, new, content, disks = await saved_meanwhile(world, 8)
+    lose_room(world, 100_000, reserved_too=False)
+    await unrecorded(world, new, "append", b"?")
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") in (content, content + b"?")
+
+
+@simulated(converges=False)
+async def test_an_edit_keeps_its_room_when_another_program_fills_the_key_folders(world):
+    def admit_and_fill(carrier, *arguments):
+        admit(carrier, *arguments)
+        for server in disks:
+            if server.server.membership.carrier is carrier:
+                server.key_drive.fill(30_000)
+
+    (_, new, content, disks), admit = await saved_meanwhile(world, 8), Carrier.admit
+    with mock.patch.object(Carrier, "admit", admit_and_fill):
+        result = await unrecorded(world, new, "append", data := world.random.randbytes(300_000))
+    await put_back(world, disks)
+    assert await unrecorded(world, new, "read") in (content + data, *[content] * isinstance(result, TenfoldError))
 
 
 async def give_up(disks):

@@ -41,7 +41,7 @@ async def read_unrecorded(world, file, near):
 
 @known("an edit whose copy fails is not confirmed, but its header reaches the real disks, and its shares do not")
 @simulated(converges=False)
-async def test_a_file_outlasts_the_return_of_eight_disks_if_the_key_folders_filled_up_under_an_edit(world):
+async def test_a_file_outlasts_the_return_of_eight_disks_if_an_edits_reserved_room_is_not_enough(world):
     _, new, content, disks = await saved_meanwhile(world, 8)
     lose_room(world, 100_000)
     await unrecorded(world, new, "append", b"?")

@@ -19,6 +19,7 @@ from tenfold.store.disk import Disk
 
 PREFIX = "share-"
 _MAX_HEAD_BYTES = 16 << 20
+_PIECE_BYTES = MAX_RUN_CHUNKS * RECORD_BYTES
 
 
 class Head(msgspec.Struct, array_like=True):
@@ -59,6 +60,7 @@ class Carried:
         self.index = bytes.fromhex(name.split("-")[1])
         self.entries: list[Entry] = []
         self.size = 0
+        self._reserved_to = self._reservations = 0
 
     @classmethod
     def new(cls, disk: Disk, index: bytes) -> Self:
@@ -85,6 +87,23 @@ class Carried:
             Entry(header.id, head.share, header.chunks, head.spans, head.is_change, self.size, records_at)
         )
         self.size += head.size
+
+    async def reserve(self, size: int) -> None:
+        """Takes room for an entry from the disk, until `release`. Zeros are no head."""
+        start = max(self.size, self._reserved_to)
+        self._reservations += 1
+        for at in range(start, start + size, _PIECE_BYTES):
+            await self._disk.run(partial(self._disk.write, self.name, at, bytes(min(_PIECE_BYTES, start + size - at))))
+        self._reserved_to = start + size
+
+    def has_reserved(self, size: int) -> bool:
+        return self.size + size <= self._reserved_to
+
+    async def release(self) -> None:
+        self._reservations -= 1
+        if not self._reservations:
+            self._reserved_to = 0
+            await self._disk.run(partial(self._disk.truncate, self.name, self.size))
 
     async def append(self, head: Head, records: AsyncIterator[bytes]) -> None:
         """It is durable on return."""

@@ -3,12 +3,14 @@
 A substitute may be hidden or gone once the real disk is back. If eight or more return together, the files that were
 saved meanwhile would have no three shares. So each share whose header `rollback_guard.py` logs is copied too, before
 it is acknowledged, and a version whose copy would not fit is refused. All is validated when it is taken in.
+
+An edit that is stored and not copied would hide the file's last save. So its room is taken before it is stored.
 """
 
 import asyncio
 import logging
 from collections.abc import AsyncIterator, Sequence
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from weakref import WeakValueDictionary
 
@@ -22,7 +24,7 @@ from tenfold.peers.diff import difference
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, Copy, FileState
 from tenfold.protocol.wire.message import Message
-from tenfold.protocol.wire.messages import Stored
+from tenfold.protocol.wire.messages import Commit, Stored, Write
 from tenfold.server.limits.reserve import reserved_bytes
 from tenfold.server.membership.carried import PREFIX, Carried, Head, runs_of
 from tenfold.server.membership.rollback_guard import RollbackGuard
@@ -40,6 +42,8 @@ New files and growth stop at half of that, which leaves room for edits.
 """
 SLACK_BYTES = 64 << 10
 """A file's copies are written afresh once they take this much more than twice its share."""
+_MAX_RESERVED_CHUNKS = 8192
+_SPAN_BYTES = 8
 _PAGE = 1024
 _REST_S = 0.05
 _RETRY_S = 30.0
@@ -56,6 +60,15 @@ def _no_room() -> Refusal:
     return Refusal(Reason.DISK_FULL, "there is no room beside this server's keys to keep it for a missing disk")
 
 
+def _most_bytes(request: Write | Commit, header: Header) -> int:
+    """Of the entry that a save would add. A commit does not say how much has changed."""
+    chunks = min(header.chunks, _MAX_RESERVED_CHUNKS)
+    if isinstance(request, Write):
+        written = sum(len(records) for _, records in request.runs) // RECORD_BYTES
+        chunks = min(chunks, written + tree.total(request.holes))
+    return len(header.raw) + chunks * (RECORD_BYTES + _SPAN_BYTES) + FILE_OVERHEAD_BYTES
+
+
 class Carrier:
     def __init__(self, shares: Shares, guard: RollbackGuard, keys: Disk) -> None:
         self._shares = shares
@@ -69,6 +82,8 @@ class Carrier:
         self._bytes = 0
         self._promised: dict[bytes, tuple[int, float]] = {}
         """For files that are being saved: by how much their copies will grow, and when that was last admitted."""
+        self._roomless: list[Header] = []
+        """The versions that are being offered, and for which no room could be taken."""
         self._seen_up_to = 0
         self._untaken: list[Carried] = []
         """What the data folder has yet to take, smallest first."""
@@ -92,6 +107,8 @@ class Carrier:
         index, now = header.index, self._now()
         if header.deleted or not (self._guard.is_logging and 0 < self._guard.logged_from(index) <= header.sequence):
             return
+        if header in self._roomless:
+            raise _no_room()
         self._promised = {
             other: (size, at)
             for other, (size, at) in self._promised.items()
@@ -132,7 +149,35 @@ class Carrier:
                     self._check_carried(self._shares.header(getattr(request, signed)))
             return reply
 
-        return lambda peer, request: (keep if self._guard.is_logging else handler)(peer, request)
+        async def keep_with_room(peer: Connection, request: Message) -> Message:
+            if not isinstance(request, Write | Commit):
+                return await keep(peer, request)
+            async with self._room_for(request):
+                return await keep(peer, request)
+
+        return lambda peer, request: (keep_with_room if self._guard.is_logging else handler)(peer, request)
+
+    @asynccontextmanager
+    async def _room_for(self, request: Write | Commit) -> AsyncIterator[None]:
+        header, last, is_roomless = self._shares.header(request.header), None, False
+        try:
+            async with self._turn(header.index):
+                if own := self._files.get(header.index):
+                    size = _most_bytes(request, header)
+                    if not (is_roomless := size > self._disk.free_bytes()):
+                        try:
+                            await (last := own[-1]).reserve(size)
+                        except OSError:
+                            is_roomless = True
+                self._roomless += [header] * is_roomless
+            yield
+        finally:
+            if is_roomless:
+                self._roomless.remove(header)
+            async with self._turn(header.index):
+                if last and last in self._files.get(header.index, ()):
+                    with suppress(OSError):
+                        await last.release()
 
     def _check_carried(self, header: Header) -> None:
         """The room may have gone since the version was admitted. The log alone is enough for a deletion."""
@@ -237,14 +282,17 @@ class Carrier:
             await self._add_to(fresh, copies)
         except OSError:
             await self._discard(fresh)
-            raise
+            if not last:
+                raise
+            await self._add_to(last, copies, in_reserve=True)
 
-    async def _add_to(self, carried: Carried, copies: Sequence[Copy]) -> None:
+    async def _add_to(self, carried: Carried, copies: Sequence[Copy], *, in_reserve: bool = False) -> None:
         for copy in copies:
             if not carried.has(copy.header.id, copy.share):
                 head = await self._head(carried, copy)
                 replaced = sum(one.size for one in self._files[carried.index] if one is not carried)
-                if self._bytes - replaced + head.size > self._limit_bytes():
+                fits = self._bytes - replaced + head.size <= self._limit_bytes()
+                if not (carried.has_reserved(head.size) if in_reserve else fits):
                     raise _NoRoomError("there is too little room")
                 await carried.append(head, self._records(copy, head.spans))
                 self._bytes += head.size
