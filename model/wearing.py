@@ -3,6 +3,9 @@
 Version 0 is saved, and every later one replaces the whole content of a version that could be read when it was signed.
 Its writer may die at any moment, so it reaches any servers or none. A disk is swapped only once repair has nothing left
 to do. Some version must then always have enough shares. See rules 1 and 7 of `protocol/file/accept.py`.
+
+One more server may lie: it supplies a share of any version or withholds it, and acknowledges anything. Writers can then
+build on a version that the honest ones cannot rebuild. Repair goes by what it gets, and not by what is offered.
 """
 
 from typing import NamedTuple
@@ -13,6 +16,7 @@ RULES = {
     "unsaved": "even if the parent is not known to be saved, since the saved one may have been freed for it",
     "repair-first": "a parent is given up only once repair has brought the newest version that can be had",
 }
+LIARS_RULES = {"fetched": "a version that is only offered does not end the repair of older ones"}
 
 
 class State(NamedTuple):
@@ -20,8 +24,8 @@ class State(NamedTuple):
     disks: tuple = ((0,),) * SERVERS
     """The versions on each, oldest first. Disks are alike, so they are kept in order."""
 
-    def can_get(self, version):
-        return sum(version in disk for disk in self.disks) >= NEEDED
+    def can_get(self, version, liars=0):
+        return sum(version in disk for disk in self.disks) + liars >= NEEDED
 
     def newest(self):
         return max(filter(self.can_get, range(len(self.parents))))
@@ -41,26 +45,26 @@ def takes(state, disk, version, without):
     return version > max(disk, default=0) and (disk or is_given_up or is_excused)
 
 
-def successors(state, without):
+def successors(state, without, liars):
     versions, newest = range(len(state.parents)), state.newest()
+    offered = [version for version in versions if state.can_get(version, liars)]
     if len(versions) <= WRITES:
-        yield from (state._replace(parents=(*state.parents, base)) for base in filter(state.can_get, versions))
-    is_repaired = all(map(state.is_repaired, state.disks))
+        yield from (state._replace(parents=(*state.parents, base)) for base in offered)
+    is_repaired = all(map(state.is_repaired, state.disks)) or (without == "fetched" and offered[-1] > newest)
     for at, disk in enumerate(state.disks):
         yield from (state.with_disk(at, (*disk, one)) for one in versions[1:] if takes(state, disk, one, without))
-        if not state.is_repaired(disk):
-            yield state.with_disk(at, (*disk, newest))
+        yield from (state.with_disk(at, (*disk, one)) for one in offered if newest <= one > max(disk, default=-1))
         if newest in disk and sum(other[-1:] == (newest,) for other in state.disks) >= SERVERS - 1:
             yield state.with_disk(at, disk[disk.index(newest) :])
         if is_repaired:
             yield state.with_disk(at, ())
 
 
-def exhaust(without=""):
+def exhaust(without="", liars=0):
     """How many states were seen, and what went wrong."""
     reached = {State()}
     edge = set(reached)
-    while edge := {after for state in edge for after in successors(state, without)} - reached:
+    while edge := {after for state in edge for after in successors(state, without, liars)} - reached:
         reached |= edge
         if any(not any(map(state.can_get, range(len(state.parents)))) for state in edge):
             return len(reached), "no version has enough shares"
@@ -68,6 +72,6 @@ def exhaust(without=""):
 
 
 if __name__ == "__main__":
-    print("with every rule", *exhaust())
-    for rule in RULES:
-        print(f"without {rule}", *exhaust(rule))
+    print("with every rule", *exhaust(liars=1))
+    for rule in RULES | LIARS_RULES:
+        print(f"without {rule}", *exhaust(rule, liars=1))
