@@ -8,7 +8,7 @@
 
 A shared one could be granted between two saves of a writer's turn, and so show half a change. Each version that is saved under a lock names the lease, so the reader now waits until it has seen the lease free, or unchanged for a term, and then the same version again.
 SQLite databases are exempt: their logs make them whole, and a WAL connection would shut readers out for as long as it lives.
-We first knew them by the mark of their side. A database that was made on a mount has none, so its readers waited, and two older tests hung. They are now known by their first bytes.
+We first knew them by the mark of their side. A database that was made on a mount has none, so its readers waited, and two older tests hung. They are now known by their first bytes, and the `-shm`, which SQLite locks too, by its name.
 
 **Cost.** Two more reads for a shared lock through a read cap, on a file that was ever saved under a lock.
 

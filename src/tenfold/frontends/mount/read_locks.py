@@ -5,6 +5,7 @@ or abandoned, at a moment when it was still the newest. A database needs no wait
 `companions.py` keeps the two together.
 """
 
+from tenfold.client.directory.databases import LOG_INDEX, SQLITE_MAGIC
 from tenfold.client.directory.lease import TERM_S
 from tenfold.client.directory.masked_caps import LEASE, revealed
 from tenfold.client.directory.session import Session
@@ -14,7 +15,6 @@ from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
 from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.handles import Handle
-from tenfold.frontends.sides import MAGIC
 
 
 class ReadLocks:
@@ -24,11 +24,13 @@ class ReadLocks:
         """For each lease that was last found held: that version, and since when."""
 
     async def may_lock(self, handle: Handle) -> bool:
-        view, shared = handle.view, handle.shared
-        lease = view.base and revealed(LEASE, view.base.header.section(Tag.LEASE), shared.file.cap)
-        if not lease or await view.read(0, len(MAGIC), None) == MAGIC:
+        base, shared = handle.view.base, handle.shared
+        lease = base and revealed(LEASE, base.header.section(Tag.LEASE), shared.file.cap)
+        if not (base and lease) or handle.node.entry.name.endswith(LOG_INDEX):
             return True
-        return await self._is_free(lease) and view.shows(await shared.current())
+        if await base.read(0, len(SQLITE_MAGIC)) == SQLITE_MAGIC:
+            return True
+        return await self._is_free(lease) and handle.view.shows(await shared.current())
 
     async def _is_free(self, lease: Cap) -> bool:
         try:
