@@ -17,3 +17,6 @@ would keep returning holders from their slots. The first test passed without the
 **What is left.** Endorsers of 0.4.0 refuse. A former holder that has left, or that growth has pushed off the council of 21, is not asked back. With four of those, the files need `revive`, which `tests/simulation/test_server_limits.py` shows as an expected failure.
 
 **Test.** `tests/simulation/test_long_substitutions.py`: `test_old_files_return_with_the_disks_although_newcomers_have_taken_their_slots`.
+
+**Two attempts at holders that have left (K8).** First they were invited back although they were leaving. Then a disk that returned also cleared its own note of leaving. Both times the old files stayed bygone, and both were undone.
+The likely reason is that the roster has retired those servers. Counting them again would trust keys that the keeper has given up, which was not tried.

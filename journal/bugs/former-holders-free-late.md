@@ -8,3 +8,5 @@ In the simulator, files with earlier versions were deleted while their hand-over
 **Likely cause.** A deletion goes to a file's holders. A former one learns of it at its next sweep, and sweeps are a quarter of the time spent waiting apart, up to an hour. The script waits 90 s, and one of its shares is 1.1 MB.
 
 **Nothing was changed.** That delay is by design, as is leaving up to 128 kB of dead bytes in a pack.
+
+Since then, holders [tell former holders](former-holder-erased-late.md) of each deletion, and those free its earlier versions at once. Current shares still wait for the sweep.

@@ -36,3 +36,28 @@ The cost is that first versions can push older, unguarded history out for a day.
 An independent tester of the fix found that they did so even if they could not stay themselves. Versions that fit once such a one has gone now stay.
 
 Tests: `tests/versions/test_young_files.py`.
+
+## Why a burst can still take the last day's versions (K4)
+
+If saves replace more than the allowance, then a save is refused, or a version goes, or the allowance is passed. The manual promises that saves go on and that the allowance holds, so a version must go.
+That covers uploads in the app too: holders cannot tell them from ransomware, nor either from a busy editor.
+
+A trial refused rewrites for young files' first versions, as for those of a day ago. Its results, in `tests/versions`:
+
+| Test | Result |
+|---|---|
+| First versions that alone pass the allowance | They all stayed |
+| Uploads of over half the quota | Two of four contents still went, since they were second versions |
+| A new file of over half the quota | Its second save was refused |
+| `test_yesterdays_files_outlast_ransomware_that_saves_under_new_names` | Failed with a refusal: yesterday's files could no longer give way from the trash into history |
+
+It was undone.
+
+## Why holders cannot hold saves by renaming to the allowance (K72)
+
+A second trial let the midnights' versions give way by when they had ended, so that a name's needless older ones would go first. History kept to its allowance, and all four cases of `test_busy_renames.py` with a rename lost every version from before the burst. It was undone.
+
+No rule on holders alone can do better. Take a renamed-over file whose version ended over a day ago, and a second file that is now replaced, where only one fits.
+If the second had the first's name, the first is needless and the save must pass. If not, the first may be all that is left of its name, and the save must be refused. Names are sealed, so holders see the same in both cases.
+
+A device could tell them, by signing a release for an older heir once it has seen a newer one listed that is a day old. That takes a new flag and further saves for a rename, and was not built. A name that is not saved again would still keep its excess.

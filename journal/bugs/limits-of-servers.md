@@ -1,14 +1,22 @@
 # Limits of servers that stay open
 
-**Found** by a review of the known bugs. Each has an expected failure in `tests/versions/test_limits.py`, unless another file is named. These are arguments; no cure was built.
+**Found** by a review of the known bugs. Each has an expected failure in `tests/versions/test_limits.py`, unless another file is named. Each attempt was built, run and undone.
 
-| Limit | Why it stays |
-|---|---|
-| Five of a save's seven disks are lost before repair | Two shares have two thirds of the bytes. No code can do more at 3-of-10 with seven acknowledgements |
-| Versions at the margin have under ten shares | A holder without room cannot keep its share. The others could only drop theirs too, which saves nothing. From three shares they are now repaired when there is room |
-| Clocks on eight holders step forward | A holder cannot tell that from having been switched off for as long |
-| A deletion costs 1.6 kB for good | Old versions stay validly signed, so a holder that forgot the deletion would take them again |
-| A pack with a bad sector keeps its dead bytes while live records lie in that sector | Removing it would turn a passing error into a loss |
-| A former holder erases late | Saves go only to holders. It asks them at each sweep, which is at most an hour after the last |
-| A leaver waits for a version that exactly three have and no header names | Nobody may adopt it, and the leaver cannot tell it from one whose naming header is yet to move |
-| Four holders have too little `traffic` (`tests/operations/test_traffic.py`) | A server cannot keep its limit and answer everybody. Resting at different hours would help four, and leave ten such holders with no seven at any time |
+## Where no fix exists
+
+| Limit | Proof | Attempt |
+|---|---|---|
+| Five of a save's seven disks are lost before repair (K11) | Two shares have two thirds of the bytes | None |
+| A version has under ten shares while a holder's disk is full (K73) | On ten servers the tenth share has nowhere to go. The others could only destroy theirs | History could use the fifth that is kept for repair. The small disk still had 12 versions of 14, and three tests of full disks failed, one of them a deletion |
+| `rm` fails once edits have used up four filled disks (K58, `simulation/test_room_on_disks.py`) | Removing a name is a small edit, and servers cannot tell it from another. Whatever reserve admits it admits those, and is finite | Edits could use seven eighths of the ballast, not three. The test passed with its three rounds of edits, and failed with six |
+| Four holders have too little `traffic` (K59, `operations/test_traffic.py`) | Each save needs one of the four. If demand exceeds their limits, some save is refused or some limit is broken | A server saved nothing up for later days. It took saves all day until the 17th, and none for the last 14 days |
+| A deletion costs room for good (K79) | Old versions stay validly signed, and a disk may return at any time. Only a record of the deletion tells it from a file that the others have lost. A smaller record is possible, and was not built | Holders forgot deletions after a year. Three servers that had been off came back, and the deleted file was read again |
+| A joiner keeps a file that one of its seven sources has invented (K78, `simulation/test_open_limits.py`) | Three liars, three that missed a confirmed save and one honest holder give the same answers | Six denials were enough. The test passed, and so did those of the models, but that very input is also the confirmed save's |
+
+## Where attempts failed
+
+| Limit | Attempt | Result |
+|---|---|---|
+| A pack keeps its dead bytes while live ones lie in a bad sector (K79) | The cleaner moved what it could read | The room came back, and an error that passed cost that server the file's chunks |
+| A stand-in keeps the headers of a group that it has handed back (K78, `simulation/test_server_limits.py`) | It forgot a file with its last share | Five tests of leaving failed with "sequence lowered", since a former holder still answers for its slot's past. The stand-in ended with the header all the same |
+| A long append beside a colleague's sends its shares 2.2 times (K80, `simulation/test_long_appends.py`) | Parts of a quarter the size; a gap eight times as large | 2.4 and 2.2 times |

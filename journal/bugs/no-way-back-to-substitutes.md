@@ -34,3 +34,10 @@ So did three of four scripts of earlier bugs on real servers, each of which pass
 It was not kept, and all of these stay open.
 
 The advice of `status` and `doctor` now says to delete none of the folders that were used meanwhile, and a server whose disk is back logs the same.
+
+## Logging in the first era (K6)
+
+This was built after all, with no change of format, by logging from sequence 1. The save then outlasted the two waves. But after four disks had simply been replaced, one at a time, with 1 MB free beside the keys, the next file of 1.2 MB was refused.
+Any grid would get there whose key folders are smaller than its shares. The two expected failures about going back still failed, and so did five cases of going back that had passed. It was undone.
+
+A substitute and a replacement see the same until the old disk returns. So either both copy every save beside their keys, or neither does.

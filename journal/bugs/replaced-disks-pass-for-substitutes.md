@@ -17,3 +17,5 @@ Copying only members' writes, and not the refill, would merely put the refusal o
 **Why it stays.** A server cannot tell a disk that was replaced from one that failed to mount. Only its volunteer knows, and a refusal is the lesser harm.
 
 **Test.** An expected failure in `tests/simulation/test_server_limits.py`: `test_disks_that_are_replaced_one_at_a_time_in_a_later_era_are_only_refilled`.
+
+**A second attempt (K61).** A server gave its log up when the room was used. New files were then accepted. But with eight or ten disks really missing, over 20 MB were confirmed with 5 MB of room beside the keys, so they were only in the substitute folders. It was undone.
