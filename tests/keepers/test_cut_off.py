@@ -29,7 +29,7 @@ class Killed(BaseException):
     pass
 
 
-def is_killed(steps, *arguments):
+def is_killed(steps, *arguments, codes=(0,)):
     """A step is a file that is put in place, or the first answer to another kind of request."""
     left, kinds, replace, ask = [steps], [None], system.replace, Census.ask
 
@@ -39,6 +39,7 @@ def is_killed(steps, *arguments):
             raise Killed
 
     def replacing(*paths):
+        step(0)
         replace(*paths)
         step()
 
@@ -51,7 +52,7 @@ def is_killed(steps, *arguments):
 
     with mock.patch.object(system, "replace", replacing), mock.patch.object(Census, "ask", asking):
         with contextlib.suppress(Killed):
-            assert main(list(map(str, arguments))) == 0
+            assert main(list(map(str, arguments))) in codes
             return False
         return True
 
@@ -204,24 +205,23 @@ def test_neither_an_invitation_nor_an_older_device_begins_a_succession(coop):  #
     assert "former keeper" in tenfold("doctor", "--home", sleeper, code=1).text
 
 
-def kill_at_each_step(*arguments, then=lambda: None):
+def kill_at_each_step(*arguments, then=lambda: None, codes=(0,)):
     for steps in itertools.count(1):
-        if not is_killed(steps, *arguments):
+        if not is_killed(steps, *arguments, codes=codes):
             return
         then()
 
 
 def test_the_commands_that_ask_servers_are_finished_by_repeating_them(coop):  # noqa: F811
     folder, sam = ("--dir", coop.keeper), coop.join("sam", coop.run("invite", "Sam").text)
-    with mock.patch("tenfold.cli.succession.ask_own_keys", return_value={}):
+    with mock.patch.object(Heir, "own_keys", return_value={}):
         kill_at_each_step("coop", "trustees", *coop.trustees(NAMES), *folder)
     steps = itertools.count(1)
     while "own keys of 0 of 10" in coop.run("trustees").text:
         assert is_killed(next(steps), "coop", "refresh", *folder)
     coop.run("revoke", "Sam")
-    kill_at_each_step(
-        "publish", coop.keeper / "roster", "--home", coop.grid.home, then=lambda: coop.grid.cli("put", "-")
-    )
+    publish = "publish", coop.keeper / "roster", "--home", coop.grid.home
+    kill_at_each_step(*publish, then=lambda: coop.grid.cli("put", "-"), codes=(0, 4))  # All may have it already.
     wait_for(lambda: tenfold("put", "-", "--home", sam, code=None).returncode == 4)
     assert "own keys of 10 of 10" in coop.run("trustees").text
 
