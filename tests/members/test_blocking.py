@@ -16,7 +16,20 @@ from tests.operations.test_cooperative import Member
     ("name", "internal"),
     [
         ("Grid", {"free_bytes"}),
-        ("File", {"announced", "forget_if_deleted", "touch", "create", "decide", "own_header", "point", "verdict"}),
+        (
+            "File",
+            {
+                "announced",
+                "forget_if_deleted",
+                "touch",
+                "create",
+                "decide",
+                "own_header",
+                "point",
+                "verdict",
+                "keep_content",
+            },
+        ),
         ("GridPath", {"file", "holder", "known_trail", "shared_above"}),
     ],
 )
