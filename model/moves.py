@@ -5,7 +5,7 @@ checks every state on the way, and a command may take no further step from any, 
 """
 
 from collections import deque
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple
 
 from model.search import Result
@@ -16,7 +16,7 @@ RULES = {
     "first-stands": "the first verdict stands",
     "kept": "a verdict outlasts its rows",
     "mark-first": "a directory's move looks for a ring only after it has marked the destination",
-    "rivals": "that search also follows the rows of open moves",
+    "rivals": "that search also follows the rows of open moves, or calls off those that are veiled",
     "lost": "a verdict that may be on lost disks does not pass for an open one",
     "number": "a verdict counts only for the ticket whose number it shows",
 }
@@ -31,6 +31,8 @@ class Row(NamedTuple):
     after: str = ""
     ticket: tuple = ()
     """The key of the verdict's file, and a number."""
+    is_veiled: bool = False
+    """Until the move is done, it shows only whether `after` is a directory."""
 
 
 class Case(NamedTuple):
@@ -50,6 +52,8 @@ CASES = {
     "there and back": Case(_FILES, ("mv Ax Bx", "mv Bx Ax", "get Ax")),
     "removals": Case(_FILES, ("mv Ax By", "rm Ax", "rm By")),
     "a ring of two": Case(_FILES, ("mv /a Ba", "mv /b Ab")),
+    "a veiled ring": Case(_FILES, ("veiled /a Ba", "veiled /b Ab")),
+    "a ring that is half veiled": Case(_FILES, ("veiled /a Ba", "mv /b Ab")),
     "a ring of three": Case(_FILES, ("mv /a Ba", "mv /b Cb", "mv /c Ac")),
     "a destination on the move": Case({"/a": "A", "Ab": "B", "Bc": "C"}, ("mv /a Ca", "mv Bc Ac")),
     "lost disks": Case(_FILES, ("mv Ax Bx", "rm Ax", "get Bx"), loses_verdicts=True),
@@ -136,6 +140,8 @@ def _is_clear(directory, destination, without):
             return (yield from _is_clear(directory, destination, without))
         for row in (yield "scan", holder):
             verdict = row.ticket and (yield "ask", row.ticket)
+            if verdict == OPEN and row.is_veiled and row.after.isupper() and without != "rivals":
+                verdict = yield "decide", row.ticket, False
             ways = [(_counts_as(row, verdict), rivals)]
             if verdict == OPEN and without != "rivals":
                 ways.append((row.after, (*rivals, row.ticket)))
@@ -144,7 +150,7 @@ def _is_clear(directory, destination, without):
     return True
 
 
-def _move(number, without, source, target):
+def _move(number, without, source, target, is_veiled=False):
     ticket = number, number
     item = yield from _edit(source, lambda item: item and (Row(item, "", ticket), ""), without)
     if not item:
@@ -154,7 +160,7 @@ def _move(number, without, source, target):
         may_go = yield from _is_clear(item, target[0], without)
     if without == "both-rows":
         yield "decide", ticket, True
-    may_go &= (yield from _edit(target, lambda old: (Row(old, item, ticket), ""), without)) is not None
+    may_go &= (yield from _edit(target, lambda old: (Row(old, item, ticket, is_veiled), ""), without)) is not None
     if item.isupper() and without != "mark-first":
         may_go &= yield from _is_clear(item, target[0], without)
     verdict = yield "decide", ticket, may_go
@@ -184,7 +190,8 @@ def _get(number, without, path):
 def _resumed(command, number, without, answers):
     """A command's next step after these answers, or else None and its result."""
     verb, *paths = command.split()
-    steps = {"mv": _move, "rm": _remove, "get": _get}[verb](number, without, *paths)
+    commands = {"mv": _move, "veiled": partial(_move, is_veiled=True), "rm": _remove, "get": _get}
+    steps = commands[verb](number, without, *paths)
     try:
         step = next(steps)
         for answer in answers:

@@ -168,6 +168,18 @@ async def test_a_file_whose_verdict_is_lost_is_freed_with_its_last_name():
                 assert await text_by_cap(home) is None
 
 
+@pytest.mark.parametrize("there", [[], ["put b/x old"]], ids=len)
+async def test_a_colleague_who_cannot_lift_a_veil_keeps_the_file_for_its_mover(there):
+    async for home in cut_off([*FILE, *there], "mv-f a/x b/x"):
+        if (rows := await marked(home))[1:]:
+            await as_colleague(home, "a", lambda path: path.grid.directory(path.root).tidy())
+            home.world.era = 1
+            del home.world.versions[rows[0].move.ticket.cap.index]
+            await as_colleague(home, "b", lambda path: path.grid.directory(path.root).tidy())
+            files = await home.files()
+            assert not await marked(home) and "text" in [text for name, text in files.items() if name[0] == "b"]
+
+
 async def test_after_lost_disks_an_open_verdict_does_not_pass_for_a_lost_one():
     for steps in range(25):
         home = await Household.make(*FILE, seed=steps)

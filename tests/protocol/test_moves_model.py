@@ -3,6 +3,7 @@
 import pytest
 
 from model.moves import CASES, RULES, exhaust_moves
+from model.veils import DESIGNS, flaws
 
 NEEDED = {
     "both-rows": ("removals", "no name"),
@@ -27,3 +28,12 @@ def test_everything_has_exactly_one_name_at_every_step(name):
 def test_each_rule_is_needed(rule):
     name, failure = NEEDED[rule]
     assert exhaust_moves(CASES[name], rule).failure == failure
+
+
+def test_a_veiled_rival_must_be_called_off():
+    assert exhaust_moves(CASES["a veiled ring"], "rivals").failure == "a ring"
+
+
+def test_every_design_leaks_or_waits_for_a_dead_mover_but_a_veil_leaks_only_if_the_verdict_was_being_sent():
+    assert all(map(flaws, DESIGNS)) and (0, 0) in flaws("plain")["a leak"]
+    assert flaws("veiled") == {"a leak": {(reached, 0) for reached in range(1, 6)}}

@@ -1,11 +1,14 @@
 """A move that is called off should show no cap of its file to anyone who had none."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
 from tenfold.client.directory.errors import IntoItselfError
+from tenfold.client.directory.moves import veils
 from tenfold.client.directory.table import Table
+from tenfold.errors import NotFoundError
 from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
@@ -50,8 +53,9 @@ class StalledMove:
 
     async def check_hidden(self, caps):
         for cap in filter(None, caps):
-            if await self.colleague.run(self.colleague.grid.file(cap).read()) == b"secret":
-                raise LeakError
+            with suppress(NotFoundError):
+                if await self.colleague.run(self.colleague.grid.file(cap).read()) == b"secret":
+                    raise LeakError
 
 
 SHOWN = pytest.mark.xfail(strict=True, raises=LeakError, reason="a verdict that was never saved shows the number too")
@@ -86,14 +90,18 @@ async def test_a_mover_who_wakes_after_the_call_off_never_sends_the_number(world
     assert not sent.caught
 
 
-@pytest.mark.xfail(strict=True, raises=LeakError, reason="the marked row has the caps of the moved file")
 @pytest.mark.parametrize("name", ["note", "new"])
 @simulated(converges=False)
 async def test_the_destinations_readers_learn_nothing(world, name):
     move, reader = await StalledMove().make(world, name), world.device()
     (row,), _ = await reader.run(Table(reader.grid, move.shared.read_cap()).stored_each([name]))
     await move.call_off()
-    await move.check_hidden([entry.cap for entry in (row, row.move.heir) if entry])
+    header = await reader.run(reader.grid.file(move.note).own_header())
+    announced = pointer.successor_in(pointer.announced(header, move.row.move.ticket.number), move.note)
+    assert not any(veils.lifted(one, one.move.ticket.number) for one in (row, move.row))
+    await move.check_hidden(
+        [announced, *(entry.cap for one in (row, move.row) for entry in (one, one.move.heir) if entry)]
+    )
 
 
 @simulated()

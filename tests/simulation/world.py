@@ -32,7 +32,7 @@ from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.placement import RINGS, Group, bits_for, free_spot
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.membership.view import View
-from tenfold.protocol.wire.features import HISTORY
+from tenfold.protocol.wire.features import HISTORY, VEILED_MOVES
 from tenfold.store.errors import ForgottenError
 from tests.history.checker import check
 from tests.history.convergence import CALM_S, converge, eventually
@@ -69,7 +69,7 @@ class World:
     """
 
     def __init__(self, seed, group_bits=1, *, packets=False, history=False):
-        self.features = (HISTORY,) * history
+        self.features = (HISTORY, VEILED_MOVES) * history
         """Those of its first roster."""
         self.group_bits = group_bits
         self.one_ring = True

@@ -10,7 +10,7 @@ from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash, xor
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.format.verdict import Ticket
+from tenfold.format.verdict import Ticket, veil
 
 _CHECK_BYTES = 8
 _OPEN = struct.Struct(f">{KEY_BYTES}sQ{_CHECK_BYTES}s{KEY_BYTES}s{KEY_BYTES}s")
@@ -104,9 +104,7 @@ def _mask(old: WriteCap, index: bytes, secret: bytes) -> bytes:
 
 
 def _veil(section: bytes, number: bytes) -> bytes:
-    """Hides or reveals it."""
-    blocks = (tagged_hash("pointer-heir", number + bytes([block])) for block in range(len(section) // KEY_BYTES + 1))
-    return xor(section, b"".join(blocks)[: len(section)])
+    return veil(section, "pointer-heir", number)
 
 
 def _check(key: bytes) -> bytes:

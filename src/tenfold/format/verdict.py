@@ -12,11 +12,12 @@ import enum
 from typing import NamedTuple
 
 from tenfold.format.caps import Cap
+from tenfold.format.crypto import KEY_BYTES, tagged_hash, xor
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 
 NUMBER_BYTES = 16
-"""It must not be guessed, since it also hides the pointer that a file announces. See `pointer.py`."""
+"""It must not be guessed, since it also hides what is moved until the move is done. See `veil`."""
 
 
 class Verdict(enum.Enum):
@@ -34,6 +35,12 @@ class Ticket(NamedTuple):
 
 def sections_for(number: bytes, *, done: bool) -> dict[int, bytes]:
     return {Tag.VERDICT: number} if done else {}
+
+
+def veil(data: bytes, purpose: str, key: bytes) -> bytes:
+    """Hides or reveals up to 8 KiB. A key is used for only one text of each purpose."""
+    blocks = (tagged_hash(purpose, key + bytes([block])) for block in range(len(data) // KEY_BYTES + 1))
+    return xor(data, b"".join(blocks)[: len(data)])
 
 
 def verdict_of(header: Header, number: bytes | None) -> Verdict:

@@ -15,7 +15,9 @@ from typing import TYPE_CHECKING, NamedTuple
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.moves.leaving import HOME, shares_left
+from tenfold.client.directory.moves.veils import is_veiled
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.asking import judged
 from tenfold.client.directory.stored.btree import items_in
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trees.walking import Place, Walk
@@ -118,8 +120,10 @@ async def _kept_in(session: Session, place: tuple[Cap, str]) -> list[Former]:
         for version, before in zip(versions, [None, *versions], strict=False):
             async for pages in changed_chunks(version, before):
                 rows = [Entry.parse(key, raw, keeper) for key, raw in items_in(pages)]
+                rows += [row for row, _ in await each(filter(is_veiled, rows), partial(judged, session))]
                 for row in *rows, *(row.move.heir for row in rows if row.move and row.move.heir):
-                    found |= dict.fromkeys(row.caps, f"{path}/{row.name.partition(HIDDEN)[0]}".removeprefix("/"))
+                    if not row.veiled:
+                        found |= dict.fromkeys(row.caps, f"{path}/{row.name.partition(HIDDEN)[0]}".removeprefix("/"))
     return [Former(cap, name, keeper) for cap, name in found.items() if not isinstance(cap, VerifyCap)]
 
 

@@ -79,6 +79,10 @@ class Follower:
         end = await self._end()
         return verdict_of(end, number) if end else Verdict.OPEN
 
+    async def number_shown(self) -> bytes:
+        """By a verdict of done."""
+        return end.section(Tag.VERDICT) if (end := await self._end()) else b""
+
     async def announced(self, header: Header) -> bytes | None:
         """The pointer that this version announces, if its move is done. None while that move is open."""
         if not (cap := pointer.verdict_cap(header, self.cap)):

@@ -15,7 +15,10 @@ PROTOCOL_5 = "protocol-5"
 HISTORY = "history"
 """New files keep their earlier versions. Servers and devices before release 0.6.0 cannot use such files."""
 
-FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY, QUOTA_LIST])
+VEILED_MOVES = "veiled-moves"
+"""A move shows its destination nothing until it is done. Devices before release 0.7.0 refuse the row that hides it."""
+
+FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY, QUOTA_LIST, VEILED_MOVES])
 
 
 def oldest_device_protocol(switched_on: Container[str]) -> int:

@@ -21,7 +21,7 @@ from tenfold.client.directory.legacy import moves as legacy_moves
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.renames.pointing import as_they_stand
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.stored.asking import verdict_on
+from tenfold.client.directory.stored.asking import judged
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trees.nesting import Edge
 from tenfold.client.directory.trees.walking import Walk
@@ -51,7 +51,7 @@ async def _discard_replaced(session: Session, files: set[Cap | None], directory:
 
     async def is_replaced(row: Entry) -> bool:
         if row.move:
-            return bool(row.move.heir) and await verdict_on(session, row.move.ticket) is Verdict.DONE
+            return bool(row.move.heir) and (await judged(session, row))[1] is Verdict.DONE
         return None in (await as_they_stand(holder, [row])).values()
 
     holder, made = Upkeep(session, directory), []

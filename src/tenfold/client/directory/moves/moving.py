@@ -42,7 +42,7 @@ from tenfold.client.directory.errors import (
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import moves as legacy_moves
 from tenfold.client.directory.legacy import renames as legacy_renames
-from tenfold.client.directory.moves import tickets
+from tenfold.client.directory.moves import tickets, veils
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import doubt_name
 from tenfold.client.directory.removal import notices, unlinking
@@ -66,7 +66,9 @@ from tenfold.errors import (
     RefusedError,
     TenfoldError,
 )
+from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.verdict import Ticket, Verdict
+from tenfold.protocol.wire.features import VEILED_MOVES
 
 ATTEMPTS = 3
 _TRIES = 8
@@ -133,7 +135,9 @@ class Change:
         """While it is held, it remembers the verdict. Rewrites that share a save would each ask for theirs in turn."""
 
     async def mark(self, holder: Upkeep, rows: Rows, row: Entry, move: Move) -> None:
-        key, row = fold(row.name), row.but(move=move)
+        key, row, peers = fold(row.name), row.but(move=move), self._session.peers
+        if move.role is not Role.LEAVING and VEILED_MOVES in peers.groups.roster.features:
+            row = veils.veiled(row, peers.host.random.randbytes(KEY_BYTES), self._session.secret)
         if len(key.encode() + row.pack(holder.cap.write_cap())) > _MAX_ROW_BYTES:
             raise NameTooLongError(f"the name and the targets are too long to replace {row.name!r}; remove it first")
         await rows.set(row.name, row)
@@ -178,7 +182,12 @@ class Change:
         """Step 4, which any later session can do too. Those who watch a directory see the new name come first."""
 
         async def rewrite(key: str, rows: Rows) -> None:
-            if (row := await rows.stored(key)) and row.move and row.move.ticket == self._ticket:
+            if (
+                (row := await rows.stored(key))
+                and row.move
+                and self._ticket
+                and row.move.ticket.cap == self._ticket.cap
+            ):
                 await rows.row(key)
 
         for holder, key in reversed(self._marked.items()):

@@ -7,6 +7,7 @@ from contextlib import suppress
 from tenfold.client.api.file import File
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.moves import veils
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rules import Outcome, Pending
 from tenfold.errors import BygoneError, DeletedError, NotFoundError, UnavailableError, UnvouchedError
@@ -22,14 +23,28 @@ async def outcome_of(session: Session, row: Entry, change: Pending) -> Outcome:
     """Any cap of the directory will do. Raises if the deciding file is unavailable."""
     match change:
         case Pending.MOVING:
-            assert row.move
-            return await session.file(row.move.ticket.cap).verdict(row.move.ticket.number)
+            if not (outcome := (await judged(session, row))[1]):
+                raise UnvouchedError
+            return outcome
         case Pending.UNSHARING:
             return Outcome.DONE if await is_superseded(session, row) else Outcome.OPEN
         case Pending.CLOSING:
             return Outcome.DONE if await is_closed(session, row) else Outcome.OPEN
         case Pending.MAKING:
             return await _making(session, row)
+
+
+async def judged(session: Session, row: Entry, *, final: bool = False) -> tuple[Entry, Outcome | None]:
+    """The row of a move, without its veil if that can be lifted, and what `verdict_on` or `final_verdict_on` says."""
+    assert row.move
+    ticket, file = row.move.ticket, session.file(row.move.ticket.cap)  # While that is held, it remembers the verdict.
+    outcome = await (final_verdict_on(session, ticket) if final else verdict_on(session, ticket))
+    if outcome is Outcome.OPEN or not veils.is_veiled(row):
+        return row, outcome
+    if not outcome:
+        return veils.for_mover(row, session.secret), None
+    lifted = veils.lifted(row, await file.number_shown())
+    return (lifted, Outcome.DONE) if lifted else (row, Outcome.OFF)
 
 
 async def verdict_on(session: Session, ticket: Ticket, *, call_off: bool = False) -> Outcome | None:

@@ -9,9 +9,11 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.client.directory.legacy.strays import strays_cap
+from tenfold.client.directory.moves.veils import is_veiled
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.asking import judged
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import Label, trash_cap
 from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
@@ -99,8 +101,9 @@ async def _under(session: Session, part: Part) -> list[Part]:
     if not cap.directory:
         return found
     _, rows, hidden = await Table(session, cap).stored()
+    rows = [(await judged(session, row))[0] if is_veiled(row) else row for row in rows]
     # The verdict of a move may be lost, and a file that one has replaced still leads its caps on.
-    for entry in [side for row in rows for side in (row, row.move and row.move.heir) if side]:
+    for entry in [side for row in rows for side in (row, row.move and row.move.heir) if side and not side.veiled]:
         if part.role == TRASH and (split := Label.split(entry.name)):
             found.append(Part((*part.names, split[1]), entry, TRASH if split[0].closed else REMOVED))
             if entry.link_copy:

@@ -6,7 +6,8 @@ a trash do too.
 
 Those names must never form a ring, which would keep itself alive outside every tree. Whoever moves a directory first
 marks the destination, and then reads down from the directory, through the arriving rows of open moves too. Of the rows
-that would make up a ring, one is added last, and whoever added it sees all the others.
+that would make up a ring, one is added last, and whoever added it sees all the others. A veiled row hides
+where it leads, so its move is first awaited or called off.
 """
 
 from collections.abc import AsyncGenerator, Sequence
@@ -14,11 +15,12 @@ from contextlib import aclosing
 from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Role, State
+from tenfold.client.directory.entry import Entry, Kind, Role, State
+from tenfold.client.directory.moves.veils import is_veiled
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored import rules
-from tenfold.client.directory.stored.asking import verdict_on
+from tenfold.client.directory.stored.asking import judged
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import trash_cap
 from tenfold.errors import NotFoundError
@@ -79,9 +81,11 @@ async def edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGene
 
     async def as_it_stands(row: Entry) -> Entry | None:
         assert row.move
-        if not (verdict := await verdict_on(session, row.move.ticket)):
+        is_arriving = passing and row.move.role is Role.ARRIVING
+        row, verdict = await judged(session, row, final=is_arriving and row.kind is Kind.DIRECTORY and is_veiled(row))
+        if not verdict:
             return row.but(move=None)
-        if passing and verdict is Verdict.OPEN and row.move.role is Role.ARRIVING:
+        if is_arriving and verdict is Verdict.OPEN:
             return row
         return rules.counts_as(row, rules.Pending.MOVING, verdict)
 
