@@ -20,6 +20,7 @@ from tests.operations.test_cooperative import Member
             "File",
             {
                 "announced",
+                "number_shown",
                 "forget_if_deleted",
                 "touch",
                 "create",

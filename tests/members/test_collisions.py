@@ -57,6 +57,11 @@ def test_a_database_is_copied_over_its_backup_with_its_log_but_not_alone(cli, ro
         cli("cp", str(tmp_path / "db"), f"{root.cap()}/db", code=0 if day == b"monday" else 4)
         cli("cp", "-r", f"{tmp_path}/.", root.cap())
         assert contents(root, "db", "db-wal") == [database, day]
+    (tmp_path / "db").write_bytes(database + day)
+    (tmp_path / "db-wal").unlink()
+    for source in [str(tmp_path / "db")], ["-r", f"{tmp_path}/."]:
+        assert b"has the log 'db-wal'" in cli("cp", *source, root.cap(), code=None).stderr
+        assert contents(root, "db", "db-wal") == [database, day]
 
 
 def test_a_copy_does_not_change_its_source_through_a_hard_link(cli, root):

@@ -98,3 +98,21 @@ async def test_a_database_comes_out_of_the_trash_with_its_log(world, grid):
         await (root / name).remove()
     await (root / "db").restore()
     assert {*await texts(root)} == {"db", "db-wal"}
+
+
+@pytest.mark.parametrize("how", ["force", "rename", "remove"])
+@pytest.mark.parametrize("everything", [False, True])
+@on_device()
+async def test_but_not_with_that_of_an_earlier_database_of_its_name(world, grid, how, everything):
+    root = await tree(grid, "db-wal", "db", "backup")
+    for name in "backup", "db":
+        await (root / name).put(SQLITE + name.encode())
+    for name in ["db"] * (how == "remove") + ["db-wal"]:
+        await (root / name).remove()
+    await asyncio.sleep(10)
+    await (
+        force(root / "backup", root / "db", nullcontext()) if how == "force" else (root / "backup").rename(root / "db")
+    )
+    await (root / "db").remove()
+    await (root if everything else root / "db").restore(everything=everything)
+    assert await texts(root) == {"db": SQLITE + b"backup"}

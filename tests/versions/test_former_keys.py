@@ -5,9 +5,11 @@ from contextlib import suppress
 import pytest
 
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import NoSuchEntryError
+from tenfold.client.directory.register import Register
 from tenfold.client.directory.stored.btree import scan
 from tenfold.errors import RefusedError
-from tests.versions.helpers import contents, moment, on_device, settled, tree
+from tests.versions.helpers import contents, moment, on_device, settled, texts, tree
 from tests.versions.test_by_name import save
 
 
@@ -73,10 +75,7 @@ async def test_a_read_cap_is_refused_while_it_would_lead_to_a_hard_link_that_has
     assert await contents(private) == [b"2", b"secret"]
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a younger file passes for an editor's save")
-
-
-@pytest.mark.parametrize("beside", ["notice", pytest.param("other", marks=UNSEEN)])
+@pytest.mark.parametrize("beside", ["notice", "other"])
 @on_device()
 async def test_a_restore_by_a_files_cap_shows_the_cap_of_what_replaced_it_nothing_new(world, grid, beside):
     root = await tree(grid, "salaries", beside)
@@ -89,7 +88,70 @@ async def test_a_restore_by_a_files_cap_shows_the_cap_of_what_replaced_it_nothin
     assert await sams.read() == b"notice"
 
 
-@UNSEEN
+@pytest.mark.parametrize("saves", [0, 2])
+@pytest.mark.parametrize("source", ["notice", "d/notice"])
+@on_device()
+async def test_nor_does_one_by_an_open_file_but_its_own_versions_come_back(world, grid, source, saves):
+    root = await tree(grid, "salaries", "d/f")
+    file, before = await (root / "salaries").open(), await moment(grid)
+    await (root / source).put(b"notice")
+    await (root / source).read_cap()
+    await (root / source).rename(root / "salaries")
+    after = await moment(grid)
+    for _ in range(saves):
+        await save(root / "salaries", b"edited")
+    await file.replace(b"later")
+    with pytest.raises(RefusedError, match="caps of its own"):
+        await file.restore(at=before)
+    await file.restore(at=after)
+    assert await file.read() == b"notice"
+
+
+@on_device()
+async def test_a_restore_puts_nothing_into_a_directory_that_comes_back_from_a_share(world, grid):
+    root = await tree(grid, "work/draft", "work/deep/pay", "work/logo", "shared/f")
+    before, then = await texts(root), await moment(grid)
+    await (root / "work/draft").put(b"cleaned")
+    await (root / "work/deep/pay").remove()
+    await (root / "work").rename(root / "shared/work")
+    sams = grid.path((await (grid.path(await (root / "shared").read_cap()) / "work").entry()).cap)
+    await root.restore_to(then)
+    assert await texts(root) == before and not await root.restore_to(then)
+    assert {*(await texts(sams)).values()} <= {b"cleaned", b"work/logo"}
+
+
+@on_device()
+async def test_nor_into_a_file_that_a_shares_writer_passes_off_as_a_copy(world, grid):
+    root = await tree(grid, "pay", "shared/bait")
+    shared, mark, then = await (root / "shared").cap(), (await (root / "pay").entry()).mark, await moment(grid)
+    await (root / "pay").rename(await tree(grid) / "pay")
+    bait = await (root / "shared/new").create(b"bait")
+    await grid.directory(shared).edit(lambda rows: rows.swap("new", lambda entry: entry.but(was=(mark,))))
+    await root.restore_to(then)
+    assert (await bait.read(), (await texts(root))["pay"]) == (b"bait", b"pay")
+
+
+ERASED = pytest.mark.xfail(
+    strict=True, raises=NoSuchEntryError, reason="the copy's key follows from the file's old one"
+)
+
+
+@pytest.mark.parametrize("erases", [False, pytest.param(True, marks=ERASED)])
+@on_device()
+async def test_a_removed_link_comes_back_whatever_a_shut_out_writer_does_to_its_copy(world, grid, erases):
+    root, other = (top := await tree(grid, "d/f")) / "d", top / "e"
+    await other.mkdir()
+    entry = await (other / "g").link(root / "f")
+    await (other / "g").remove()
+    (copy,), colleague = await Register(grid, entry).copies(), world.device()
+    await colleague.run((colleague.grid.path(await root.cap()) / "f").unshare())
+    await grid.file(copy).replace(b"forged")
+    if erases:
+        await grid.file(copy).forget_history()
+    await (other / "g").restore()
+    assert await texts(other) == {"g": b"d/f"}
+
+
 @on_device()
 async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_share(world, grid):
     root = await tree(grid, "pay", "shared/f")

@@ -52,7 +52,8 @@ async def spoil(root):
 @on_device()
 async def test_edits_renames_and_removals_are_undone_under_the_same_caps_and_so_is_the_restore(world, grid):
     root = await planted(grid)
-    caps = {name: await (root / name).cap() for name in ("a", "b", "d", "d/a", "d/e", "d/e/f")}
+    caps = {name: await (root / name).cap() for name in ("a", "b", "d/a", "d/e/f")}
+    caps |= {name: (await (root / name).entry()).cap for name in ("d", "d/e")}  # What leaves a share gets a new key.
     good, before = await picture(root), await moment(grid)
     await spoil(root)
     bad, after = await picture(root), await moment(grid)

@@ -45,6 +45,7 @@ class Tag(IntEnum):
     LEASE = 150
     SIDE = 151
     DEPARTED = 152
+    OWN_CAPS = 155
 
 
 OF_ONE_VERSION = Tag.HISTORY, Tag.UNCHANGED, Tag.AUTHOR, Tag.APPENDERS

@@ -4,13 +4,14 @@ So a database is never given other content as a whole while a log stays beside i
 """
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Container
 from contextlib import asynccontextmanager, suppress
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.background.holder import Holder
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.lease import TERM_S, Lease
+from tenfold.client.directory.names import fold
 from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
@@ -27,6 +28,10 @@ LOG_INDEX = "-shm"
 """SQLite makes this anew from the log."""
 _PATIENCE_S = 3.0
 _PAUSE_S = 0.25
+
+
+class HasLogError(RefusedError):
+    pass
 
 
 async def is_database(file: File | Revision) -> bool:
@@ -65,20 +70,23 @@ async def unused(session: Session, entry: Entry, label: str) -> AsyncIterator[No
 
 
 @asynccontextmanager
-async def replacing(session: Session, holder: Holder | None, entry: Entry, label: str) -> AsyncIterator[None]:
+async def replacing(
+    session: Session, holder: Holder | None, entry: Entry, label: str, also: Container[str] = ()
+) -> AsyncIterator[None]:
     """The same for a block that gives a name other content. It also raises if a database's log would stay."""
     async with unused(session, entry, label):
         if holder:
-            await check_logs(holder, entry, label)
+            await check_logs(holder, entry, label, also)
         yield
 
 
-async def check_logs(holder: Holder, entry: Entry, label: str) -> None:
-    """Only for a command that changes this one file. Any other could go on to replace the log."""
+async def check_logs(holder: Holder, entry: Entry, label: str, also: Container[str] = ()) -> None:
+    """`also` has the folded names beside it that the same command replaces."""
     if entry.cap and entry.kind is Kind.FILE:
-        for log in filter(None, (await holder.table.get_each([entry.name + ending for ending in LOGS]))[0]):
+        staying = [name for ending in LOGS if (name := fold(entry.name + ending)) not in also]
+        for log in filter(None, (await holder.table.get_each(staying))[0]):
             if await _has_content(holder.session, log) and await is_database(holder.session.file(entry.cap)):
-                raise RefusedError(
+                raise HasLogError(
                     f"the database {label!r} has the log {log.name!r}, which would be played into its new content;"
                     " open and close the database, or remove the log"
                 )

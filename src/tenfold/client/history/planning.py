@@ -182,9 +182,12 @@ class Plan:
         self._note_shares()
         await each([old for _, old in self.top.under() if old.revision], self._check, AT_ONCE)
         for parent, old in self.top.under():  # The share's readers may have kept its key.
-            if old.match and old.revision and old.leaves_share and old.match.place.directory != parent.cap:
-                self._unmatch(old)
-                await self._check(old)
+            if old.match and old.match.place.directory != parent.cap:
+                old.is_placed = False
+                if old.leaves_share and old.entry.counted and _gains(old):
+                    self._unmatch(old)
+                    if old.revision:
+                        await self._check(old)
         await each([step for step in self.top.under() if step[1].entry.kind is Kind.FILE], self._sort_logs, AT_ONCE)
 
     def links(self) -> tuple["GridPath", ...]:
@@ -299,8 +302,8 @@ class Plan:
                     by_file.setdefault(key, []).append(item)
         files: dict[Cap | None, Cap | None] = {}
         counts = Counter(old.entry.cap for _, old in self.top.under() if old.entry.counted)
-        for own_key, own_place in (True, True), (None, True), (True, False), (False, True), (False, False):
-            for parent, old in self.top.under():
+        for terms in [(True, True), (None, True)], [(True, False)], [(False, True)], [(False, False)]:
+            for (parent, old), (own_key, own_place) in product(self.top.under(), terms):
                 here = self._items.get((parent.cap or parent.entry.cap, fold(old.entry.name)))
                 for item in [] if old.only else [it for key in _identities(old.entry) for it in by_file.get(key, ())]:
                     if old.match or spot_of(item) in self.matched or not _is_alike(old.entry, item.entry):
@@ -480,6 +483,11 @@ class Plan:
 
 def spot_of(item: Item) -> tuple[Cap, str]:
     return item.holder, fold(item.entry.name)
+
+
+def _gains(top: Old) -> bool:
+    """Whether its match is to get any content or name."""
+    return bool(top.revision) or any(old.revision or not (old.is_placed or old.problem) for _, old in top.under())
 
 
 def _share_of(item: Item | None) -> set[Cap | None]:

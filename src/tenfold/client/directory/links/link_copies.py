@@ -11,9 +11,13 @@ is ever without an owner. An entry that leaves the trash deletes its copy, made 
 A copy is trash, so no other trash gives way to it, and it leaves nobody over quota. If there is no room for one, the
 file does not end. It may also live on because its ender died, so a copy says which version it has, and the next ender
 brings it up to date.
+
+Whoever could write the file can work out the copy's key. So once the file has ended, and before its row goes, a digest
+of each copy is *recorded* in a verdict, which nobody can change. A restore takes no other content.
 """
 
 import enum
+import hashlib
 import logging
 from contextlib import ExitStack, aclosing, suppress
 from functools import partial
@@ -26,16 +30,19 @@ from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.shortages.overdraft import MOST_OWED_BYTES, Sections, making, may_owe
 from tenfold.client.directory.trash.trashed import Label
+from tenfold.client.history.revision import Revision
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, DeletedError, NotFoundError, RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.crypto import tagged_hash
 from tenfold.format.deed import owner_of
 from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.format.verdict import NUMBER_BYTES, Verdict
 from tenfold.protocol.file.accounting import file_bytes
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 
@@ -108,6 +115,19 @@ class LinkCopies:
                 self._has_told = True
                 log.warning(_STAYS, self._name)
 
+    async def record(self) -> None:
+        """For a file that has ended."""
+
+        async def record(cap: WriteCap) -> None:
+            with suppress(NotFoundError, BygoneError):
+                digest = await session.file(cap).look(partial(_digest, cap))
+                await (judge := session.file(_record_cap(cap))).decide(digest, done=True)
+                await judge.delete(missing_ok=True, itself=True)  # That makes it final.
+
+        session = self._session
+        with suppress(BygoneError):
+            await each(await Register(session, self._entry).copies(), record)
+
     async def _version_in(self, cap: WriteCap) -> int | None:
         """The number of the one that a copy has, or 0 if it is not made. None if its link has left the trash."""
         try:
@@ -164,6 +184,36 @@ def charge_for(header: Header) -> int:
 
 def is_own(session: Session, header: Header) -> bool:
     return owner_of(header.deed).key == session.peers.identity.admission.key
+
+
+def _record_cap(copy: WriteCap) -> WriteCap:
+    return WriteCap(tagged_hash("link-record", copy.body))
+
+
+async def _digest(cap: WriteCap, version: Snapshot | Revision) -> bytes:
+    """Servers see it, so it takes the secret."""
+    digest = hashlib.sha256(tagged_hash("link-digest", cap.body))
+    async with aclosing(version.stream()) as parts:
+        async for part in parts:
+            digest.update(part)
+    return digest.digest()[:NUMBER_BYTES]
+
+
+async def undo_changes(session: Session, copy: Entry) -> bool:
+    """Gives a copy its recorded content back. Returns False if that is gone."""
+    file, judge = session.file(cap := copy.write_cap), session.file(_record_cap(copy.write_cap))
+    with suppress(NotFoundError, BygoneError):  # A record that is lost must not cost the copy.
+        if await judge.verdict(None) is Verdict.OPEN:
+            return True
+        if (recorded := await judge.number_shown()) == await file.look(partial(_digest, cap)):
+            return True
+        for old in await file.history() if (await file.own_header()).history else ():
+            if await _digest(cap, old) == recorded:
+                await file.restore(old)
+                return True
+        log.warning("someone who could write the other name of a removed hard link has spoilt its copy")
+        return False
+    return True
 
 
 async def adopt(session: Session, cap: WriteCap) -> None:

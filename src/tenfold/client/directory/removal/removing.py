@@ -97,6 +97,7 @@ class Removal:
                 if Label.split(row.name):  # It may have given way into history.
                     await self._session.file(cap).forget_if_deleted()
             if register:
+                await LinkCopies(self._session, row, Ending.DELETED).record()
                 await self._delete(register.file.cap, missing_ok=True)
         self._freed.add(row)
 

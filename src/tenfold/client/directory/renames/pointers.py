@@ -59,6 +59,7 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.format.verdict import Ticket
+from tenfold.protocol.wire.features import HISTORY
 
 if TYPE_CHECKING:
     from tenfold.client.directory.stored.rows import Rows
@@ -95,11 +96,13 @@ class Terms(NamedTuple):
     """If given, only this may be replaced."""
     pin: str = ""
     """If given, only the entry with this mark may be moved."""
+    leaves_share: bool = False
+    """Others may have kept its keys, so it counts as given out."""
 
     def movable(self, entry: Entry) -> Entry:
         if self.pin and entry.mark != self.pin:
             raise ReplacedError(entry.name)
-        return entry
+        return entry.but(given=True) if self.leaves_share and entry.counted else entry
 
 
 class SameFile(Exception):
@@ -185,10 +188,26 @@ async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | No
             if (number or not lives_on) and not pointer.is_closed(header):
                 turn = renaming.next_turn(old, heir, header) + bool(number)  # `_gather` needs one too.
                 section = pointer.leading(cap.write_cap(), heir.write_cap, turn) if leads_on else pointer.ENDED
+                if leads_on and (heir.is_shared or heir.register):
+                    await _note_own_caps(session, heir)
                 return Plan(old, number, turn, section, check, session.file(cap).lacks_history(header))
     if inherits and lives_on:
         await _rule_out_counts(session, old)
     return None
+
+
+async def _note_own_caps(session: Session, heir: Entry) -> None:
+    """A restore by the name's cap has no entry to ask whether others can read the file. See `Past.check_restorable`."""
+
+    async def note(draft: Draft) -> None:
+        if draft.sections.get(Tag.OWN_CAPS):
+            raise _Needless
+        draft.stand_for_base()
+        draft.sections[Tag.OWN_CAPS] = b"\1"
+
+    if HISTORY in session.peers.groups.roster.features:
+        with preparing(), suppress(_Needless, *GONE):
+            await session.file(heir.write_cap).edit(note, itself=True)
 
 
 async def fence(session: Session, entry: Entry, check: Callable[[bytes], None]) -> None:
@@ -467,6 +486,8 @@ async def _inherit(rows: "Rows", old: Entry, heir: Entry, succession: Succession
         rest = old.but(pointers=tuple(cap for cap in old.pointers if cap not in new.pointers))
         await rows.discard(rest, hold=rows.session.chores.in_use(rest))
     elif old.register:
+        with preparing():
+            await LinkCopies(rows.session, old, Ending.REPLACED).record()
         spare.append(Register(rows.session, old).file.cap)
     for cap in spare:
         await rows.discard(Entry.for_cap(old.name, cap, owned=True))
