@@ -14,6 +14,8 @@
 | Sync the copy with every sync of the store | Built, and it cured the case. It doubles all syncs, and ran on the event loop |
 | Sync it before confirming a notice | Chosen |
 
+**A bug in the first fix.** An independent tester hung four holders' key folders. They confirmed no notice, but went on with their heartbeats, so nobody replaced them. Such a wait now counts as a hung disk.
+
 **Cost.** A save waits for one more sync on each holder, three in place of two. It is on the key folder's disk, so a slow one there now slows saves, and a card wears faster.
 
 **Left.** A machine whose two folders go back together is byte for byte one that missed the save, and counts as a liar. The row's other two cases, a liar beside seven lost disks and four replaced holders beside four that lost both folders,

@@ -73,7 +73,7 @@ def test_a_tree_is_revived_under_its_caps_after_seven_disks_are_lost(make_grid):
     grid.start(*range(7))
     assert grid.cli("get", grid.cli("put", "-", stdin=b"new").text).stdout == b"new"
     assert b"tenfold revive" in grid.cli("get", cap, code=3).stderr
-    assert "tenfold revive" in grid.cli("check", cap).text
+    assert "tenfold revive" in grid.cli("check", cap, code=3).text
     grid.cli("revive", grid.cli("cap", "read", cap).text, code=4)
     assert grid.cli("revive").text == "saved anew"
     assert grid.cli("revive", "-r", "work:").text.count("saved anew") == 3

@@ -200,7 +200,16 @@ def editors():
         case("it replaces its earlier tag", {one: 800, two: 5000}, 901, 0, {one: 800, own: 5001}, replaced=[two]),
         case("a clock past the limit", {}, 901, 2**60, {own: 2**52}),
         case("recent editors stay", crowd, 901, 901, crowd | {own: 901}),
-        case("old editors go, down to twelve", crowd, late, late, newest | {own: late}, forgotten=2),
+        case("one clock alone makes none old", crowd, late, late, crowd | {own: late}),
+        case(
+            "a replaced tag stays as a milestone",
+            crowd | {two: late},
+            late,
+            late,
+            crowd | {two: late, own: late + 1},
+            replaced=[two],
+        ),
+        case("old editors go, down to twelve", crowd | {two: late}, 2 * late, 0, newest | {own: 2 * late}, 2, [two]),
     ]
 
 

@@ -120,7 +120,7 @@ def test_a_rename_that_ends_the_caps_may_replace_it(root):
 def test_a_header_has_room_for_every_section_at_its_longest():
     longest = {
         Tag.EXTENTS: Layout(1, 1, 0, [Extent(0, 1)] * placing._ROOT_ENTRIES).sealed(bytes(32)),
-        Tag.ONCE: bytes(once._SALT_BYTES + once.MAX_NAMES * once._ENTRY.size),
+        Tag.ONCE: bytes(once.SALT_BYTES + once.MAX_NAMES * once._ENTRY.size),
         Tag.CONFLICTS: bytes(conflicts.MAX_CONFLICTS * conflicts.NAME_BYTES),
         Tag.UNCHANGED: bytes(48),
         Tag.REVIVAL: bytes(8),

@@ -268,9 +268,13 @@ def next_editors(base, tag, replaced, sequence, clock_us):
     listed = sections_of(base).get(1, b"")
     editors = {listed[at : at + 8]: number(listed[at + 8 : at + 16]) for at in range(0, len(listed), 16)}
     mark = max(sequence, min(clock_us, 2**52), 1 + max([0, *editors.values()]))
+    old = max([one - 30_000_000 for one in editors.values() if one <= mark - 120_000_000], default=0)
+    last = sorted(editors.items(), key=lambda entry: entry[1])[-1:]
     for earlier in replaced:
         editors.pop(earlier, None)
     own, forgotten = {tag: mark}, number(base[334:342])
-    while len(editors | own) > 256 or (len(editors) > 12 and min(editors.values()) <= mark - 120_000_000):
+    while len(editors | own) > 256 or (len(editors) > 12 and min(editors.values()) <= old):
         forgotten = max(forgotten, editors.pop(min(editors, key=editors.get)))
+    if 13 <= len(editors) <= 254 and last[0][1] >= max(editors.values()) + 30_000_000:
+        editors |= dict(last)
     return editors | own, forgotten
