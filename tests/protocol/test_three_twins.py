@@ -78,3 +78,8 @@ def test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_ha
     for one in later[5:7]:
         one.late = [triplet(1).id]
     assert rivals_base is None or choice(later, overdue=True, writing=False) in (None, rivals_base)
+
+
+def test_a_copy_gives_up_its_own_twin_too_if_none_has_reached_three():
+    base = choice(holders("0 0 1 1 2 2 -"), overdue=True, own=[triplet(2).id])
+    assert base and base.id == triplet(2).parent

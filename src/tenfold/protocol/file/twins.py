@@ -213,7 +213,8 @@ def stands(
         return True
     # Copies that race while holders are away may each reach one or two, and would block each other until those return.
     lacking = sum(version not in witness.known for witness in witnesses)
-    if lacking >= READ_QUORUM and _holders(version, witnesses) < NEEDED_SHARES and any(t.id in own for t in twins):
+    is_own_race = any(one.id in own for one in (version, *twins))
+    if lacking >= READ_QUORUM and _holders(version, witnesses) < NEEDED_SHARES and is_own_race:
         return False if overdue else None
     noticed = [known[floor] for floor in saved if floor in known]
     rivals = (twin for twin in twins if twin < version and not has_twin(known[twin], noticed, NO_VERSION))
