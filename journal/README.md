@@ -187,6 +187,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 - [Random histories of every command that changes names](random-histories-of-names.md)
 - [A review of the design of 0.2.0](design-review.md)
 - [A second reading against the threat model](security-reading.md)
+- [Promises that had weakened](weakened-promises.md)
 
 ## Figures of earlier releases
 
