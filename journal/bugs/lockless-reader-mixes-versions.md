@@ -21,6 +21,8 @@ A second tester broke that repair twice. A descriptor that had read nothing was 
 
 A program that has the file open for reading and writing, and never locks, now fails at the file's end too. That costs it a read which would have been whole, if it began after the change: the cache hides where it began. `test_an_fcntl_lock_covers_every_descriptor_of_its_process` and `test_an_outdated_descriptor_cannot_write_until_it_locks_and_hinders_no_other` had such a read, and now expect the error.
 
+A tester of that showed a program which it stops: one that keeps its data open, and locks another file. But that lock never brought the data up to date, so the program read old content unless a third one happened to open the file. The error stays.
+
 **Left.** The kernel serves cached pages without asking the mount, and all who write or lock must share one cache. So a mapping shows the new version, and a program that stops short of the end hears of it only from `close`. If it could write, it does not hear even there, since that error would say that its changes were lost.
 
 **Tests.** `mount/test_lockless_readers.py`.

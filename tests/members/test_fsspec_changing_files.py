@@ -1,5 +1,6 @@
 """While a colleague saves a file, fsspec shows its old or its new content, and a query reads one version or fails."""
 
+import pickle
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
@@ -222,6 +223,17 @@ def test_a_pyarrow_dataset_never_goes_by_its_old_footer_whatever_other_queries_h
 
 
 ANOTHER_THREAD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing names a reader's query")
+
+
+@ANOTHER_THREAD
+def test_row_groups_that_were_chosen_by_an_old_footer_are_not_read_by_a_new_one(fs, top):  # noqa: F811
+    """Dask plans a query so."""
+    fs.pipe(path := f"{top}/ledger.parquet", table(20_000, "parquet"))
+    whole = next(pyarrow.dataset.dataset(path, filesystem=fs).get_fragments())
+    plan = pickle.dumps(whole.subset(pyarrow.dataset.field("amount") >= 30_000))
+    fs.grid.path(path).put(table(30_000, "parquet"))
+    with pytest.raises(tenfold.ConflictError):
+        pickle.loads(plan).count_rows()
 
 
 @pytest.mark.parametrize("rows_by", ["the same thread", pytest.param("another thread", marks=ANOTHER_THREAD)])

@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 from functools import partial
 
+import duckdb
 import pytest
 
 from tenfold.client.directory.removal.removing import lease_cap
@@ -82,6 +83,7 @@ def test_so_is_one_that_gets_the_cache_all_the_same_by_sendfile(here, root, save
         open(here / "file", "rb") as reader,
         open(tmp_path / "copy", "wb") as copy,
     ):
+        reader.read()
         os.sendfile(copy.fileno(), reader.fileno(), 0, 10)
         save(stored, b"n" * len(OLD))
         opened(here / "file").read()
@@ -100,6 +102,27 @@ def test_so_is_one_that_was_shown_a_smaller_size_although_the_file_has_grown_aga
         size = os.fstat(reader.fileno()).st_size
         save(stored, b"the newest text"), locker("file")
         reader.read(size)
+
+
+def test_so_is_one_whose_lock_was_refused(here, root, save, opened):  # noqa: F811
+    stored = (root / "file").create(OLD)
+    reader, holder = opened(here / "file", "rb"), opened(here / "file")
+    fcntl.flock(holder, fcntl.LOCK_EX)
+    with pytest.raises(BlockingIOError):
+        fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    reader.read(10), fcntl.flock(holder, fcntl.LOCK_UN)
+    save(stored, b"n" * len(OLD)), sh("wc file", here.path)
+    with pytest.raises(OSError, match=STALE):
+        reader.readall()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock may guard any file beside its own")
+def test_a_lock_on_a_neighbour_saves_no_half_of_another_programs_write(here, root, save, opened):  # noqa: F811
+    stored, other = (root / "file").create(b"old old"), (root / "other").create(b"")
+    opened(here / "file").write(b"new")
+    fcntl.flock(locked := opened(here / "other"), fcntl.LOCK_SH), locked.close()
+    save(other, b"")
+    assert stored.read() == b"old old"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a namespace of processes needs root")
@@ -198,6 +221,14 @@ def test_a_read_caps_lock_waits_for_a_writer_that_has_saved_half(shared_grid, st
     fcntl.flock(writer, fcntl.LOCK_UN) if end == "unlocks" else writing.stop(signal.SIGKILL)
     fcntl.flock(reader, fcntl.LOCK_SH)
     assert reader.read() == b"40 60"
+
+
+def test_duckdb_reads_through_a_read_cap_beside_a_writer(shared_grid, start_mount, here, root):
+    mount = start_mount(shared_grid.home, root.cap().read_cap())
+    with duckdb.connect(here / "sums.db") as writer:
+        writer.execute("CREATE TABLE t AS SELECT 7; CHECKPOINT")
+        with duckdb.connect(mount / "sums.db", read_only=True) as reader:
+            assert reader.execute("FROM t").fetchall() == [(7,)]
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a read cap cannot take the lease")

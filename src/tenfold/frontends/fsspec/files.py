@@ -12,7 +12,7 @@ from fsspec.spec import AbstractBufferedFile
 
 from tenfold.client.api.blocking import File, GridPath
 from tenfold.errors import ConflictError
-from tenfold.frontends.fsspec.datasets import FOOTERS
+from tenfold.frontends.fsspec.datasets import footers_of_dataset
 from tenfold.frontends.fsspec.local_copies import open_copy
 from tenfold.frontends.fsspec.queries import Queries
 from tenfold.frontends.streams import Reader, reader_at
@@ -93,7 +93,7 @@ class VersionReader(io.BufferedReader):
         super().__init__(raw, READ_BUFFER_BYTES)
         self.fs, self.path, self._place = system, path, place
         self._queries: Queries = system.queries
-        self.dataset_footers = FOOTERS.get({})
+        self.dataset_footers = footers_of_dataset()
         self.opener: int | None = threading.get_ident()
         """Until the first read."""
         self._conflict: ConflictError | None = None

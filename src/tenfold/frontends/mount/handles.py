@@ -173,6 +173,7 @@ class Handle:
     """It can have a mapping that is written to."""
     locks: bool = False
     """It has asked for a lock at some time."""
+    has_locked: bool = False
     is_outdated: bool = False
     read_before: Stamp | None = None
     """What its process had last opened for reading. See `early_reads.py`."""
@@ -193,7 +194,7 @@ class Handle:
     earlier: View | None = None
     """What it goes on reading then, if it can."""
     has_read_end: bool = False
-    """Past the cache. One that has not may be using `sendfile` or a mapping, which get the cache regardless."""
+    """Past the cache, since it was overtaken. One that has not may be using `sendfile` or a mapping."""
 
     @property
     def is_torn(self) -> bool:

@@ -5,11 +5,11 @@ or abandoned, at a moment when it was still the newest. A database needs no wait
 `companions.py` keeps the two together.
 """
 
-from tenfold.client.directory.databases import LOG_INDEX, SQLITE_MAGIC
+from tenfold.client.directory.databases import LOG_INDEX, is_database
 from tenfold.client.directory.lease import TERM_S
 from tenfold.client.directory.masked_caps import LEASE, revealed
 from tenfold.client.directory.session import Session
-from tenfold.client.read.snapshot import Stat
+from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import NotFoundError, vouched
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
@@ -23,14 +23,14 @@ class ReadLocks:
         self._watched: dict[Cap, tuple[Stat, float]] = {}
         """For each lease that was last found held: that version, and since when."""
 
-    async def may_lock(self, handle: Handle) -> bool:
-        base, shared = handle.view.base, handle.shared
-        lease = base and revealed(LEASE, base.header.section(Tag.LEASE), shared.file.cap)
-        if not (base and lease) or handle.node.entry.name.endswith(LOG_INDEX):
-            return True
-        if await base.read(0, len(SQLITE_MAGIC)) == SQLITE_MAGIC:
-            return True
-        return await self._is_free(lease) and handle.view.shows(await shared.current())
+    async def version_to_lock(self, handle: Handle) -> Snapshot | None:
+        """The newest one, unless it may be half of a change."""
+        newest = await handle.shared.current()
+        lease = revealed(LEASE, newest.header.section(Tag.LEASE), handle.shared.file.cap)
+        if not lease or handle.node.entry.name.endswith(LOG_INDEX) or await is_database(handle.shared.file):
+            return newest
+        is_whole = await self._is_free(lease) and (await handle.shared.current()).stat == newest.stat
+        return newest if is_whole else None
 
     async def _is_free(self, lease: Cap) -> bool:
         try:
