@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tenfold.admin import holdups
 from tenfold.client.api.health import repair
+from tenfold.errors import OutcomeUnknownError
 from tenfold.protocol.file.keeping import DAYS
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.history_messages import GetKept, KeptLacking, MendKept
@@ -190,6 +191,25 @@ async def test_nor_a_leaver_whose_successor_keeps_another_share_of_the_saved_ver
     await asyncio.sleep(5)
     await leave(leaver := world.servers[9])
     await until_left(leaver, 300)
+
+
+@on_device()
+async def test_nor_a_holder_that_has_missed_the_save_before_it(world, grid):
+    file, late = await grid.create(b"first"), world.servers[0]
+    await asyncio.sleep(1)
+    late.kill()
+    await file.replace(b"second")
+    for server in world.servers[1:4]:
+        server.kill()
+    with pytest.raises(OutcomeUnknownError):
+        await file.append(b"!")
+    for server in world.servers[:4]:
+        server.start()
+    await settled()
+    assert (await status(late)).is_caught_up and await shelved(late, file) == 2
+    await file.replace(b"third")
+    await settled()
+    assert await shelved(late, file) == await shelved(world.servers[9], file)
 
 
 @on_device(group_bits=0)

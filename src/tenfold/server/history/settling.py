@@ -66,7 +66,9 @@ class Settler:
             stored.anchor = b""
         own = [copy for copy in state.copies if copy.share == stored.share]
         behind = [copy for copy in reversed(own) if copy.header.version < state.floor()]
-        current = state.copy(state.floor().id, stored.share) or next(iter(behind or own), None)
+        # Repair puts no saved version beneath a later one, so then an older copy would stay the anchor for good.
+        ahead = [copy for copy in own if copy.header.version > state.floor() and not copy.missing]
+        current = state.copy(state.floor().id, stored.share) or next(iter(ahead or behind or own), None)
         kept_shares = {copy.share for copy, ending in held if ending}
         staying = {copy.header.id for copy, ending in held if ending and copy.share != stored.share}
         held, needed_bytes = [one for one in held if one.copy.share == stored.share], math.inf

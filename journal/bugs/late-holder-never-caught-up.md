@@ -1,0 +1,10 @@
+# A holder that had missed a save stayed `catching up` beneath an unconfirmed one
+
+**Found** by rerunning the script of [an earlier bug](unconfirmed-save-stalled-leave.md) on real servers. It showed in 2 runs of 13.
+
+**Cause.** The holder had the first version, missed the second, and got the unconfirmed third. Repair puts no saved version beneath a later one, so its first copy stayed the anchor of its history.
+Versions at or above the anchor wait for the current one, and so the second waited until the next save.
+
+**Fix.** Without the saved version, a complete later copy is the anchor.
+
+**Test:** `tests/versions/test_handing_over.py::test_nor_a_holder_that_has_missed_the_save_before_it`.
