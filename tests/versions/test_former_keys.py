@@ -152,13 +152,20 @@ async def test_a_removed_link_comes_back_whatever_a_shut_out_writer_does_to_its_
     assert await texts(other) == {"g": b"d/f"}
 
 
+UNNOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a younger file passes for an editor's save")
+
+
+@pytest.mark.parametrize("is_noted", [True, pytest.param(False, marks=UNNOTED)])
 @on_device()
-async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_share(world, grid):
+async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_share(world, grid, is_noted):
     root = await tree(grid, "pay", "shared/f")
     then = await moment(grid)
     await (root / "shared/form").create(b"form")
     sams = await (grid.path(await (root / "shared").read_cap()) / "form").open()
-    await (root / "shared/form").rename(root / "pay")
+    if is_noted:
+        await (root / "shared/form").rename(root / "pay")
+    else:  # As a mount, a synced folder or release 0.6.0 does.
+        await (await (root / "shared/form").holder()).rename("form", await (root / "pay").holder(), "pay", wait=True)
     await (root / "pay").restore_to(then)
     assert await sams.read() == b"form"
 
