@@ -17,3 +17,6 @@ Undecided copies go by the sure date too. They used to be dropped after a step o
 **Left.** A clock that is wrong at the first start with this release, or for 30 days of running. At a full allowance, what has wrongly expired gives way first.
 
 **Tests:** `test_a_wrong_date_on_eight_holders_erases_no_version` and the two after it in `tests/versions/test_dates_after_outages.py`, and the last of `test_rules.py`.
+
+An independent tester of the fix found a leak. `cap` and `--forget-moved` did not see the hidden versions, which later returned with the keys of what had been moved out.
+They now ask for expired versions too, by a trailing field of `GetKept`. The test is the last of `tests/versions/test_former_keys.py`.

@@ -4,9 +4,11 @@
 
 **Cause.** Holders dated only the ends of kept versions. The first append was not kept, so nobody knew when the second had come.
 
-**Fix.** A holder notes when a save arrives whose signed time is over five minutes out, and lists that. A reader takes that date if most of those that answer give it, by the rule for seen dates.
+**Fix.** A holder notes when a save arrives whose signed time is over five minutes behind, and lists that. A reader takes that date if most of those that answer give it, by the rule for seen dates.
 The list on the shelf and `KeptVersions` each gain a trailing field, which release 0.6.0 ignores.
 
 **Cost.** A file that a wrong clock edits is settled once a minute. A holder that crashes before that forgets the note, and the reader then warns as before.
 
 **Test:** `tests/versions/test_dates_after_outages.py::test_a_wrong_clocks_later_edit_is_given_only_for_times_after_it`. An older test accepted the wrong version with a warning, and now demands the right one.
+
+At first holders also noted times that seemed ahead. An independent tester of the fix showed that slow holders then silently backdated a right clock's edit. Only times that are behind are now noted: `test_holders_wrong_clocks_do_not_give_an_edit_for_an_earlier_time`.

@@ -297,18 +297,17 @@ async def test_until_then_it_is_the_first_to_give_way(world, grid):
     assert await contents(file) == texts
 
 
-@pytest.mark.parametrize("skew_s", [-DAY_S, DAY_S])
 @on_device()
-async def test_a_wrong_clocks_later_edit_is_given_only_for_times_after_it(world, grid, skew_s):
+async def test_a_wrong_clocks_later_edit_is_given_only_for_times_after_it(world, grid):
     async def restart_when_settled():
         await settled()
         await outage(world, grid, world.servers)
 
     file = await grid.create(b"0")
-    await save_with_skew(world, lambda: file.append(b"1"), skew_s)
+    await save_with_skew(world, lambda: file.append(b"1"), -DAY_S)
     await settled()
     before = await moment(grid)
-    await save_with_skew(world, lambda: file.append(b"2"), skew_s)
+    await save_with_skew(world, lambda: file.append(b"2"), -DAY_S)
     assert b"2" not in (await read_at(file, before))[0]
     await asyncio.sleep(2)
     after = await moment(grid)
@@ -340,3 +339,18 @@ async def test_six_holders_that_crashed_repair_the_versions_of_a_slow_clock(worl
     for first in 0, 4:
         await empty_and_wait(grid, world.servers[first : first + 4])
     assert await contents(file) == [b"old", b"new"]
+
+
+@pytest.mark.parametrize("skew_s", [-1800, 1800])
+@on_device()
+async def test_holders_wrong_clocks_do_not_give_an_edit_for_an_earlier_time(world, grid, skew_s):
+    file = await grid.create(b"0")
+    await file.append(b"1")
+    await later(world, 2400 / DAY_S, reviewed=False)
+    before = await moment(grid)
+    for server in world.servers:
+        server.skew_s += skew_s
+    await file.append(b"2")
+    for server in world.servers:
+        server.skew_s -= skew_s
+    assert b"2" not in (await read_at(file, before))[0]

@@ -8,7 +8,9 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.stored.btree import scan
-from tenfold.errors import RefusedError
+from tenfold.client.history import former_keys
+from tenfold.errors import BadInputError, RefusedError
+from tenfold.protocol.file.keeping import DAY_S
 from tests.versions.helpers import contents, moment, on_device, settled, texts, tree
 from tests.versions.test_by_name import save
 
@@ -178,3 +180,18 @@ async def test_forgetting_what_was_moved_lifts_the_refusal_for_a_link_too(world,
     await (root / "photos/f").rename(root / "f")
     await (root / "share").forget_history(moved=True)
     assert await (root / "share").cap()
+
+
+@on_device()
+async def test_a_wrong_date_on_the_holders_hides_no_key_from_being_forgotten(world, grid):
+    root = await tree(grid, "pub/s", "priv/other")
+    before = await moment(grid)
+    await (root / "pub/s").rename(root / "priv/s")
+    await settled()
+    for server in world.servers:
+        server.skew_s += 40 * DAY_S
+    await former_keys.forget(grid, await (root / "pub").entry())
+    for server in world.servers:
+        server.skew_s -= 40 * DAY_S
+    with pytest.raises(BadInputError):
+        await grid.file((await (root / "pub").entry()).cap).revision(at=before)

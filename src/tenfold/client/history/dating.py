@@ -26,7 +26,7 @@ class End(NamedTuple):
     postdated_us: int = 0
     """The signed time of the version that replaced it, if that came from a fast clock."""
     arrival_us: int | None = None
-    """When this one was saved, if its holders noted that because its own signed time was far out."""
+    """When this one was saved, if its holders noted that because its own signed time was far behind."""
 
 
 def signed_us(header: Header) -> int:

@@ -113,7 +113,7 @@ async def _find(session: Session, top: Entry, *, for_writers: bool, links: bool)
 async def _kept_in(session: Session, place: tuple[Cap, str]) -> list[Former]:
     (keeper, path), found = place, dict[Cap, str]()
     with suppress(NotFoundError), vouched():
-        past = session.file(keeper).past
+        past = session.file(keeper).past._replace(with_expired=True)
         if not keeper.directory:
             return [Former(cap, path, keeper) for cap in await past.replaced()]
         versions = [one for one in await past.own() if one.has_content and not one.is_gone]

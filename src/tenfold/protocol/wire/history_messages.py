@@ -25,6 +25,8 @@ class GetKept(Message):
     """Which earlier versions of this file does the server keep?"""
 
     index: Key
+    with_expired: bool = False
+    """Those that it has yet to free. They would return if its date is wrong."""
 
 
 class GetKeptHeaders(Message):

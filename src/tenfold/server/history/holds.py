@@ -57,7 +57,7 @@ class Holds:
         self.unread: set[bytes] = set()
         """The files of which the disk has failed to read something, until repair has seen to it."""
         self.arrivals: dict[bytes, dict[int, int]] = {}
-        """By file and signed time, when a save came whose time was far out. Settling moves them to the shelf."""
+        """By file and signed time, when a save came whose time was far behind. Settling moves them to the shelf."""
         self.wake = asyncio.Event()
         self._settle_s = SETTLE_S * (1 - shares.peers.key[0] / 1024)
         """A file's holders see the same saves. If they settled it together, no seven would be quick."""

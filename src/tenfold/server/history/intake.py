@@ -77,11 +77,14 @@ class Intake:
             self._space.expect(leaving[0].header, new.copies[0])
 
     def _note_arrival(self, old: FileState, new: FileState) -> None:
-        """Unless its parent is kept, nothing else would show when a save from a wrong clock was made."""
+        """Unless its parent is kept, nothing else would show when a save from a slow clock was made.
+
+        A time that seems ahead is not noted. This clock may be the slow one, and the save would be shown too early.
+        """
         if not (old.copies and new.copies and (history := (header := new.copies[-1].header).history)):
             return
         now_s, parent, holds = self._holds.now_s(), old.copies[-1].header, self._holds
-        if header.parent != parent.id or abs(history.time_us // 10**6 - now_s) <= keeping.CLOCK_SLACK_S:
+        if header.parent != parent.id or now_s - history.time_us // 10**6 <= keeping.CLOCK_SLACK_S:
             return
         is_edit = history.kept != NO_NAME and parent.history and parent.history.time_us != history.time_us
         if is_edit and urgency.get() is not Urgency.REPAIR and len(holds.waiting) < HURRIED_FILES:

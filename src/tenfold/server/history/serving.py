@@ -44,6 +44,7 @@ class KeptReads:
     async def versions(self, peer: object, request: GetKept) -> KeptVersions:
         is_behind = self._is_behind(request.index)
         held, kept, entries = await self._all(request.index)
+        entries = [entry for entry in entries if request.with_expired or entry.kept.expires_s > kept.now_s]
         now_s, listed, whole = kept.now_s, dict[bytes, Listed](), {entry.kept.id for entry in kept.whole()}
 
         def add(one: Kept, share: int, size: int, is_whole: bool) -> None:
@@ -131,9 +132,5 @@ class KeptReads:
         """Holds come first, since one ends only after its version is in the list."""
         state = await self._shares.store.load(index)
         held, kept = self._held(index, state), await KeptList.read(self._shares, index)
-        erased_below, now_s = keeping.erased_below(state), kept.now_s
-        return (
-            held,
-            kept,
-            [one for one in kept.entries if one.kept.sequence >= erased_below and one.kept.expires_s > now_s],
-        )
+        erased_below = keeping.erased_below(state)
+        return held, kept, [one for one in kept.entries if one.kept.sequence >= erased_below]
