@@ -11,3 +11,5 @@
 **Cost:** One more save to remove or restore such a file. A hard-linked file gets no notice, since it may live on.
 
 **Test:** `tests/sync/test_last_copy.py`, `test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced` and the next two.
+
+**Undone, and open again.** Two independent testers found that the notice outlasts a restore by 0.6.0, or an `ln` out of the removed tree, so that a live file is no longer synced. The tests of that fix went with it.

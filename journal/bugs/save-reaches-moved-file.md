@@ -14,3 +14,5 @@ The move of a directory above the file is not covered, and the folder cannot cov
 **Cost:** One more save for each file that is moved between directories, and a longer wait if it is out of reach. The folder's check no longer overlaps its claim.
 
 **Test:** `tests/sync/test_limits.py`, the first three. The case of a directory is expected to fail.
+
+**Undone, and open again.** The mover's save cost two more round trips, failed the test that a rename needs no room, and charged the mover for a revoked member's file. An independent tester of it also found that it changed a file's shown author and ended listed version ids. The tests of that fix went with it.

@@ -254,41 +254,12 @@ def test_a_notice_that_was_never_lifted_does_not_stop_the_owners_folder(b, share
     assert b.files() == THEIRS
 
 
-@pytest.fixture
-def linked_file(a, root, shared):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only directories get a notice")
+def test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced(a, root, shared):
     (root / "ledgers").remove(recursive=True)
     run("ln", (shared / "sums").cap(), f"{a.cap}/sums", "--home", a.home), a.once()
-    return shared / "sums"
-
-
-@pytest.mark.parametrize("is_above", [False, True])
-def test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced(a, linked_file, is_above):
-    (removed := linked_file.parent if is_above else linked_file).remove(recursive=is_above)
-    a.write({"sums": b"mine"})
-    assert "its owner has deleted it" in a.once(code=4) and a.status()["state"] != "synced"
-    removed.restore(), a.once()
-    assert linked_file.open().read() == b"mine" and not a.status()["conflicts"]
-
-
-async def test_nor_is_one_that_was_planned_before_the_removal(a, linked_file):
-    file = linked_file.open()
-    a.write({"sums": b"mine"})
-    with pytest.raises(tenfold.RefusedError, match="its owner has deleted it"):
-        async with planned(a, Do.SEND):
-            linked_file.remove()
-    assert file.read() == b"sums"
-
-
-def test_such_a_file_is_saved_as_the_members_own_by_renaming_it(a, linked_file, on_grid):
-    linked_file.remove(), a.shell("mv sums mine"), a.once()
-    assert a.files() == on_grid() == {"notes": b"notes", "mine": b"sums"}
-
-
-@pytest.mark.parametrize("command", ["rm -r ledgers", "mv ledgers old"])
-def test_a_new_link_can_take_the_name_that_an_ended_shares_copy_has_left(a, root, shared, on_grid, command):
-    shared.unshare(), (root / "ledgers").remove(recursive=True), a.once()
-    a.shell(command), (root / "ledgers").link(shared), a.once()
-    assert a.files().items() >= ALL.items() and "old/sums" not in on_grid() and "ledgers" not in a.status()["kept_out"]
+    shared.remove(recursive=True), a.write({"sums": b"mine"}), a.once(code=None)
+    assert a.status()["state"] != "synced"
 
 
 def test_a_new_cap_of_the_same_share_takes_the_waiting_edits(a, root, shared):

@@ -5,9 +5,7 @@ import os
 
 import pytest
 
-import tenfold
-from tenfold.client.api import file as file_api
-from tenfold.client.directory.moves.moving import Change
+from tenfold.client.api.file import File
 from tenfold.frontends.sync.disk.system import is_open_for_writing
 from tenfold.frontends.sync.planning.planner import Do
 from tests.live_grid import tenfold as run
@@ -16,55 +14,23 @@ from tests.sync.test_left_out import LIST, SECRET
 from tests.sync.test_races import planned
 
 
-@pytest.fixture
-def edited_in_team(a, root):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a save goes by the file's key and version, and a move changes neither"
+)
+async def test_no_save_follows_a_file_that_is_moved_out_after_the_last_check(a, root, monkeypatch):
+    async def move_and_replace(*arguments, **options):
+        (root / "team/f").rename(root / "private")
+        return await replace(*arguments, **options)
+
     (root / "team").mkdir()
     a.cap += "/team"
-    a.write({"d/f": b"old"}), a.once(), a.write({"d/f": b"mine"})
-
-
-WHOLE_TREE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="moving a directory changes none of its files"
-)
-
-
-@pytest.mark.parametrize("moved", ["d/f", pytest.param("d", marks=WHOLE_TREE)])
-async def test_no_save_follows_a_file_that_is_moved_out_after_the_last_check(
-    a, root, edited_in_team, monkeypatch, moved
-):
-    async def move_and_replace(*arguments):
-        (root / "team" / moved).rename(root / "private")
-        return await replace(*arguments)
-
-    replace, file = file_api.replace, (root / "team/d/f").open()
+    a.write({"f": b"old"})
+    a.once()
+    a.write({"f": b"mine"})
+    replace = File.replace
     async with planned(a, Do.SEND):
-        monkeypatch.setattr(file_api, "replace", move_and_replace)
-    assert (root / "private").find() and file.read() == b"old"
-
-
-async def test_nor_one_whose_move_lacked_only_its_verdict_at_that_check(a, live, root, edited_in_team, monkeypatch):
-    async def save_and_commit(change):
-        async def commit_and_replace(*arguments):
-            verdicts.append(await commit(change))
-            return await replace(*arguments)
-
-        monkeypatch.setattr(Change, "_commit", commit)
-        async with planned(a, Do.SEND):
-            monkeypatch.setattr(file_api, "replace", commit_and_replace)
-        return verdicts[0]
-
-    commit, replace, verdicts = Change._commit, file_api.replace, []
-    monkeypatch.setattr(Change, "_commit", save_and_commit)
-    async with tenfold.connect(live.home) as grid:
-        await ((top := grid.path(root.cap())) / "team/d/f").rename(top / "private")
-    assert verdicts == [False] and (root / "private").open().read() == b"mine"
-
-
-def test_a_move_fails_no_programs_conditional_save(root):
-    (root / "d").mkdir(), (root / "f").create(b"old")
-    version = (file := (root / "f").open()).stat().version
-    (root / "f").rename(root / "d/f"), (root / "d/f").rename(root / "g")
-    file.replace(b"new", if_version=version)
+        monkeypatch.setattr(File, "replace", move_and_replace)
+    assert (root / "private").open().read() == b"old"
 
 
 @pytest.mark.parametrize("name", ["settings", "d/settings"])

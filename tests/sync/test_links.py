@@ -183,18 +183,14 @@ def test_what_is_moved_or_deleted_from_a_read_only_one_is_fetched_again(a, their
     "by",
     [
         "command",
-        "API",
         pytest.param(
-            "derived",
-            marks=pytest.mark.xfail(strict=True, raises=tenfold.NotFoundError, reason="deriving one sends nothing"),
+            "API",
+            marks=pytest.mark.xfail(strict=True, raises=tenfold.NotFoundError, reason="only front ends make logs"),
         ),
     ],
 )
 def test_handing_out_a_read_cap_gives_the_directory_a_change_log(live, theirs, by):
-    if by == "command":
-        live.cli("cap", "read", f"{theirs.cap()}/2026")
-    else:
-        (theirs / "2026" if by == "API" else (theirs / "2026").cap()).read_cap()
+    live.cli("cap", "read", f"{theirs.cap()}/2026") if by == "command" else (theirs / "2026").read_cap()
     with tenfold.connect_blocking(live.home) as grid:
         assert grid.open(change_log_cap((theirs / "2026").cap())).stat().size
 

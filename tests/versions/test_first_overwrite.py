@@ -6,9 +6,9 @@ from contextlib import aclosing
 import pytest
 
 from tenfold.client.directory.hints.change_log import change_log_cap
-from tenfold.client.directory.hints.providing import provide_log
 from tenfold.client.directory.lease import Lease, lease_cap
 from tenfold.errors import ConflictError, UnavailableError
+from tenfold.frontends.change_logs import provide_log
 from tenfold.frontends.mount.view import View, current
 from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.messages import Fetch

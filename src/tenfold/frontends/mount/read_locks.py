@@ -7,12 +7,12 @@ or abandoned, at a moment when it was still the newest. A database needs no wait
 
 from tenfold.client.directory.databases import LOG_INDEX, is_database
 from tenfold.client.directory.lease import TERM_S
-from tenfold.client.directory.masked_caps import LEASE, revealed
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.errors import NotFoundError, vouched
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
+from tenfold.frontends.masked_caps import LEASE, revealed
 from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.handles import Handle
 

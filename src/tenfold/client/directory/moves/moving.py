@@ -11,9 +11,6 @@ Whoever reads a marked row asks for the verdict, so the file has exactly one nam
 dies. Whoever changes a marked row first saves the verdict "called off", unless one comes soon. That takes only the
 write cap of one of the directories, so a dead mover blocks nobody. A live one starts again.
 
-A moved file is saved unchanged before step 3. So a synced folder's save that is under way starts again, and checks its
-path again.
-
 A directory must not end up under itself, which is ruled out before step 2 and after (`trees/nesting.py`). The caps of a
 replaced file follow the same verdict (`renames/pointers.py`). Any number of rows could share one ticket.
 `model/moves.py` checks these rules.
@@ -56,7 +53,7 @@ from tenfold.client.directory.stored.asking import verdict_on
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.stored.rules import Pending
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trash.trashed import Label, without_trash_notes
+from tenfold.client.directory.trash.trashed import without_trash_notes
 from tenfold.client.directory.trees import nesting
 from tenfold.client.directory.unshare import sealing
 from tenfold.errors import (
@@ -259,9 +256,6 @@ async def _move(
                 await stop_closing(session, entry)
         if moved and moved.displaced and not moved.displaced.names_same(entry):
             await doubt_name(session, moved.displaced)
-        if entry.kind is Kind.FILE and entry.counted and entry.state is State.NAMED and not Label.split(name):
-            with suppress(TenfoldError):  # A file that is out of reach can still be moved.
-                await session.file(entry.write_cap).touch()
         if plan:
             await pointers.announce(session, plan, ticket)
 

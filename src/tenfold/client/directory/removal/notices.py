@@ -1,9 +1,9 @@
-"""Telling those who have only a cap that its file or directory is removed. They cannot read the row that says so.
+"""Telling those who have only a directory's cap that it has been removed. They cannot read the row that says so.
 
-The *notice* is a section of its header. Without it, a colleague's synced folder would save into a trash,
+The *notice* is a section of the directory's header. Without it, a colleague's synced folder would save into a trash,
 and would take the freeing of the tree for deletions to follow.
 
-- Each file or directory whose cap was handed out gets it just after it, or its tree, has gone to the trash.
+- Each directory whose cap was handed out gets it just after its tree has gone to the trash.
 - Any directory gets it by the very save that discards its names for good. So no reader sees them go without it.
 - It is lifted before a tree leaves the trash, and again afterwards, since the remover may have been slow. A remover
   that is slower still finds the tree back, and lifts it itself. That of a directory which is being freed is lifted only
@@ -17,7 +17,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows
@@ -39,11 +39,11 @@ async def add(draft: Draft) -> None:
     draft.sections[Tag.REMOVED] = _ENDING
 
 
-async def post(session: Session, shared: list[Cap], holder: Cap, top: Entry) -> None:
-    """For an entry that has just lost its name in `holder`. The removal stands whether or not this works."""
-    if shared:
+async def post(session: Session, directories: list[Cap], holder: Cap, top: Entry) -> None:
+    """For a tree that has just lost its name in `holder`. The removal stands whether or not this works."""
+    if directories:
         with suppress(TenfoldError):
-            await each(shared, partial(_change, session, b"", _TRASHED))
+            await each(directories, partial(_change, session, b"", _TRASHED))
         with suppress(TenfoldError):
             if any(map(top.names_same, (await Table(session, holder).listing()).entries)):
                 await _lift(session, top, _TRASHED)
@@ -62,7 +62,7 @@ async def lifted(session: Session, top: Entry) -> AsyncIterator[None]:
 async def lift_after_move(session: Session, source: Cap, moved: Entry) -> None:
     """Caps work in the trash, so a plain move may have taken a directory out of a removed tree."""
     seen = session.file(source).last_seen
-    if moved.is_shared or (seen and seen.header and is_removed(Header.parse(seen.header))):
+    if moved.given or (seen and seen.header and is_removed(Header.parse(seen.header))):
         with suppress(TenfoldError):
             await _lift(session, moved, _TRASHED)
 
@@ -70,39 +70,35 @@ async def lift_after_move(session: Session, source: Cap, moved: Entry) -> None:
 async def _lift(session: Session, top: Entry, *notices: bytes) -> None:
     """From the entry and all that lives under it."""
 
-    async def visit(cap: Cap) -> list[Entry]:
+    async def visit(directory: Cap) -> list[Entry]:
         with suppress(NotFoundError, BygoneError):
-            entries = (await Table(session, cap).listing()).entries if cap.directory else []
-            if (notice := (await session.file(cap).own_header()).section(Tag.REMOVED)) in notices:
-                await _change(session, notice, b"", cap)
+            entries = (await (table := Table(session, directory)).listing()).entries
+            if (notice := (await table.file.own_header()).section(Tag.REMOVED)) in notices:
+                await _change(session, notice, b"", directory)
             return entries
         return []
 
     entries, entered = [top], set[Cap]()
-    while level := [one.cap for one in entries if one.cap and one.counted and (one.cap.directory or one.is_shared)]:
+    while level := [one.cap for one in entries if one.cap and one.kind is Kind.DIRECTORY and one.counted]:
         entered.update(level)
         entries = [one for below in await each(level, visit) for one in below if one.cap not in entered]
 
 
-async def lift_if_stale(session: Session, holder: Cap, cap: Cap) -> None:
-    """When the cap is handed out again. Release 0.6.0 restores an entry without lifting its notice."""
+async def lift_if_stale(session: Session, holder: Cap, directory: Cap) -> None:
+    """When its cap is handed out again. Release 0.6.0 restores a directory without lifting its notice."""
     with suppress(TenfoldError):
-        notice = (await session.file(cap).own_header()).section(Tag.REMOVED)
+        notice = (await session.file(directory).own_header()).section(Tag.REMOVED)
         if notice and not is_removed(await session.file(holder).own_header()):
-            await _change(session, notice, b"", cap)
+            await _change(session, notice, b"", directory)
 
 
-async def _change(session: Session, old: bytes, new: bytes, cap: Cap) -> None:
+async def _change(session: Session, old: bytes, new: bytes, directory: Cap) -> None:
     async def change(draft: Draft) -> None:
         if draft.snapshot and draft.snapshot.header.section(Tag.REMOVED) == old:
             draft.sections[Tag.REMOVED] = new
-            if not cap.directory:
-                draft.stand_for_base()
 
     async def keep(rows: Rows) -> None:
         pass
 
-    await (
-        Table(session, cap).edit(keep, check=change) if cap.directory else session.file(cap).edit(change, itself=True)
-    )
-    session.hints.announce(cap.index, session.hints.logged & {cap})
+    await Table(session, directory).edit(keep, check=change)
+    session.hints.announce(directory.index, session.hints.logged & {directory})

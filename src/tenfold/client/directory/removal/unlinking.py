@@ -103,11 +103,9 @@ async def remove(
         if not await remove_directory(holder, seen, recursive=recursive, final=final, began_us=began_us):
             await holder.edit(partial(unlink, any_kind=True), freeing=freeing)
     release(holder, removed, in_use)
-    if removed.kind is Kind.FILE:  # Only what goes to the trash has a fingerprint.
-        shared = [removed.write_cap] if removed.cap in fingerprints and _needs_notice(removed) else []
-    elif not (shared and tree and removed.names_same(tree)):
-        shared = []
-    await notices.post(holder.session, shared, holder.cap, removed)
+    await notices.post(
+        holder.session, shared if shared and tree and removed.names_same(tree) else [], holder.cap, removed
+    )
     with finishing(f"{name!r} is removed, and its space will be freed later" + ", so its caps may still work" * final):
         for error in filter(None, await ended(freeing, wait)):
             if final or not isinstance(error, RefusedError):  # Without room for a trash, the row stays held.
@@ -124,22 +122,17 @@ def release(holder: Upkeep, entry: Entry | None, in_use: InUse) -> None:
 async def _read_tree(session: Session, top: Entry) -> tuple[int, list[Cap]]:
     """Doubts its hard links, by one walk if it can. That may be too long for an edit.
 
-    Returns its fingerprint, and the caps in it that were handed out.
+    Returns its fingerprint, and its directories whose caps were handed out.
     """
     with suppress(TenfoldError):
         if top.counted:
             stamps = await stamps_under(session, top)
             linked = [entry for entry in stamps.values() if entry.register]
             await each(linked, partial(doubt_name, session, for_good=False))
-            shared = [one.cap for one in stamps.values() if one.cap and _needs_notice(one)]
+            shared = [one.cap for one in stamps.values() if one.cap and one.cap.directory and one.given and one.counted]
             return fingerprint_of(stamps), [] if top.register and await has_other_names(session, top) else shared
     await doubt_names_under(session, top)
     return UNKNOWN, []
-
-
-def _needs_notice(entry: Entry) -> bool:
-    """A hard-linked file may live on under another name."""
-    return (entry.given or entry.pointer_given) and (entry.counted if entry.kind is Kind.DIRECTORY else entry.sole_name)
 
 
 async def _would_be_lost(rows: Rows, entry: Entry) -> bool:

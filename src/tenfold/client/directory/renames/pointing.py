@@ -324,7 +324,7 @@ async def give_cap(holder: Holder, entry: Entry, *, must_note: bool = False) -> 
         if cap or not entry.given:
             with suppress(*[TenfoldError] * (not must_note)), preparing():
                 cap = await holder.edit(mark_given) or cap
-        else:
+        elif entry.kind is Kind.DIRECTORY:
             await notices.lift_if_stale(holder.session, holder.cap, entry.write_cap)
     assert entry.cap
     return cap or entry.cap

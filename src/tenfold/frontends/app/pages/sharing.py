@@ -17,6 +17,7 @@ from tenfold.format.caps import Cap, WriteCap, parse_cap
 from tenfold.frontends.app.pages.files import is_own
 from tenfold.frontends.app.rendering import name_of
 from tenfold.frontends.app.visit import Pages, Visit
+from tenfold.frontends.change_logs import cap_for_reader
 from tenfold.frontends.sync.acting.following import has_ended
 from tenfold.frontends.sync.grid.grid_tree import node_of
 
@@ -72,7 +73,7 @@ async def share(visit: Visit) -> web.Response:
     if visit["forget"]:
         await place.forget_history(moved=True)
     try:
-        cap = await (place.cap() if visit["may"] == "write" else place.read_cap())
+        cap = await (place.cap() if visit["may"] == "write" else cap_for_reader(visit.grid, place))
     except FormerKeysError as error:
         return visit.page("share", place=place, code="", moved=error.paths)
     if not (await place.entry()).given:

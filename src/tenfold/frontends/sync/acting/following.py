@@ -46,14 +46,14 @@ async def _put_back(holder: Directory, item: Item) -> None:
 
 
 async def has_ended(grid: Grid, node: Remote) -> bool:
-    """Whether it has been deleted, unshared, or moved to a trash that is out of reach. Its index is enough."""
+    """Whether it has been deleted, unshared or moved to a trash. Its index is enough to ask."""
     try:
         cap = VerifyCap(bytes.fromhex(node.identity), directory=node.kind is Kind.DIRECTORY)
         header = await grid.file(cap).own_header()
     except NotFoundError:
         return True
-    may_be_link = node.is_link or (cap.directory and not header.section(Tag.EMPTIED))
-    return (is_removed(header) and may_be_link) or pointer.is_closed(header)
+    is_own = not node.is_link and header.section(Tag.EMPTIED)  # Most likely, and its files are in its trash.
+    return (is_removed(header) and not is_own) or pointer.is_closed(header)
 
 
 async def _names_and_freeing(snapshot: Snapshot) -> tuple[set[str], bool]:

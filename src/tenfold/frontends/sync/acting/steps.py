@@ -34,11 +34,9 @@ from tenfold.client.local.source import Data
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
-from tenfold.format.statements import Header
 from tenfold.frontends.sides import Side, claim
 from tenfold.frontends.sync.acting import undoing
 from tenfold.frontends.sync.acting.checks import Checks, MountsDatabaseError
@@ -184,20 +182,8 @@ class Steps:
     # ---- Changing the grid ----
 
     async def _send(self, step: Step) -> None:
-        is_outdated = False
-
         async def check_names() -> None:
-            """A save that is called off may ask again, and the links are not known until the next plan."""
-            nonlocal is_outdated
-            with suppress(OutdatedError):
-                if not is_outdated:
-                    return await self._remote.check_links_known(await self._remote.check_staying(step.path, entry))
-            is_outdated = True
-            raise OutdatedError
-
-        async def before(draft: Draft) -> None:
-            self._remote.check_not_removed(file.cap, draft.snapshot.header if draft.snapshot else None)
-            await check_names()
+            await self._remote.check_links_known(await self._remote.check_shared(step.path, entry))
 
         async def after_upload() -> None:
             await check_names()
@@ -221,13 +207,13 @@ class Steps:
                 unfinished.note(step.path, step.remote.identity, was.content, step.local.content)
             with self._sending(step.path, step.local):
                 await self._flush()
+                await check_names()
                 with self._remote.doubting(step.remote.identity):
                     version = step.remote.content.decode()
                     saved = await file.replace(
                         data,
                         if_version=version,
                         mtime_ns=mtime_ns,
-                        before=before,
                         after_upload=after_upload,
                         progress=partial(self.meter.note_sent, step),
                     )
@@ -424,11 +410,6 @@ class Steps:
     async def _move_remote(self, step: Step) -> None:
         assert step.remote
         await self._check.movable_on_grid(step, entry := self._remote.entry(step.path, step.remote))
-        if entry.cap and entry.kind is Kind.FILE and not entry.counted:  # An ended link is copied, and may be unread.
-            with self._remote.doubting(step.remote.identity):
-                self._remote.check_not_removed(
-                    entry.cap, Header.parse((await self._grid.file(entry.cap).stat()).header)
-                )
         name = os.path.basename(self._local.on_disk(to := step.to))
         source, target = self._remote.holder(step.path), self._remote.holder(to)
         trail = (self._grid.path(self._remote.top) / parent_of(to)).trail

@@ -15,12 +15,12 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
-from tenfold.client.directory.masked_caps import LEASE, revealed
 from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.errors import NotFoundError, vouched
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.frontends.masked_caps import LEASE, revealed
 from tenfold.frontends.sides import MAGIC, START_BYTES, is_wal_database
 from tenfold.frontends.sync.disk.content import open_file
 from tenfold.frontends.sync.disk.system import is_locked

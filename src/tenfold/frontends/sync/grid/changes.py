@@ -26,11 +26,11 @@ from tenfold.client.directory.hints.change_log import (
     count_of,
     hints_since,
 )
-from tenfold.client.directory.hints.providing import provide_log
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
+from tenfold.frontends.change_logs import provide_log
 
 HINT_DIGITS = 2 * HINT_BYTES
 RETRY_S, REFUSED_S = 3.0, 30.0

@@ -11,7 +11,6 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.hints.change_log import KEPT_RECORDS
-from tenfold.client.directory.hints.providing import log_of
 from tenfold.client.directory.moves.leaving import HOME, share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
@@ -23,6 +22,7 @@ from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
+from tenfold.frontends.change_logs import log_of
 from tenfold.frontends.sides import Side, side_of
 from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.grid.changes import ChangeLogs
@@ -225,17 +225,6 @@ class RemoteTree:
             raise ChangedError("it has been moved or removed on the grid")
         return (found[0] if path else None) or entry
 
-    async def check_staying(self, path: str, entry: Entry) -> Entry:
-        """As `check_shared`, within a save. It first settles any move of the file itself, and so calls a dead one off.
-
-        A later move saves the file before its verdict (`moves/moving.py`), and this save then starts again.
-        """
-        table = self.holder(path).table
-        now, ((row,), _) = await asyncio.gather(self.check_shared(path, entry), table.stored_each([entry.name]))
-        if row and row.move:
-            await table.edit(lambda rows: rows.row(fold(entry.name)))
-        return now if row and row.names_same(entry) and not row.move else await self.check_shared(path, entry)
-
     async def has_any(self, path: str, names: list[str]) -> bool:
         """Whether the directory of this path has one of these names at this moment."""
         return any(await self._share.find([(self.holder(path).cap, name) for name in names]))
@@ -425,10 +414,8 @@ class RemoteTree:
         try:
             if cap.directory:
                 changed, listed = await self._list(cap, unannounced=unannounced)
-                self.check_not_removed(cap, file.latest.header if file.latest else None)
+                self._check_not_removed(cap, file.latest.header if file.latest else None)
             stat = (cap.directory and file.last_seen) or await file.stat()
-            if not cap.directory:
-                self.check_not_removed(cap, Header.parse(stat.header))
         except TenfoldError as error:
             if isinstance(error, DeletedError) and not isinstance(self.failures.get(identity), DeletedError):
                 self._note_deleted(cap)
@@ -458,14 +445,14 @@ class RemoteTree:
         if changed and unannounced:
             self.announce(identity)
 
-    def check_not_removed(self, cap: Cap, header: Header | None) -> None:
+    def _check_not_removed(self, directory: Cap, header: Header | None) -> None:
         """One that has a name of its own in the tree is as present as the directory above it."""
-        headers = [header] if header and identity_of(cap) not in self._named_above else []
-        if cap == self.top:
+        headers = [header] if header and identity_of(directory) not in self._named_above else []
+        if directory == self.top:
             stats = (stat for identity, stat in self._above_stats.items() if identity not in self._named_above)
             headers += [Header.parse(stat.header) for stat in stats if stat.header]
-        names = (entry for listed in self.tree.listings.values() for entry in listed.entries.values())
-        if any(map(is_removed, headers)) and not any(entry.counted and entry.cap == cap for entry in names):
+        names = (entry for listed in self.tree.listings.values() for entry in listed.directories.values())
+        if any(map(is_removed, headers)) and not any(entry.counted and entry.cap == directory for entry in names):
             raise RemovedError
 
     def _note_deleted(self, cap: Cap) -> None:
