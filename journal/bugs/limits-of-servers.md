@@ -20,3 +20,13 @@
 | A pack keeps its dead bytes while live ones lie in a bad sector (K79) | The cleaner moved what it could read | The room came back, and an error that passed cost that server the file's chunks |
 | A stand-in keeps the headers of a group that it has handed back (K78, `simulation/test_server_limits.py`) | It forgot a file with its last share | Five tests of leaving failed with "sequence lowered", since a former holder still answers for its slot's past. The stand-in ended with the header all the same |
 | A long append beside a colleague's sends its shares 2.2 times (K80, `simulation/test_long_appends.py`) | Parts of a quarter the size; a gap eight times as large | 2.4 and 2.2 times |
+
+## What was only rerun
+
+One run each, on real servers.
+
+| Row | Check | Result |
+|---|---|---|
+| Unready servers with liars, and a version lost as disks were emptied (K90) | The audit with `--faults lies --seed 90611` | Neither came back. Another rule broke once, and was not examined: a second reader saw less than the first |
+| Bytes that stayed charged, and former holders' deleted megabytes (K90) | The outside record with churn, seed 13, twice | No violation. It does not measure former holders' disks |
+| `repair` took 44 s (K80) | The audit with `--faults any --closed 3 --devices 8 --seed 842602` | It held, but its one `repair` had no known outcome, so it shows nothing. No fix was tried |
