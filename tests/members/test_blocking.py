@@ -28,7 +28,6 @@ from tests.operations.test_cooperative import Member
                 "own_header",
                 "point",
                 "verdict",
-                "keep_content",
             },
         ),
         ("GridPath", {"file", "holder", "known_trail", "shared_above"}),

@@ -91,7 +91,7 @@ class Register:
 
     def __init__(self, session: Session, entry: Entry) -> None:
         cap = WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8)))
-        self.file = session.file(cap)
+        self.file = session.file(cap).without_history()
         self._session, self._entry, self._token = session, entry, entry.token
 
     def ticket(self, token: int) -> Ticket:
@@ -161,7 +161,7 @@ class Register:
         """For a file that does not have its names yet."""
         names = _Names({*tokens}, confirmed & {*tokens})
         if not await self._create(names):
-            await self.file.without_history().update(lambda _: names.pack())
+            await self.file.update(lambda _: names.pack())
 
     async def expect(self, token: int) -> None:
         """Lists a further name as pending."""
@@ -323,7 +323,7 @@ class Register:
             await draft.write(0, names.pack())
             return result
 
-        return await self.file.without_history().edit(edit)
+        return await self.file.edit(edit)
 
     async def _prune(self, removed: list[int]) -> None:
         """Drops the oldest while they have left the trash, so that years of snapshots do not pile up."""
