@@ -17,3 +17,6 @@ The grid's own small files opt out where they are opened, so no header has to te
 **Cost.** The first overwrite, however small, downloads and uploads the whole file, and fails if that does. `history --on` pays that ahead of time. Appends pay nothing.
 
 **Test.** `tests/versions/test_first_overwrite.py`
+
+**Undone, and open again.** With it, an old file that had lost one chunk could no longer be edited or replaced: two tests of `cluster/test_rot.py` failed in most runs. An independent tester of the fix also found that `tail -f` stops when a log is sealed again, and that a small edit on full disks never ends.
+Its tests went with it, and the expected failure in `keepers/test_open_limits.py` is back.

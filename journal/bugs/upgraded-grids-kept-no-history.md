@@ -13,3 +13,5 @@ Older files were [mended later](old-files-kept-no-history.md).
 **Cost.** Until then, `coop` asks every server for its features.
 
 **Test.** `tests/operations/test_upgrades.py`
+
+The fix for old files has since been [undone](old-files-kept-no-history.md).

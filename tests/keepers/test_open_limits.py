@@ -16,6 +16,7 @@ from tenfold.net.link import Link
 from tenfold.peers.fetch import decoded
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.messages import Fetch, Records
 from tests.net.routers import PORT, Machine, routed
 from tests.net.test_sessions import ask
@@ -25,6 +26,7 @@ from tests.simulation.test_audits import accused, audit
 from tests.simulation.test_stolen_keys import seizures, view_on
 from tests.simulation.test_usurpers import tell
 from tests.simulation.world import simulated
+from tests.versions.test_keeping import publish
 
 
 def open_bug(reason):
@@ -94,3 +96,18 @@ async def test_a_code_finds_the_grid_although_nobody_is_left_at_its_seven_addres
     for server in world.servers[:7]:
         server.kill()
     assert isinstance(await outcome(device.run(join())), AddressBook)
+
+
+@open_bug("it would have to be sealed again first")
+@simulated(converges=False)
+async def test_a_file_from_before_history_keeps_what_is_overwritten_once_history_is_on(world):
+    async def script(grid):
+        file = await grid.create(b"old")
+        await publish(world, grid, features=(HISTORY,))
+        await file.stat()
+        await asyncio.sleep(5)
+        await file.replace(b"new")
+        return (await file.own_header()).history
+
+    device = world.device()
+    assert await device.run(script(device.grid))

@@ -62,7 +62,7 @@ class Lease:
         self.index = guarded.content_cap.index
         """That of the one file whose locks it covers."""
         self._guarded = guarded
-        self._file = grid.file(lease_cap(guarded.content_cap.write_cap())).without_history()
+        self._file = grid.file(lease_cap(guarded.content_cap.write_cap()))
         self.token = self._new_token()
         self._renewing: asyncio.Task[None] | None = None
         self._renewed_at = 0.0

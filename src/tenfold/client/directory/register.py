@@ -90,8 +90,7 @@ class Register:
     """That of an entry's file. "This name" is the entry's."""
 
     def __init__(self, session: Session, entry: Entry) -> None:
-        cap = WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8)))
-        self.file = session.file(cap).without_history()
+        self.file = session.file(WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8))))
         self._session, self._entry, self._token = session, entry, entry.token
 
     def ticket(self, token: int) -> Ticket:

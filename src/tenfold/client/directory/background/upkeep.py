@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
-from typing import Self, TypeVar
+from typing import TypeVar
 
 from tenfold.client.directory.background.chores import FREEING_AT_ONCE, RIDE_S, Chore, Hold, Rider
 from tenfold.client.directory.background.contested import Contested, check_uncontested
@@ -50,11 +50,6 @@ class Upkeep:
         self.table = Table(session, cap, self._watch_move)
         self._chores = session.chores
         self.file = self.table.file
-
-    def with_history(self) -> Self:
-        """For one that members see, unlike a trash. If it has none, it gets one before a name in it changes."""
-        self.table.wants_history = True
-        return self
 
     # ---- Reading ----
 

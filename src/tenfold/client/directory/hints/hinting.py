@@ -100,7 +100,7 @@ class Hints:
                 await self._hurry.wait()
 
     async def _send(self, directory: WriteCap) -> None:
-        hints, log = self._unsent.pop(directory), self._open(change_log_cap(directory)).without_history()
+        hints, log = self._unsent.pop(directory), self._open(change_log_cap(directory))
         try:
             with suppress(NotFoundError, RefusedError):  # Trying again would not help, so the sweep has to.
                 try:

@@ -21,8 +21,8 @@ async def mended(session: Session, entry: Entry) -> Change:
     sequences: list[int] = []
 
     async def write_again(draft: Draft) -> None:
+        sequences[:] = [draft.base.sequence]
         if draft.snapshot:
-            sequences[:] = draft.base.sequence, draft.snapshot.header.last_change[0]
             await copy_content(draft.snapshot, draft)
 
     def mend(now: Entry | None) -> Entry | None:
