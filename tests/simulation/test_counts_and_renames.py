@@ -312,6 +312,7 @@ async def test_a_rotated_logs_numbers_start_again_for_its_maker_or_once_the_old_
     await run(log.rename(old))
     await run((await run(log.create())).append(b"m", once="maker:1"))
     await run(old.rename(older := ledger.folder / "older"))
+    assert await ledger.text("older") == b"mt"
     await run(older.remove())
     assert not await ledger.pay("till:1")
     assert await ledger.texts() == [b"mt"]

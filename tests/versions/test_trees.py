@@ -71,6 +71,22 @@ async def test_edits_renames_and_removals_are_undone_under_the_same_caps_and_so_
 
 
 @on_device()
+async def test_only_what_a_restore_takes_back_out_of_a_share_gets_new_caps(world, grid):
+    root = await planted(grid)
+    caps = {name: await (root / name).cap() for name in ("a", "b", "d", "d/a", "d/e", "d/e/f")}
+    good, before = await picture(root), await moment(grid)
+    await spoil(root)
+    bad, after = await picture(root), await moment(grid)
+    planned = await root.restore_to(before, dry_run=True)
+    assert await root.restore_to(before) == planned and await picture(root) == good
+    assert {name for name, cap in caps.items() if await (root / name).cap() != cap} == {"d", "d/a"}
+    assert sorted(one.path for one in await root.trash()) == ["d", "d/e/d"]
+    assert await root.restore_to(before) == []
+    await root.restore_to(after)
+    assert await picture(root) == bad
+
+
+@on_device()
 async def test_a_restore_that_is_killed_again_and_again_is_finished_by_repeating_it(world, grid):
     root = await planted(grid)
     good, before = await picture(root), await moment(grid)
