@@ -44,14 +44,13 @@ class Arrangeable(Resource):
         if self.provider.locked.concerns(key_of(destination), self.environ):
             self.environ[MOVED] = self.provider.locked.seen_of(self.versions(), self.environ)
         in_the_way = old if old and Kind.DIRECTORY in (old.entry.kind, self.entry.kind) else None
-        source, root = self.place.twin, self.provider.root.twin
-        if self.entry.kind is Kind.DIRECTORY:  # Its move needs the whole path.
-            rename = partial((root / self.path).rename, root / destination, replace=False)
-        elif in_the_way:
-            rename = partial(source.rename, target.twin, replace=False)
+        # Whole paths show whether it leaves a share, or goes into itself.
+        source, goal = (self.provider.root.twin / path for path in (self.path, destination))
+        if in_the_way or self.entry.kind is Kind.DIRECTORY:
+            rename = partial(source.rename, goal, replace=False)
         else:
             replace = self.environ["HTTP_OVERWRITE"] == "T"
-            rename = partial(source.rename, target.twin, replace=replace, if_version=next(iter(seen or ()), ""))
+            rename = partial(source.rename, goal, replace=replace, if_version=next(iter(seen or ()), ""))
 
         async def move() -> None:
             guard = old.guarded() if old else nullcontext()
