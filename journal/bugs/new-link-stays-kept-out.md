@@ -9,5 +9,3 @@
 **Fix:** A last copy gives up its path once it has left that. It is still known by its identity.
 
 **Test:** `tests/sync/test_last_copy.py`, `test_a_new_link_can_take_the_name_that_an_ended_shares_copy_has_left`.
-
-**Undone, and open again.** The fix and its test were part of [another change](save-reaches-moved-file.md), which was undone as a whole.

@@ -262,6 +262,13 @@ def test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced(a, ro
     assert a.status()["state"] != "synced"
 
 
+@pytest.mark.parametrize("command", ["rm -r ledgers", "mv ledgers old"])
+def test_a_new_link_can_take_the_name_that_an_ended_shares_copy_has_left(a, root, shared, on_grid, command):
+    shared.unshare(), (root / "ledgers").remove(recursive=True), a.once()
+    a.shell(command), (root / "ledgers").link(shared), a.once()
+    assert a.files().items() >= ALL.items() and "old/sums" not in on_grid() and "ledgers" not in a.status()["kept_out"]
+
+
 def test_a_new_cap_of_the_same_share_takes_the_waiting_edits(a, root, shared):
     shared.unshare(), a.write({"ledgers/sums": b"mine"})
     (root / "ledgers").remove(recursive=True), (root / "ledgers").link(shared), a.once()

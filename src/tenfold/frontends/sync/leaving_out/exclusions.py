@@ -28,7 +28,7 @@ import msgspec
 
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
-from tenfold.frontends.sync.disk.system import keeps_births, mount_of, mounted_since, write_durably
+from tenfold.frontends.sync.disk.system import keeps_births, may_exist, mount_of, mounted_since, write_durably
 from tenfold.frontends.sync.leaving_out.displaced import Hideout
 from tenfold.frontends.sync.leaving_out.ignoring import IGNORE_FILE, OWN_FOLDER, Lists, Rules, is_list, read_lists
 from tenfold.frontends.sync.leaving_out.likeness import Likeness, marks_of
@@ -345,6 +345,10 @@ class Exclusions:
             if one.identity and path not in present:  # Nothing that comes later is to be taken for it.
                 self._note(path, msgspec.structs.replace(one, identity=""))
                 self._strays[one.identity] = one.rule
+        for path in self.rules.kept:  # Its name is free for a new link. The copy is still known wherever it turns up.
+            if (copy := self._noted.get(path)) and copy.rule == LAST_COPY and self._is_missing(path, present):
+                self._note(path, None)
+                self._strays |= {copy.identity: LAST_COPY} if copy.identity else {}
         self.given_up = {path for path in self.given_up if path in self._synced and path not in present}
         self._likeness, self._has_scanned, self._begun = None, True, []
         self._former, self._has_former, self._moved, self._elsewhere = None, True, {}, set()
@@ -355,6 +359,9 @@ class Exclusions:
             for path in [path for path in self._noted if path in listed and path not in present][:-MOST_GONE]:
                 self._note(path, None)
             self._strays = dict(list(self._strays.items())[-MOST_GONE:])
+
+    def _is_missing(self, path: str, present: Container[str]) -> bool:
+        return path not in present and not may_exist(str(self._top / path))
 
     def save(self) -> None:
         """Until this has worked, no step may be taken."""
