@@ -3,6 +3,7 @@ import itertools
 import pytest
 
 from tests.members.conftest import cli, fails, grid, root, second_device, sending  # noqa: F401
+from tests.mount.counted import UNHURRIED
 from tests.mount.mounting import Mount, is_mounted
 
 
@@ -21,6 +22,12 @@ def start_mount(tmp_path):
     for mount in mounts:
         assert not is_mounted(mount.path)
         assert "Traceback" not in mount.log and "tf1" not in mount.log, mount.log
+
+
+@pytest.fixture
+def unhurried(monkeypatch):
+    """For tests of files that are removed while they are young. On a busy machine, a transaction can outlast that."""
+    monkeypatch.setenv(UNHURRIED, "")
 
 
 @pytest.fixture

@@ -9,6 +9,8 @@ import tempfile
 from pathlib import Path
 
 COUNTED = [sys.executable, __file__]
+UNHURRIED = "UNHURRIED_MOUNT"
+"""With this in the environment, a file stays young for an hour."""
 _COUNTS = struct.Struct("QQ")
 _DESCRIPTOR = 200
 
@@ -20,8 +22,11 @@ def datagram_bytes(pid):
 
 def main():
 
+    from tenfold.client.directory.removal import births
     from tenfold.net import _sockets
 
+    if UNHURRIED in os.environ:
+        births.MOMENT_US = 3600 * 10**6
     with tempfile.TemporaryFile() as file:
         os.dup2(file.fileno(), _DESCRIPTOR, inheritable=False)
     os.truncate(_DESCRIPTOR, _COUNTS.size)

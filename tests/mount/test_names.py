@@ -175,6 +175,7 @@ def test_times_move(here, there, script, modifies):
         assert (after.st_mtime_ns > before.st_mtime_ns) == modifies
 
 
+@pytest.mark.usefixtures("unhurried")
 def test_a_journals_cap_never_shows_a_later_file(here, root):
     journals = []
     with closing(sqlite3.connect(here / "db", isolation_level=None)) as database:

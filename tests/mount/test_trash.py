@@ -33,6 +33,7 @@ def test_a_tree_that_rm_has_removed_comes_back_whole(root, here):
     assert root.trash() == []
 
 
+@pytest.mark.usefixtures("unhurried")
 def test_journals_and_editors_saves_stay_out_of_the_trash(root, here):
     (root / "note").create(b"old")
     with closing(sqlite3.connect(here / "db", isolation_level=None)) as database:
@@ -76,6 +77,7 @@ def test_a_log_that_its_database_has_done_with_is_not_restored_beside_it(root, h
         assert database.execute("select * from t").fetchall() == [(1,)]
 
 
+@pytest.mark.usefixtures("unhurried")
 def test_a_live_log_that_its_own_program_removes_with_the_tree_comes_back(root, here):
     (folder := here / "tree").mkdir()
     with closing(sqlite3.connect(folder / "db", isolation_level=None)) as database:
@@ -109,6 +111,7 @@ def test_so_does_a_log_that_the_program_has_not_opened(root, here):
         assert [one.path for one in root.trash()] == ["db.wal"]
 
 
+@pytest.mark.usefixtures("unhurried")
 def test_one_that_anyone_else_removes_goes_to_the_trash(root, here):
     (root / "travel").create(b"no database"), (root / "travel-journal").create(b"my diary")
     with open(here / "travel", "r+b") as locked:
