@@ -131,6 +131,25 @@ def test_a_read_only_link_is_named_until_its_owner_unshares_and_a_second_run_era
     assert zoe("cap", "read", "home:").text == home
 
 
+@pytest.mark.parametrize("way", ["move", "link", "alias"])
+def test_a_second_run_gives_no_all_clear_for_what_has_come_from_an_open_tree(make_grid, way):
+    zoe = Member(grid := make_grid(), "zoe")
+    grid.cli("alias", "create", "team")
+    zoe("alias", "add", "team", grid.cli("cap", "write", "team:").text)
+    zoe("rekey", code := new_key(grid), "--unshare", code=4)
+    zoe("mkdir", "team:mine")
+    known = zoe("cap", "read", "team:mine").text
+    ways = {"move": ("mv", "team:mine", "home:mine"), "link": ("ln", known, "home:mine")}
+    zoe(*ways.get(way, ("alias", "add", "mine", known)))
+    zoe("alias", "remove", "team")
+    home = zoe("cap", "read", "home:").text
+    assert b"mine'" in zoe("rekey", code, "--unshare", code=4).stderr
+    assert zoe("cap", "read", "home:").text == home
+    zoe("unshare", "home:") if way == "move" else grid.cli("unshare", "team:")
+    zoe("rekey", code, "--unshare")
+    assert zoe("ls", known, code=None).returncode
+
+
 def test_a_replacement_device_asks_too_and_takes_no_bare_enter_for_an_answer(make_grid, monkeypatch, tmp_path):
     zoe = Member(grid := make_grid(), "zoe")
     zoe("put", "-", "home:diary", stdin=b"dear")

@@ -37,7 +37,7 @@ from tenfold.errors import (
     TenfoldError,
     UnavailableError,
 )
-from tenfold.format.caps import Cap, ReadCap, WriteCap
+from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.deed import owner_of
 
 UNFINISHED_FILE = "taking-caps-back"
@@ -53,7 +53,7 @@ class _Progress(Struct):
     known: list[bytes] = []
     """Those of the aliases and outward links that the thief could read."""
     fresh: list[bytes] = []
-    """The trees that have been unshared. Doing so again would erase the history that they have gained."""
+    """All that was in the trees when they were unshared. Doing so again would erase their new history."""
 
     def add(self, caps: Iterable[Cap | None]) -> None:
         self.known = sorted({*self.known, *(cap.index for cap in caps if cap)})
@@ -115,29 +115,54 @@ async def take_caps_back(home: Path) -> dict[str, str]:
             progress.add([cap for entry in entries for cap in (entry.cap, entry.next_cap)])
             write_record(notes, progress)
         for entry in entries:
-            if entry.cap not in tops or (entry.write_cap.index in progress.fresh and not entry.next_cap):
+            if entry.cap not in tops:
                 continue
             try:
-                if await grid.aliases.get(entry.name) == entry.cap:  # It may have moved already.
+                if entry.write_cap.index in progress.fresh and not entry.next_cap:
+                    await _refuse_if_grown(grid, entry, set(progress.fresh))
+                elif await grid.aliases.get(entry.name) == entry.cap:  # It may have moved already.
                     await _refuse_if_linked(grid, entry.write_cap)
                     progress.add((await _links_out(grid, entry.name)).values())
                     write_record(notes, progress)
                     for _ in range(1 + bool(entry.next_cap)):  # The first run only finishes what the thief has seen.
                         await grid.path(f"{entry.name}:").unshare()
-                    progress.fresh.append((await grid.aliases.get(entry.name)).index)
+                    top = (await grid.aliases.get(entry.name)).write_cap()
+                    progress.fresh += indexes_inside(top, await Walk(grid).through([Place.of(top)]))
                     write_record(notes, progress)
             except TenfoldError as error:
                 failures[entry.name] = str(error)
-        kept = {}
-        for name, cap in (await grid.aliases.all()).items():
-            if (name in failures or cap.index in progress.known) and (why := await _why_left(grid, f"{name}:", cap)):
-                kept[name] = failures.get(name, why)
-            for path, target in (await _links_out(grid, name)).items() if cap.index in progress.fresh else ():
-                if target.index in progress.known and (why := await _why_left(grid, path, target)):
-                    kept[path] = why
+        kept = await _still_open(grid, progress, failures)
     if not kept:
         remove_durably(notes)
     return kept
+
+
+async def _still_open(grid: Grid, progress: _Progress, failures: dict[str, str]) -> dict[str, str]:
+    known, fresh, kept, newer = set(progress.known), set(progress.fresh), {}, []
+    for name, top in (await grid.aliases.all()).items():
+        links = await _links_out(grid, name) if top.index in fresh else {}
+        for place, cap in {f"{name}:": top, **links}.items():
+            key = place if place in links else name
+            if key in failures or cap.index in known:
+                if why := await _why_left(grid, place, cap):
+                    kept[key] = failures.get(key, why)
+            elif cap.index not in fresh and await _why_left(grid, place, cap):
+                newer.append(key)
+    if newer and not kept:  # Removing an alias or a link does not close what it led to.
+        for index in known:
+            if await _why_left(grid, "", VerifyCap(index)):
+                return dict.fromkeys(newer, "it may be part of what an earlier run named, which is still open")
+    return kept
+
+
+async def _refuse_if_grown(grid: Grid, alias: Entry, fresh: set[bytes]) -> None:
+    """Nothing tells a new file from one that was moved in, and has kept a key which the thief could read."""
+    for item in (await Walk(grid).through([Place.of(alias.write_cap)])).items:
+        if item.entry.counted and any(cap.index not in fresh for cap in item.entry.caps):
+            raise RefusedError(
+                f"it has gained files since it was unshared, such as {item.path!r}, and any that were moved in have"
+                f" their old caps; run 'tenfold unshare {alias.name}:', which erases its history again"
+            )
 
 
 async def _links_out(grid: Grid, alias: str) -> dict[str, Cap]:
