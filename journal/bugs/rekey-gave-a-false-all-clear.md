@@ -9,8 +9,8 @@ A second run named aliases that had since been unshared by hand, and unshared `h
 
 **Fix.** The device notes the indexes of those aliases and links, and of the trees that are done. Each is named for as long as its old cap opens something. Both commands ask, and want a yes or a no.
 
-**Why the default is to ask.** Unsharing erases history, so it must not happen unasked. Without a terminal the command installs the key, says what stays open and exits with 0, since scripts that follow 0.6.0's manual must go on working.
+**Why the default is to ask.** Unsharing erases history, so it must not happen unasked. Without a terminal the command [needs a flag](rekey-in-a-script-left-the-thief-in.md).
 
 **What is left.** Only their owners can unshare others' directories. Another device has no notes, so there a run starts from the beginning.
 
-**Test.** The last three in `tests/operations/test_stolen_devices.py`
+**Test.** `tests/operations/test_stolen_devices.py`

@@ -201,7 +201,7 @@ def test_a_new_key_is_taken_up_with_no_restart(make_grid, computer):
     ann = computer("ann", tenfold("coop", "invite", "Ann", "--quota", "1 GB", *keeper).text)
     ann.begin_syncing()
     code = tenfold("coop", "rekey", "Ann", *keeper).text
-    grid.cli("publish", keeper[1] / "roster"), ann.cli("rekey", code)
+    grid.cli("publish", keeper[1] / "roster"), ann.cli("rekey", code, "--no-unshare")
     (ann.top / "letter").write_bytes(b"Dear all")
     wait_for(lambda: ann.cli("get", "home:letter", code=None).stdout == b"Dear all", PATIENCE_S)
     ann.click("Files"), ann.sees("letter", ".list")

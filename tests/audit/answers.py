@@ -104,7 +104,7 @@ def stolen_laptop(grid, watch, random):
     grid.start(*grid.everyone)
     grid.wait_until_ready()
     assert is_shut_out()
-    grid.do("join", "-", "--rekey", code, data=recovery, home=grid.folder / "replacement")
+    grid.do("join", "-", "--rekey", code, "--no-unshare", data=recovery, home=grid.folder / "replacement")
     assert grid.do("get", "home:note", home=grid.folder / "replacement") == b"Sam's"
 
 

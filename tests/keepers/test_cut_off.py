@@ -257,7 +257,7 @@ def test_a_former_keepers_code_leads_an_old_recovery_code_to_the_aliases(coop): 
     coop.take_over(*coop.propose("new", coop.keeper / "roster", "--not-stolen", *members))
     second = coop.run("rekey", "Sam").text
     coop.publish()
-    get = "get", "home:diary", "--home", coop.join("later", paper, "--rekey", second)
+    get = "get", "home:diary", "--home", coop.join("later", paper, "--rekey", second, "--no-unshare")
     assert b"former keeper's code" in tenfold(*get, code=4).stderr
     tenfold("rekey", first, *get[-2:])
     assert tenfold(*get).text == "dear"

@@ -166,7 +166,7 @@ def test_a_lost_folder_is_replaced_and_so_is_its_successor(coop):
         code = coop.run("rekey", "Rip", "--id", member_id).text
         coop.publish()
         tenfold("join", code, "--home", coop.path / "other", code=2)
-        tenfold("rekey", code, "--home", sleeper)
+        tenfold("rekey", code, "--no-unshare", "--home", sleeper)
         coop.enrol(grid.home, sleeper)
 
         usurper, votes = coop.propose("usurper", second / "roster", "--not-stolen")

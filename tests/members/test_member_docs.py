@@ -32,7 +32,8 @@ def test_the_guide_prints_what_it_shows(shared_grid, tmp_path):
     can_mount = os.access("/dev/fuse", os.W_OK)
     lines = "".join(section for section in sections if can_mount or "tenfold mount" not in section).splitlines()
     script = "\n".join(line[2:] for line in lines if line.startswith("$ "))
-    # The one change: a loopback address of this process's own, so that the usual port is free.
+    script = script.replace("--unshare", "--no-unshare")  # That would need the roster to be published.
+    # It gets a loopback address of this process's own, so that the usual port is free.
     script = script.replace("webdav home:", "webdav home: --listen 127.0.0.1:7381").replace("127.0.0.1", own_loopback())
     environment = new_user(tmp_path)
     command = ["timeout", "240", "bash", "-euo", "pipefail", "-c", f"trap 'jobs -p | xargs -r kill' EXIT\n{script}"]

@@ -87,5 +87,5 @@ def test_codes_with_the_rosters_addresses_work_after_servers_have_moved(make_gri
     tenfold("join", invitation, *laptop)
     move(grid, moves[9][0], f"127.0.0.1:{moves[9][1]}")
     recovery_code, new_key = tenfold("recovery-code", *laptop).text, coop(grid, "rekey", "newcomer").text
-    tenfold("rekey", new_key, *laptop)
-    tenfold("join", recovery_code, "--rekey", new_key, "--home", tmp_path / "desktop")
+    tenfold("rekey", new_key, "--no-unshare", *laptop)
+    tenfold("join", recovery_code, "--rekey", new_key, "--no-unshare", "--home", tmp_path / "desktop")

@@ -68,12 +68,12 @@ async def test_a_lost_device_is_shut_out_and_its_member_keeps_files_aliases_and_
             with pytest.raises(TenfoldError):  # Its connections were open, so they must have been closed.
                 await file.truncate(0)
         assert b"tenfold rekey" in tenfold("get", "home:big", "--home", lost, code=4).stderr
-        assert "shut out" in ida("rekey", codes[-1]).text
-        assert ida("rekey", codes[-2], code=None).returncode
+        assert "shut out" in ida("rekey", codes[-1], "--no-unshare").text
+        assert ida("rekey", codes[-2], "--no-unshare", code=None).returncode
         assert ida("get", "home:big").stdout == big
         lost = tmp_path / f"replacement-{theft}"
         tenfold("join", recovery, "--home", lost, code=4)
-        tenfold("join", recovery, "--rekey", coop(grid, "code", "ida").text, "--home", lost)
+        tenfold("join", recovery, "--rekey", coop(grid, "code", "ida").text, "--no-unshare", "--home", lost)
     tenfold("join", ida("recovery-code").text, "--home", tmp_path / "phone")
     tenfold("append", "home:big", "-", "--home", tmp_path / "phone", stdin=b"more")
     assert b"quota" in ida("put", "-", "home:second", stdin=big, code=4).stderr

@@ -16,7 +16,7 @@ async def test_not_even_if_only_lagging_servers_answer(shared_grid, monkeypatch)
     for _ in range(2):
         codes.append(coop(shared_grid, "rekey", "twice robbed").text)
         publish(shared_grid)
-        wait_for(lambda: not member("rekey", codes[-1], code=None).returncode)
+        wait_for(lambda: not member("rekey", codes[-1], "--no-unshare", code=None).returncode)
         rosters.append(load_device(member.home).book())
 
     async def lagging(invitation, known):

@@ -50,7 +50,7 @@ def test_a_stolen_laptop_stays_out_when_the_keeper_works_from_an_older_copy(make
     shutil.copytree(folder, tmp_path / "older")
     code = coop(grid, "rekey", "ida").text
     publish(grid)
-    ida("rekey", code)
+    ida("rekey", code, "--no-unshare")
     assert b"already has roster 2" in grid.cli("publish", folder / "roster", code=4).stderr
     shutil.copytree(tmp_path / "older", folder, dirs_exist_ok=True)
     for quota in None, "2 GB", "3 GB":  # Its serial is below the servers', equal to it, and above it.

@@ -36,7 +36,7 @@ def test_the_thief_reads_neither_old_nor_new_files_and_every_way_back_in_still_w
     recovery, thief = zoe("recovery-code").text, thief_of(grid, zoe.home)
     early, late = (shutil.copytree(zoe.home, tmp_path / name) for name in ("early", "late"))
     code = new_key(grid)
-    assert b"--unshare" in tenfold("rekey", code, "--home", early).stderr
+    tenfold("rekey", code, "--no-unshare", "--home", early)
     assert thief("get", "home:inner/old").text == "old"
 
     zoe("rekey", code, "--unshare")
@@ -44,12 +44,12 @@ def test_the_thief_reads_neither_old_nor_new_files_and_every_way_back_in_still_w
     for place in "home:inner/old", "home:inner/new", f"{cap}/old", f"{cap}/new":
         assert thief("get", place, code=None).returncode
     assert b"'tenfold rekey'" in tenfold("put", "-", "home:other", "--home", early, code=4).stderr
-    tenfold("rekey", code, "--home", early)
+    tenfold("rekey", code, "--no-unshare", "--home", early)
     assert tenfold("get", "home:inner/new", "--home", early).text == "new"
 
     code = new_key(grid)
-    tenfold("rekey", code, "--home", late)
-    tenfold("join", recovery, "--rekey", code, "--home", replacement := tmp_path / "replacement")
+    tenfold("rekey", code, "--no-unshare", "--home", late)
+    tenfold("join", recovery, "--rekey", code, "--no-unshare", "--home", replacement := tmp_path / "replacement")
     for home in late, replacement:
         assert [tenfold("get", f"inner:{name}", "--home", home).text for name in ("old", "new")] == ["old", "new"]
 
@@ -159,3 +159,12 @@ def test_a_replacement_device_asks_too_and_takes_no_bare_enter_for_an_answer(mak
     assert main(["join", recovery, "--rekey", code, "--home", str(tmp_path / "new")]) == 0
     assert thief("get", "home:diary", code=None).returncode
     assert tenfold("get", "home:diary", "--home", tmp_path / "new").text == "dear"
+
+
+def test_without_a_terminal_or_a_choice_no_device_gets_a_key_to_save_with(make_grid, tmp_path):
+    zoe = Member(grid := make_grid(), "zoe")
+    recovery, code, keys = zoe("recovery-code").text, new_key(grid), load_device(zoe.home).keys
+    assert b"--unshare" in zoe("rekey", code, code=2).stderr
+    assert load_device(zoe.home).keys == keys
+    assert b"--unshare" in tenfold("join", recovery, "--rekey", code, "--home", tmp_path / "new", code=2).stderr
+    assert not (tmp_path / "new" / KEYS_FILE).exists()

@@ -46,6 +46,7 @@ async def _join(arguments: argparse.Namespace) -> None:
     if arguments.rekey:
         new = read_invitation([arguments.rekey], Role.MEMBER)
         invitation = replace(new, keys=invitation.keys.rekeyed(new.keys))
+        _check_can_ask(arguments.unshare)
     keys = invitation.keys
     if add_badge(arguments.home, keys):
         return print(f"This device had already joined. From now on its saves show the name {keys.identity().name}.")
@@ -71,7 +72,7 @@ def _add_unshare(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--unshare",
         action=argparse.BooleanOptionalAction,
-        help="whether to move your files to keys that the lost device lacks; at a terminal it asks",
+        help="whether to move your files to keys that the lost device lacks; needed unless a terminal can ask",
     )
 
 
@@ -90,11 +91,21 @@ async def _rekey(arguments: argparse.Namespace) -> None:
     listed = device.roster.device_keys.get(identity.admission.key)
     if device.roster.serial > roster.serial and identity.device and listed not in (None, identity.device.key):
         raise RefusedError("this code's key is not the one in this device's roster, which is newer than the servers'")
+    _check_can_ask(arguments.unshare)
     keep_roster(arguments.home, roster, book.roster_raw)
     write_record(arguments.home / KEYS_FILE, keys)
     _say_rekeyed(arguments.home)
     await follow_aliases(arguments.home)
     await _see_to_caps(arguments.home, arguments.unshare)
+
+
+def _check_can_ask(unshare: bool | None) -> None:
+    """Before the new key lets this device save what the thief could open."""
+    if unshare is None and not (sys.stdin and sys.stdin.isatty()):
+        raise BadInputError(
+            "nothing was changed: without a terminal, add --unshare, or else --no-unshare if no device was stolen or"
+            f" another of yours has taken the caps back.\n{_EXPOSED}"
+        )
 
 
 async def _see_to_caps(home: Path, unshare: bool | None) -> None:
@@ -109,8 +120,6 @@ async def _see_to_caps(home: Path, unshare: bool | None) -> None:
 def _wants_caps_back() -> bool:
     """Either answer has a price, so a bare Enter is neither."""
     print(_EXPOSED, file=sys.stderr)
-    if not (sys.stdin and sys.stdin.isatty()):
-        return False
     while True:
         print("Do that now? [yes/no] ", end="", file=sys.stderr, flush=True)
         line = sys.stdin.readline().casefold()
