@@ -92,8 +92,9 @@ def test_with_seven_witnesses_a_reader_takes_only_a_version_that_stays():
     assert chosen("1 1 1 1 12 12 12", overdue=True) == Verdict.UNDECIDED
 
 
-def test_four_that_knew_a_version_in_time_decide_at_once_where_seven_cannot_be_had():
-    assert chosen("12 12 12 12 12cl 12cl 12cl 1c", more=True) == chosen("12 12 12 12 12cl 12cl 12cl") == V2
+def test_four_that_knew_a_version_in_time_decide_only_once_the_writers_are_overdue():
+    for told in "12 12 12 12 12cl 12cl 12cl 1c", "12 12 12 12 12cl 12cl 12cl":
+        assert chosen(told, more=True) == chosen(told) == Verdict.ASK_AGAIN and chosen(told, overdue=True) == V2
     assert chosen("12 12 12 12 1c 1c 1c 1c", more=True) == chosen("12 12 12 12 1 1") == Verdict.ASK_AGAIN
     assert chosen("12 12 12 12 12cl 12cl 12cl", more=True) == Verdict.ASK_AGAIN
     assert chosen("12 12 12 12c 12cl 12cl 12cl") == Verdict.ASK_AGAIN

@@ -126,8 +126,16 @@ def test_what_holders_find_is_what_the_rival_will_do():
         assert found is None or found != rival_can_drop(case), case
 
 
-def test_they_decide_at_once_when_a_rival_has_claimed_everywhere():
-    assert all(read(case, overdue=False) for case in map(repaired, cases("c", "vc", "cv", "cvrC")))
+def test_where_a_rival_has_claimed_everywhere_they_decide_at_once_if_seven_agree():
+    for case in map(repaired, cases("c", "vc", "cv", "cvrC")):
+        assert bool(read(case, overdue=False)) == (not LIARS < case.count("vc") < WRITE_QUORUM), case
+
+
+@pytest.mark.parametrize("lie", ["", "cv"])
+def test_three_liars_cannot_take_back_what_a_read_has_returned_without_waiting(lie):
+    for honest in combinations_with_replacement(HISTORIES, 10 - LIARS):
+        if read((*honest, *["vc"] * LIARS), overdue=False) == UNFINISHED:
+            assert all(read((*honest, *[lie] * LIARS), overdue=overdue) != BASE for overdue in (False, True)), honest
 
 
 @pytest.mark.parametrize("lie", ["", "cv"])

@@ -6,6 +6,7 @@ import pytest
 
 from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.refusal import Reason
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.wire.compare_messages import GetStates
@@ -77,7 +78,7 @@ async def test_a_read_does_not_return_a_version_that_a_later_save_may_drop(world
 
 @pytest.mark.parametrize("sign", ["none", "slow holders", "an overloaded holder"])
 @simulated()
-async def test_a_version_that_four_had_before_a_rivals_claim_is_read_at_once_when_seven_know_it_and_stays(world, sign):
+async def test_a_version_that_four_had_before_a_rivals_claim_is_read_when_seven_know_it_and_stays(world, sign):
     file, holders = await unrepaired_file(world)
     writer, rival, reader = Hand(world, file), Hand(world, file), await world.device().open(file.cap.read_cap())
     base = (await writer.look(holders[0])).head
@@ -95,7 +96,7 @@ async def test_a_version_that_four_had_before_a_rivals_claim_is_read_at_once_whe
         server.latency_s = 0.3
     began_s = world.clock()
     assert await reader.read() == b"unfinished"
-    assert sign == "slow holders" or world.clock() < began_s + 1
+    assert sign == "slow holders" or LATE_S <= world.clock() - began_s < LATE_S + 1
     other = await world.device().open(file.cap)
     world.network.heal()
     world.network.partition([other.device], holders[:1])

@@ -6,13 +6,15 @@ import pytest
 
 from tenfold.client.api.health import repair
 from tenfold.errors import ConflictError
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.wire.group_messages import AskHistory
-from tenfold.protocol.wire.messages import Fetch, GetHashes, Look, Pin, Write
+from tenfold.protocol.wire.messages import Fetch, GetHashes, Look, Pin, Report, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
 from tests.simulation.test_fences import empty
+from tests.simulation.test_meddling_servers import always
 from tests.simulation.test_staying import unfinished
 from tests.simulation.world import simulated
 
@@ -30,6 +32,11 @@ async def timed_read(world, file):
     return await read_afresh(world, file.cap), world.clock() - began_s
 
 
+def wait_s(reached):
+    """A read trusts four to six that had a version in time only once its writer and the rival are overdue."""
+    return LATE_S if 4 <= reached < 7 else 0
+
+
 @pytest.mark.parametrize("restart", [False, True])
 @pytest.mark.parametrize("reached", range(1, 8))
 @simulated()
@@ -41,11 +48,21 @@ async def test_ten_honest_holders_decide_and_the_sleeper_drops_nothing_that_was_
     await asyncio.sleep(10 * restart)
     shown, took_s = await timed_read(world, file)
     assert len(shown) == (9 if reached > 3 else 1)
-    assert restart or took_s < 1
+    assert restart or 0 <= took_s - wait_s(reached) < 1
     wake()
     await asyncio.sleep(20)
     after = await read_afresh(world, file.cap)
     assert after.startswith(shown) and len(after) > len(shown)
+
+
+@simulated(converges=False)
+async def test_a_holder_that_takes_its_word_back_does_not_make_reads_go_backwards_while_devices_race(world):
+    file, holders, wake = await left_undecided(world, 4)
+    asyncio.get_running_loop().call_later(1, wake)
+    shown = await read_afresh(world, file.cap)
+    standing = holders[0].server.membership.standing(file.cap.index, 0)
+    always(holders[0], Look, Report(standing, [], [], b"", b"", 0))
+    assert (await read_afresh(world, file.cap)).startswith(shown)
 
 
 @simulated(seeds=range(3))
@@ -79,7 +96,7 @@ async def test_one_false_overload_does_not_make_it_unreadable(world, reached):
     file, holders, wake = await left_undecided(world, reached)
     FalseOverload(world, holders[9:])
     shown, took_s = await timed_read(world, file)
-    assert len(shown) == (9 if reached > 3 else 1) and took_s < 1
+    assert len(shown) == (9 if reached > 3 else 1) and 0 <= took_s - wait_s(reached) < 1
     wake()
 
 

@@ -156,10 +156,6 @@ class Answer(msgspec.Struct, gc=False):
         """Spare copies may repeat another holder's share, so they never count toward seven."""
         return [header for header, share in self.copies if share == self.slot]
 
-    def shows_in_time(self, version: Version) -> bool:
-        """Whether the answer proves that the slot had granted no higher claim before it knew this version."""
-        return self.claimed <= version.sequence or self.receipt == (version.id, self.stamp)
-
     def highest(self) -> int:
         return max(self.claimed, self.floor.sequence, *(version.sequence for version in self.known))
 
@@ -299,8 +295,8 @@ def _choose(
     if least > floor and stands(least) is None:
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
-        waited = overdue or least == returned or twins.has_won(header, witnesses)
-        if writing or _stays(answers, header, late(least), len(witnesses), more, waited, are_poll):
+        waited = overdue or len(witnesses) < WRITE_QUORUM or least == returned or twins.has_won(header, witnesses)
+        if writing or _stays(answers, header, late(least), len(witnesses), waited, are_poll):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
     if more or not (overdue or len(first) < len(answers)):
@@ -348,11 +344,12 @@ def _least_acceptable(
 
 
 def _stays(
-    answers: Sequence[Answer], header: Header, late: set[bytes], heard: int, more: bool, waited: bool, are_poll: ArePoll
+    answers: Sequence[Answer], header: Header, late: set[bytes], heard: int, waited: bool, are_poll: ArePoll
 ) -> bool:
     """For a version that seven do not acknowledge. `heard` witnesses have answered.
 
-    Acknowledgements are better evidence, since they outvote liars. So this waits for them while seven can be had.
+    One liar among four who knew it in time can take that back. So a reader trusts them only once it has `waited` for
+    the writer or its rival to finish a save.
     """
     version = header.version
     counted = [answer for answer in answers if answer.counts and answer.floor < version]
@@ -360,7 +357,7 @@ def _stays(
     if sum(version.id in answer.staying for answer in latest.values()) >= READ_QUORUM:
         return True
     # A doubt is no promise to go on knowing. It may yet be refuted, unless four have a share.
-    if len({server for server, _ in sources(counted, version)}) < READ_QUORUM:
+    if not waited or len({server for server, _ in sources(counted, version)}) < READ_QUORUM:
         return False
     is_fenced = _is_fenced(header, list(latest.values()))
     trusts_verdicts = is_fenced or _wins_for_every_rival(header, list(latest.values()), late)
@@ -373,11 +370,7 @@ def _stays(
     if len(backers) < WRITE_QUORUM and not (heard < WRITE_QUORUM and are_poll(backers)):
         return False
     knowing = [answer for answer in counted if answer.server in backers and answer.server not in late]
-    if waited:
-        return len({answer.server for answer in knowing if is_fenced or version.id not in answer.unsure}) >= READ_QUORUM
-    in_time = {answer.server for answer in knowing if sources([answer], version) and answer.shows_in_time(version)}
-    overtaken = {answer.server for answer in counted if answer.claimed > version.sequence} - in_time
-    return len(in_time) >= READ_QUORUM and (TOTAL_SHARES if more else heard) - len(overtaken) < WRITE_QUORUM
+    return len({answer.server for answer in knowing if is_fenced or version.id not in answer.unsure}) >= READ_QUORUM
 
 
 def _is_fenced(header: Header, answers: Sequence[Answer]) -> bool:
