@@ -10,7 +10,7 @@ from model.keepers import FIRST, signer
 from tenfold.admin.census import Census
 from tenfold.config import key_file
 from tenfold.config.cooperative import Cooperative
-from tenfold.config.members import Members, with_inherited
+from tenfold.config.members import Member, Members, with_inherited
 from tenfold.errors import BadInputError
 from tenfold.format.authors import make_badge
 from tenfold.format.deed import Pass, Role
@@ -106,6 +106,17 @@ def test_a_server_that_both_copies_have_rekeyed_gets_a_third_key(coop):
     assert "rekeyed s0" in coop("catch-up", "lost/roster")
     key = opened().server_invitation("s0").keys.identity().signer.key
     assert key == opened().server("s0").signing_key != opened("lost").server("s0").signing_key
+
+
+def test_a_member_whom_another_copy_has_invited_anew_is_revoked_too(coop):
+    with Cooperative.open(Path("cooperative")) as keeper:
+        keeper._keep_members([Member("Sam", signer(0).key, 10**9)])  # As a former keeper's member is listed.
+    coop("code", "Sam", "--anew", "--dir", shutil.copytree("cooperative", "lost"))
+    ids = {opened(folder).member("Sam").key for folder in ("cooperative", "lost")}
+    coop("revoke", "Sam")
+    assert len(ids) == 2 and ids == opened().roster.barred
+    coop("reinstate", "Sam")
+    assert not opened().roster.barred
 
 
 def test_the_present_passphrase_is_not_taken_for_a_new_one(coop, monkeypatch):

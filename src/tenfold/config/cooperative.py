@@ -274,7 +274,8 @@ class Cooperative:
             raise BadInputError(
                 f"this would shut out the devices of {admitted[0]!r}; if you mean that, name them alone"
             )
-        self.revoke(*admitted)
+        if admitted:
+            self._issue(shut_out=[self.member(name).key for name in admitted])
         self._keep_members(
             [Member(one.name, ids[one], self.quota_of(one)) if one in ids else one for one in self.members.all]
         )
@@ -328,14 +329,15 @@ class Cooperative:
     def revoke(self, *names: str) -> None:
         """All in one roster, or none. It signs for those who are revoked already too: this folder may be outdated."""
         if names:
-            self._issue(shut_out=[self.member(name).key for name in names])
+            self._issue(shut_out=[key for name in names for key in self._possible_ids(self.member(name))])
 
     def reinstate(self, name: str) -> None:
         """Undoes a member's revocation."""
         member = self.member(name)
         if member.key not in self.roster.barred:
             raise BadInputError(f"{member.name!r} is not revoked")
-        self._issue(revoked=tuple(key for key in self.roster.revoked if key != member.key))
+        ids = self._possible_ids(member)
+        self._issue(revoked=tuple(key for key in self.roster.revoked if key not in ids))
 
     def check_not_revoked(self, member: Member | None) -> None:
         if member and member.key in self.roster.barred:
@@ -388,6 +390,11 @@ class Cooperative:
             both = replace(both, sections=both.sections | {_USUAL_QUOTA: usual})
         self._sign(balanced(_naming(both, self.book.quotas)))
         return [*rekeyed, *twice]
+
+    def _possible_ids(self, member: Member) -> list[bytes]:
+        """Another copy of the folder may have invited them anew, which changes only its own list of members."""
+        anew = Signer(self._seed(Role.MEMBER, member.name)).key
+        return [member.key] if self.members.find(anew.hex()) else [member.key, anew]
 
     def _inherited_path(self, digest: bytes) -> Path:
         return self.path / f"{INHERITED_FILE}-{digest[:8].hex()}"
