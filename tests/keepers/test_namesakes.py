@@ -119,6 +119,22 @@ def test_a_member_whom_another_copy_has_invited_anew_is_revoked_too(coop):
     assert not opened().roster.barred
 
 
+@pytest.mark.parametrize("later", ["cooperative", "lost"])
+def test_catching_up_forgets_none_of_a_members_earlier_keys(coop, later):
+    def keys(folder="cooperative"):
+        return opened(folder).member_invitation("Zoë").keys
+
+    for command in "invite", "rekey", "rekey":
+        coop(command, "Zoë")
+    for folder, quota in (shutil.copytree("cooperative", "lost"), "20 GB"), ("cooperative", "30 GB"):
+        coop("quota", "Zoë", quota, "--dir", folder)
+    coop("rekey", "Zoë", "--dir", later)
+    before = keys(later)
+    coop("catch-up", "lost/roster")
+    assert (keys().device_seed, keys().former_seeds) == (before.device_seed, before.former_seeds)
+    assert len(before.former_seeds) == 2
+
+
 def test_the_present_passphrase_is_not_taken_for_a_new_one(coop, monkeypatch):
     Path("words").write_text("crème brûlée at noon")
     monkeypatch.setenv(key_file.PASSPHRASE_FILE, "words")

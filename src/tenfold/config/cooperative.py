@@ -299,7 +299,7 @@ class Cooperative:
         member = self.member(name)
         self.check_not_revoked(member)
         device_key = Signer(self._device_seed(member.key, self.roster.serial + 1)).key
-        sections = self.roster.sections | self._noting_former(member.key, self.roster)
+        sections = self.roster.sections | self._noting_former(member.key, self.roster.serial + 1, self.roster)
         self._issue(device_keys=self.roster.device_keys | {member.key: device_key}, sections=sections)
 
     def quota_of(self, member: Member) -> int:
@@ -370,22 +370,21 @@ class Cooperative:
         if grid.continues(own) and theirs.quotas.belongs_to(grid):
             self._keep_roster(grid, theirs.file())
             return []
-        device_keys, rekeyed, parted = {}, [], parted_at(own, grid)
+        device_keys, former, rekeyed, parted = {}, dict[str, bytes](), [], parted_at(own, grid)
         for member in own.device_keys | grid.device_keys:
             earlier, serial = sorted(self._rekeyed_at(roster, member) for roster in (own, grid))
             if earlier > parted:
                 serial = max(own.serial, grid.serial) + 1
                 rekeyed.append(member)
+            former |= self._noting_former(member, serial, own, grid)
             device_keys[member] = Signer(self._device_seed(member, serial)).key if serial else grid.device_keys[member]
         books = self.book, theirs, *self._earlier(parted)
         is_listed = QUOTA_LIST in own.features + grid.features
         own, grid, *between = (_with_quotas(book) if is_listed else book.roster for book in books)
         both = merged(own, grid, device_keys, os.urandom(KEY_BYTES), between)
-        for member in rekeyed:
-            both = replace(both, sections=both.sections | self._noting_former(member, own, grid))
         twice = {one.key for one in both.servers if _has_new_key(own, one, parted) and _has_new_key(grid, one, parted)}
         servers = (self._invited_anew(one, both.serial) if one.key in twice else one for one in both.servers)
-        both = replace(both, servers=tuple(servers))
+        both = replace(both, servers=tuple(servers), sections=both.sections | former)
         if usual := max(one.sections.get(_USUAL_QUOTA, b"") for one in (own, grid)):  # It only ever rises.
             both = replace(both, sections=both.sections | {_USUAL_QUOTA: usual})
         self._sign(balanced(_naming(both, self.book.quotas)))
@@ -423,12 +422,12 @@ class Cooperative:
         """The serial of the roster which first named the member's device key, or 0 if they have none."""
         return self._derived_at(roster, member, roster.device_keys.get(member))
 
-    def _noting_former(self, member: bytes, *rosters: Roster) -> dict[str, bytes]:
-        """The section for a member whose device key is being replaced. Their aliases may lie under any earlier one."""
+    def _noting_former(self, member: bytes, newest: int, *rosters: Roster) -> dict[str, bytes]:
+        """The section for a member whose device key has that serial. Their aliases may lie under any earlier one."""
         serials = {
             one for roster in rosters for one in (*_former_serials(roster, member), self._rekeyed_at(roster, member))
         }
-        noted = b"".join(serial.to_bytes(_SERIAL_BYTES) for serial in sorted(serials - {0}))
+        noted = b"".join(serial.to_bytes(_SERIAL_BYTES) for serial in sorted(serials - {0, newest}))
         return {_FORMER_KEYS + member[:8].hex(): noted} if noted else {}
 
     def _derived_at(self, roster: Roster, owner: bytes, key: bytes | None) -> int:
