@@ -15,6 +15,8 @@
 Only the handle that last emptied or made the file sets it, and only until any other changes the file. So no step drops another program's version.
 At first only another device's save ended it. An independent tester of the fix then got 101 versions from 200 commits of two SQLite connections.
 
-**Cost.** A new flag in the header's section on history. A device of 0.6.0 ignores it, so its edit within the hour still drops such a version.
+**Cost.** A new flag in the header's section on history.
 
-**Tests.** The first two of `mount/test_written_anew.py`.
+**With 0.6.0.** It ignores the flag, so the same member's edit within the hour dropped such a version. But it keeps any version that lists appenders, unless one was kept for a change of author in that minute. So a step lists none, in 11 bytes, and never has that mark.
+
+**Tests.** The first two of `mount/test_written_anew.py`, and `simulation/test_older_writers.py`.

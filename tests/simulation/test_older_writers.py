@@ -26,7 +26,7 @@ async def test_follow_notices_a_whole_save_that_leaves_the_end_in_place(world, m
         assert isinstance(await part(), TenfoldError)
 
 
-@pytest.mark.parametrize("is_old", [False, pytest.param(True, marks=known("0.6.0 does not know the flag STEP"))])
+@pytest.mark.parametrize("is_old", [False, True])
 @on_device()
 async def test_an_append_keeps_what_a_redirection_on_a_mount_wrote(world, grid, monkeypatch, is_old):
     async def redirect(draft):
@@ -40,3 +40,30 @@ async def test_an_append_keeps_what_a_redirection_on_a_mount_wrote(world, grid, 
     await file.append(b"!")
     await settled()
     assert b"written" in await contents(file)
+
+
+@simulated(history=True)
+async def test_so_it_does_in_the_minute_of_a_colleagues_edit_and_earlier_steps_still_go(world, monkeypatch):
+    async def step(draft):
+        await draft.write(draft.size, b"s")
+        draft.history_flags |= STEP
+
+    async def write_anew(grid):
+        file = await grid.open(str(cap))
+        await file.append(b"mine")
+        for _ in range(3):
+            await file.edit(step)
+        monkeypatch.setattr(keeping, "STEP", 0)
+        await file.append(b"!")
+        await settled()
+        assert (await contents(file))[-2:] == [b"theirs+minesss", b"theirs+minesss!"]
+        assert b"theirs+miness" not in await contents(file)
+        assert {revision.author for revision in (await file.history())[:2]} == {"Ann"}
+
+    async def begin(grid):
+        await (file := await grid.create(b"theirs")).append(b"+")
+        return file.cap
+
+    colleague, device = world.device("Bo"), world.device("Ann")
+    cap = await colleague.run(begin(colleague.grid))
+    await device.run(write_anew(device.grid))

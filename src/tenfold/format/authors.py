@@ -15,6 +15,8 @@ from tenfold.format.statements import Header
 
 MAX_NAME_BYTES = 64
 NONCE_BYTES = 8
+NO_APPENDERS = bytes(NONCE_BYTES)
+"""A step has this section. Release 0.6.0 does not know its flag, but keeps any version that lists appenders."""
 _NAME_STEP_BYTES = 16
 """Names are padded to a multiple of this, so that a credit's length tells few members apart."""
 _BADGE_AT = KEY_BYTES + SIGNATURE_BYTES
