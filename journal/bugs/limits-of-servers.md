@@ -11,6 +11,7 @@
 | `rm` fails once edits have used up four filled disks (K58, `simulation/test_room_on_disks.py`) | Removing a name is a small edit, and servers cannot tell it from another. Whatever reserve admits it admits those, and is finite | Edits could use seven eighths of the ballast, not three. The test passed with its three rounds of edits, and failed with six |
 | Four holders have too little `traffic` (K59, `operations/test_traffic.py`) | Each save needs one of the four. If demand exceeds their limits, some save is refused or some limit is broken | A server saved nothing up for later days. It took saves all day until the 17th, and none for the last 14 days |
 | A deletion costs room for good (K79) | Old versions stay validly signed, and a disk may return at any time. Only a record of the deletion tells it from a file that the others have lost. A smaller record is possible, and was not built | Holders forgot deletions after a year. Three servers that had been off came back, and the deleted file was read again |
+| A file whose move's verdict is lost is not freed with its last name (K79, `members/test_atomic_moves.py`) | A marked row cannot read the other directory. Its row there may have become the file's only real name, or have gone, and the marked row is the same in both cases. Freeing loses the file in the first. A trace on the file itself could be lost with the same disks | The arriving row stayed a real name, and then instead the leaving one. Either way the file was freed with its last name, and in another schedule `rm --final` of one name deleted the file of the other |
 | A joiner keeps a file that one of its seven sources has invented (K78, `simulation/test_open_limits.py`) | Three liars, three that missed a confirmed save and one honest holder give the same answers | Six denials were enough. The test passed, and so did those of the models, but that very input is also the confirmed save's |
 
 ## Where attempts failed
