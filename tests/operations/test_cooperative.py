@@ -170,6 +170,7 @@ def test_a_revoked_members_files_stay_readable_repairable_and_writable_by_others
     for arguments in (["get", cap], ["put", "-"], ["status"]):
         assert b"revoked" in ed(*arguments, stdin=b"x", code=4).stderr
     assert b"revoked" in ed("doctor", code=1).stdout
+    assert b"revoked" in ed("usage", code=4).stderr
     tenfold("join", ed.code, "--home", grid.folder / "ed again", code=4)
 
     grid.kill(0)
@@ -267,3 +268,13 @@ def test_the_name_of_every_new_folder_is_synced(shared_grid, tmp_path, role):
     calls = (tmp_path / "calls").read_text()
     made = list(re.finditer(rf'mkdir.*"({top}.*)/[a-f]".* = 0', calls))
     assert len(made) >= 3 and all(f"<{folder[1]}>" in calls[folder.end() :] for folder in made), calls
+
+
+def test_usage_tells_a_revoked_member_so_where_quotas_are_listed(make_grid):
+    ed = Member(grid := make_grid(), "ed")
+    coop(grid, "quota", "ed", "1 GB")
+    publish(grid)
+    wait_for(lambda: "1 GB" in ed("usage").text)
+    coop(grid, "revoke", "ed")
+    publish(grid)
+    wait_for(lambda: ed("usage", code=None).returncode == 4)
