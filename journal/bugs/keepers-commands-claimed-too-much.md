@@ -13,5 +13,5 @@
 ## Three more leads
 
 - **`code --table --anew` gave a new id to a member who had files but never enrolled.** It now asks the servers, and refuses a table with such a member. `tests/keepers/test_cut_off.py` shows it.
-- **`coop trustees` could not be repeated** if it was killed after signing, so nothing said to publish. That showed when the same file's kills were extended to `trustees`, `refresh`, `passphrase` and `publish`. Naming the same five again now succeeds.
+- **`coop trustees` could not be repeated** if it was killed after signing, so nothing said to publish. That showed when the same file's kills were extended to `trustees`, `refresh`, `passphrase` and `publish`. Naming the same five again now succeeds. A repeated `coop enable` was as silent, and now says that the roster may need publishing.
 - **A server that was away during a second succession once did not catch up.** It did in four runs on real processes, with pauses of 0 to 45 s. [An undone key](undone-server-key-spoilt-views.md) had that symptom, but it is not known that the cause was the same.

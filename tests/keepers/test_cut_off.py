@@ -17,12 +17,15 @@ from tenfold.config.cooperative import Cooperative
 from tenfold.config.proposal import read_proposal
 from tenfold.config.server import load_server
 from tenfold.errors import UnavailableError
+from tenfold.protocol.wire.features import HISTORY, PROTOCOL_5
+from tests.frozen.archive import unpack
 from tests.keepers.test_commands import name_trustees, run  # noqa: F401
 from tests.keepers.test_live import (
     NAMES,
     coop,  # noqa: F401
 )
-from tests.live_grid import tenfold, wait_for
+from tests.live_grid import LiveGrid, tenfold, wait_for
+from tests.operations.test_upgrades import WITHOUT_FEATURES
 
 
 class Killed(BaseException):
@@ -224,6 +227,23 @@ def test_the_commands_that_ask_servers_are_finished_by_repeating_them(coop):  # 
     kill_at_each_step(*publish, then=lambda: coop.grid.cli("put", "-"), codes=(0, 4))  # All may have it already.
     wait_for(lambda: tenfold("put", "-", "--home", sam, code=None).returncode == 4)
     assert "own keys of 10 of 10" in coop.run("trustees").text
+
+
+def test_wherever_enable_is_killed_repeating_it_gives_a_roster_to_publish(tmp_path, capsys):
+    unpack(WITHOUT_FEATURES, top := tmp_path / "grid")
+    with LiveGrid(top) as servers:
+        for steps in itertools.count(1):
+            folder = shutil.copytree(top / "cooperative", tmp_path / f"{steps}")
+            arguments = ["coop", "enable", PROTOCOL_5, "--dir", str(folder)]
+            if not is_killed(steps, *arguments):
+                break
+            capsys.readouterr()
+            assert main(arguments) in (0, 4) and "publish" in "".join(capsys.readouterr())
+            with Cooperative.open(folder) as keeper:
+                assert {PROTOCOL_5, HISTORY} <= {*keeper.roster.features}
+        servers.cli("publish", tmp_path / f"{steps - 1}" / "roster")
+        assert "Feature history: on" in servers.cli("status", code=None).text
+        servers.cli("put", "-")
 
 
 def test_a_killed_change_of_passphrase_leaves_a_key_that_opens(run, tmp_path, monkeypatch):  # noqa: F811

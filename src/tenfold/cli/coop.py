@@ -445,7 +445,9 @@ async def _refresh(arguments: argparse.Namespace) -> None:
 async def _enable(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
         if arguments.feature in {*cooperative.roster.features} - {HISTORY}:  # That may have come on unasked.
-            raise RefusedError(f"{arguments.feature!r} is already on in this folder's roster")
+            raise RefusedError(
+                f"{arguments.feature!r} is already on in this folder's roster, which may need publishing"
+            )
         check_enough_have(arguments.feature, cooperative.roster, await _overview(arguments, cooperative))
         cooperative.enable(arguments.feature)
     say_signed(cooperative)
