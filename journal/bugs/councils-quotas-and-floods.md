@@ -32,12 +32,26 @@ Two copies of one snapshot, whose kernel does not reseed, are in the same state 
 
 ## Two members can take all of a server's time
 
-Sessions, requests, streams and memory are shared out. Processor, disk and line are not. A server learns whose a packet is only by opening it, and strangers can fill its line without any pass, so no queue inside it could promise a member time. Nothing was built for these three.
+Sessions, requests, streams and memory are shared out. Processor, disk and line are not.
+
+[Turns for members](../patches/turns-for-members.patch) was built: each member has only so many requests begun in one turn of the event loop, and the rest wait in their order.
+It was run on ten server processes, of which four shared one core, on a busy machine. Two members kept looks for 32 chunks in flight at those four. A third saved and then asked for the version, which took about 20 ms on the idle grid. These are the medians of one run each, of 12 s:
+
+| Sessions and looks of each member, at each server | As it is | 32 a turn | 4 a turn |
+|---|---|---|---|
+| 1 session of 500 | 325 ms | 110 ms | 245 ms |
+| 4 of 300 | 2,009 ms | 512 ms | 316 ms |
+| 32 of 50 | 1,061 ms | 517 ms | 416 ms |
+
+No save failed in any of them. The patch eases the stall and does not end it: the third member stays 5 to 25 times slower. A server must still open, decode and answer every packet, and learns whose it is only by opening it.
+The open test fails with the patch too, since the simulator hands a server one request at a time. It is not kept. Requests that wait would count toward the limit on those in flight, so an honest burst could be refused as busy, and the overload rules would no longer see the queue.
+Nothing was built for the disk or the line, which strangers can fill without any pass.
 
 ## The status page has no password
 
 Demanding one passed the open test, and failed three in `tests/operations/test_status_page.py`, which fetch the page as 0.6.0's manual says. Every scraper would fail likewise, and with it all alerts.
 It is not kept: the page is on loopback unless its owner names another address, and metrics are off.
+On real processes, `status --serve` listened only on 127.0.0.1, refused another site's name in `Host` with 421, and showed no cap. No server had a port for metrics. Other users of that machine can still read the page.
 
 ## A former keeper can have a version shown as "NAME (unverified)"
 

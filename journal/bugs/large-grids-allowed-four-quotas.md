@@ -12,4 +12,4 @@ In `python bench/quotas.py` a greedy member now stores 1.0 to 1.1 quotas, where 
 **Cost.** At most four more requests a second from each server, on average. On 900 servers, a member who has used up one server's nine counts is told "busy" there for up to four minutes. Saying "over quota" would make their trash give way for nothing.
 It was run on 45 simulated servers, and not on a large grid of processes.
 
-**Test.** `tests/operations/test_quotas.py::test_a_server_of_a_large_grid_counts_all_that_a_member_stores`
+**Test.** `tests/operations/test_quotas.py::test_a_server_of_a_large_grid_counts_all_that_a_member_stores`. Without the full count, both its cases fail for want of a refusal.

@@ -9,5 +9,6 @@
 **Fix.** Both refuse with exit code 2 before they install the key, so the device saves nothing until its member has chosen. Unsharing unasked would erase history.
 
 **Cost.** Scripts must add `--unshare` or `--no-unshare`, also on a second device: only the new key could tell that the caps have been taken back already.
+The script that first showed the app's refusals after a rekey gives no flag, so it now stops there. It passes with `--no-unshare`.
 
 **Test.** `tests/operations/test_stolen_devices.py::test_without_a_terminal_or_a_choice_no_device_gets_a_key_to_save_with`
