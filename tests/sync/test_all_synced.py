@@ -191,11 +191,12 @@ async def test_small_files_that_keep_changing_do_not_starve_a_larger_one(monkeyp
     assert "thesis" in started
 
 
-async def test_silence_during_work_is_called_offline_before_the_read_gives_up(tmp_path, monkeypatch):
-    monkeypatch.setattr(health, "SILENCE_S", 0.01)
+@pytest.mark.parametrize("can_connect", [True, False])
+async def test_silence_during_work_is_called_offline_before_the_read_gives_up(tmp_path, monkeypatch, can_connect):
+    monkeypatch.setattr(health, "SILENCE_S", 0.01 if can_connect else 3600)
     pulse, unanswered = Pulse(tmp_path), SimpleNamespace(stat=asyncio.Event().wait)
     pulse.heard()
-    contact = asyncio.create_task(pulse.keep_contact(unanswered, lambda: True, lambda: 0.0))
+    contact = asyncio.create_task(pulse.keep_contact(unanswered, lambda: True, lambda: 0.0, lambda: can_connect))
     async with asyncio.timeout(60):
         while not pulse.error:
             await asyncio.sleep(0.01)

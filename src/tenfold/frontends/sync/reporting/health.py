@@ -94,7 +94,11 @@ class Pulse:
         self.swept_s = max(self.swept_s, self._round_s)
 
     async def keep_contact(
-        self, directory: File, is_at_work: Callable[[], bool], answered_at: Callable[[], float]
+        self,
+        directory: File,
+        is_at_work: Callable[[], bool],
+        answered_at: Callable[[], float],
+        can_connect: Callable[[], bool],
     ) -> None:
         """For a process that goes on running, which also says when something goes wrong.
 
@@ -110,8 +114,12 @@ class Pulse:
 
         self._logs = True
         while True:
+            before = answered_at()
             await asyncio.sleep(PROBE_PAUSE_S if self.error else 1)
-            if abs(time.time() - self._contact_s) > (SILENCE_S if is_at_work() else QUIET_S):
+            is_silent = is_at_work() and answered_at() == before
+            if is_silent and not can_connect():
+                self.error, self._round_s = self.error or UnavailableError(_NO_ANSWER), 0.0
+            if is_silent or abs(time.time() - self._contact_s) > (SILENCE_S if is_at_work() else QUIET_S):
                 try:
                     await until_one_ends(directory.stat(), notice_silence())
                     self.heard()
