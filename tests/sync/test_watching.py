@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from pathlib import Path
 
 import pytest
 
-from tenfold.frontends.sync.disk import watching
+from tenfold.frontends.sync.disk import notifiers, watching
 from tenfold.frontends.sync.disk.notifiers import Inotify, WholeTree
 from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.disk.watching import Watcher
@@ -136,3 +137,21 @@ async def test_a_write_through_a_name_outside_the_folder_is_found_without_a_full
             (tmp_path / "outside").write_bytes(b"x" * size)
             await until(lambda: size_of(tree, "f") == size)  # noqa: B023
         assert tree.scanned_s == scanned_s
+
+
+async def test_a_file_that_a_program_is_at_work_on_gets_no_lease(tmp_path, monkeypatch):
+    monkeypatch.setattr(notifiers, "OPEN_S", math.inf), monkeypatch.setattr(notifiers, "CLOSED_S", math.inf)
+    (place := tmp_path / "log").write_bytes(b"")
+    async with watched(tmp_path) as (tree, _):
+        await until(lambda: "log" in tree.nodes)
+        with open(place, "ab", buffering=0) as log:
+            log.write(b"line")
+            await until(lambda: "log" in tree.open_files and size_of(tree, "log") == 4)
+            monkeypatch.setattr(tree, "_is_being_written", (asked := []).append)
+            log.write(b"line")
+            await until(lambda: size_of(tree, "log") == 8)
+            assert tree.is_being_written(str(place))
+        await until(lambda: "log" not in tree.open_files)
+        assert tree.is_being_written(str(place)) is False and not asked
+        (tmp_path / "new").write_bytes(b""), (tmp_path / "new").rename(place)
+        await until(lambda: str(place) in asked)

@@ -505,7 +505,7 @@ class Steps:
 
     def _may_be_open(self, place: str) -> bool:
         """Where the system does not tell, a write in the last moments is the only sign."""
-        if (is_open := self._folder.is_being_written(place)) is None:
+        if (is_open := self._local.is_being_written(place)) is None:
             with suppress(OSError):
                 return abs(time.time() - os.lstat(place).st_mtime) < WRITER_S
         return bool(is_open)

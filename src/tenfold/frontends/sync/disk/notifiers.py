@@ -4,6 +4,7 @@ A notifier passes on paths from the folder's top. The top itself means that noti
 """
 
 import asyncio
+import math
 import os
 import sys
 from collections.abc import Callable
@@ -11,12 +12,16 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
+from tenfold.base import system
 from tenfold.client.directory.names import fold
 from tenfold.frontends.sync.disk.system import disks_of
 from tenfold.frontends.sync.trees import TOP, child_of
 
 ELSEWHERE = "/"
 """Where a rename leads while its other end is unknown, as it stays if that is not watched."""
+OPEN_S, CLOSED_S = 0.5, 2.0
+"""For so long the notice of a write, or of a close, is believed. A truncation by name has no close."""
+_MOST_WRITES = 10_000
 _SHARED_DISKS = "nfs", "cifs", "smb", "fuse.", "9p", "virtiofs", "vboxsf", "ceph", "afs", "lustre", "gpfs", "drvfs"
 
 
@@ -32,6 +37,9 @@ class Notifier(Protocol):
         """This directory is synced, and is about to be listed. Raises OSError if it cannot be watched."""
 
     def leave(self, path: str) -> None: ...
+
+    def is_being_written(self, place: str) -> bool | None:
+        """By the last notice, if a program has only just written to the file."""
 
     def is_alive(self) -> bool: ...
 
@@ -51,6 +59,10 @@ class Inotify:
         self._inotify, self._on_change, self._on_rename = INotify(), on_change, on_rename
         self._moving = 0, ""
         """The cookie and the old path of the last rename."""
+        self._modified, self._closed, self._touched = flags.MODIFY, flags.CLOSE_WRITE, flags.ATTRIB
+        self._start = os.path.join(top, "")
+        self._writes: dict[str, tuple[bool, float]] = {}
+        """By path, whether the file counts as open, and until when."""
         self._paths: dict[int, str] = {}
         self._watches: dict[str, int] = {}
         asyncio.get_running_loop().add_reader(self._inotify.fileno(), self._read)
@@ -68,6 +80,10 @@ class Inotify:
             with suppress(OSError, ValueError):  # A deleted directory's has gone by itself.
                 self._inotify.rm_watch(watch)
 
+    def is_being_written(self, place: str) -> bool | None:
+        is_open, until = self._writes.get(fold(place.removeprefix(self._start)), (False, -math.inf))
+        return is_open if system.now() < until else None
+
     def is_alive(self) -> bool:
         return True
 
@@ -78,6 +94,7 @@ class Inotify:
     def _read(self) -> None:
         for event in self._inotify.read(timeout=0):
             if event.mask & self._overflow:
+                self._writes = {}
                 self._on_change(TOP)
             elif not event.mask & self._removed and (path := self._paths.get(event.wd)) is not None:
                 path = child_of(path, fold(event.name)) if event.name else path
@@ -86,7 +103,17 @@ class Inotify:
                 elif event.cookie:
                     self._moving = event.cookie, path
                     self._on_rename(path, ELSEWHERE)
+                self._note_write(path, event.mask)
                 self._on_change(path)
+
+    def _note_write(self, path: str, mask: int) -> None:
+        if len(self._writes) > _MOST_WRITES:
+            self._writes = {}
+        if mask & (self._modified | self._closed):
+            is_open = not mask & self._closed
+            self._writes[path] = is_open, system.now() + (OPEN_S if is_open else CLOSED_S)
+        elif not mask & self._touched:
+            self._writes.pop(path, None)
 
 
 class WholeTree:
@@ -120,6 +147,9 @@ class WholeTree:
 
     def leave(self, path: str) -> None:
         pass
+
+    def is_being_written(self, place: str) -> None:
+        return None
 
     def is_alive(self) -> bool:
         """An error in one of the library's threads only ends that thread."""

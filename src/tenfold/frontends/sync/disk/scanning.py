@@ -162,6 +162,14 @@ class LocalTree:
             return at
         return None
 
+    def is_being_written(self, place: str) -> bool | None:
+        """Asking takes a lease, which fails an `open` with `O_NONBLOCK`. So notices tell of a file that is in use.
+
+        They may miss a second writer. That is good enough to send a file, but not to replace one.
+        """
+        told = self._watcher.is_being_written(place)
+        return self._is_being_written(place) if told is None else told
+
     def gone_by_s(self, path: str) -> float:
         """A missing name went no later than the last change to the nearest directory that is left."""
         times = next(filter(None, map(self.directory_times.get, above(path))), None)
@@ -380,7 +388,7 @@ class LocalTree:
             return Local(kind, identity=identity, skip=OTHER_DISK if mounted else "")
         check_size(found.st_size)
         self.files_read += 1
-        is_open = self._is_being_written(place)
+        is_open = self.is_being_written(place)
         age_ns = min(abs(time.time_ns() - at) for at in (found.st_mtime_ns, found.st_ctime_ns))
         self.open_files.discard(path)
         if is_open or (is_open is None and age_ns <= SETTLED_NS):

@@ -85,6 +85,9 @@ class Watcher:
     def may_have_moved(self, path: str) -> bool:
         return path in self.left or not self._notifier or bool(self._failures)
 
+    def is_being_written(self, place: str) -> bool | None:
+        return notifier.is_being_written(place) if (notifier := self._notifier) and not notifier.doubt else None
+
     def scanned_all(self) -> None:
         self._scanned_at = system.now()
 
