@@ -8,6 +8,6 @@
 
 **Fix:** Those guesses are gone. Any file there that is born later may be it, so the deletion waits for `--release`. A running folder asks only if the system has told of a rename.
 
-**Cost:** A file that is deleted while `sync` is stopped needs that answer if a left-out directory has gained a file meanwhile. Three cases of an older test asserted that it does not, and were changed. If the file's own directory is removed as well while `sync` is stopped, it still goes to the trash with that.
+**Cost:** A file that is deleted while `sync` is stopped needs that answer if a left-out directory has gained a file meanwhile. Three cases of an older test asserted that it does not, and were changed. So does a deleted directory. That was at first exempt, to spare a question for each file. Now one release of the directory answers for all.
 
 **Test:** `tests/sync/test_limits.py`, the three on moves.

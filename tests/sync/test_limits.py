@@ -61,19 +61,16 @@ def test_a_running_folder_tells_that_from_a_deletion_during_a_build(a, on_grid):
         f"kill -STOP {a.process.pid}; rm deleted; mv d/f old.tmp/g; rmdir d; sed -i s/f/F/ old.tmp/g;"
         f" kill -CONT {a.process.pid}"
     )
-    wait_for(lambda: a.status()["waiting"].keys() == {"d/f"})
+    wait_for(lambda: a.status()["waiting"].keys() == {"d"})
     assert on_grid().keys() == {"d/f", "other"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="asking would take a question for each file of any directory that is deleted",
-)
-def test_such_a_file_stays_though_its_directory_is_removed_while_stopped(a, on_grid):
-    a.write({"d/f": b"f", "other": b"other"}), a.once()
-    a.shell("mkdir old.tmp && mv d/f old.tmp/g && sed -i s/f/F/ old.tmp/g && rmdir d"), a.once(code=None)
-    assert "d/f" in on_grid()
+def test_such_a_file_stays_though_its_directory_is_removed_while_stopped(a, root, on_grid):
+    a.write(files := {"d/f": b"f", "d/e/g": b"g", "d/.git/HEAD": b"main", "other": b"other"}), a.once()
+    a.shell("mkdir old.tmp && mv d/f old.tmp/h && sed -i s/f/F/ old.tmp/h && rm -r d"), a.once(code=1)
+    assert on_grid() == files and a.status()["waiting"].keys() == {"d"}
+    run("sync", "--release", a / "d"), a.once()
+    assert on_grid().keys() == {"other"} and len(root.trash()) == 1
 
 
 @pytest.mark.xfail(

@@ -180,11 +180,12 @@ class Displaced:
     def _gone_ns(self, path: str, *, is_first: bool) -> float:
         """The earliest time at which a file may have been moved, if at all. That changed its directory."""
         was, holder = self._synced.get(path), next((at for at in above(path) if at in self._nodes), TOP)
-        if was and was.local.kind is Kind.FILE and not (is_unknown(was.local.content) or is_gits(path)):
+        is_of_repository = is_gits(path) and f"/{path}".partition("/.git/")[0][1:] in self._nodes  # One that stays.
+        if was and was.local.kind is Kind.FILE and not (is_unknown(was.local.content) or is_of_repository):
             with suppress(OSError):
-                if is_first and holder == parent_of(path):
+                if is_first:
                     return os.lstat(self._on_disk(child_of(OWN_FOLDER, RECORD_FILE))).st_mtime_ns
-                if not is_first and self.may_have_moved(path):
+                if self.may_have_moved(path):
                     return os.lstat(self._on_disk(holder)).st_mtime_ns - STIRRING_NS
         return math.inf
 

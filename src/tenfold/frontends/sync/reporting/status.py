@@ -22,7 +22,7 @@ from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.planning.planner import Do, has_changed
 from tenfold.frontends.sync.reporting.health import LOOKING, Health, State, printable, read_health
 from tenfold.frontends.sync.reporting.progress import Progress
-from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_within, name_of
+from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, above, is_within, name_of
 
 CHECKING = "check both sides"
 UNSEEN = "the folder has changed since it was last scanned"
@@ -164,11 +164,13 @@ def describe(
         elif path.endswith("-wal") and _lacks_commits(tree, databases.database_of(path)):
             waits = waits | {databases.database_of(path): databases.IN_LOG}
     waits = unsent | waits
-    for path, to in moved_out(local, {path: synced[path].local for path in gone}).items():
+    for path, to in moved_out(local, {path: synced[path].local for path in sorted(gone, reverse=True)}).items():
         is_sure = os.path.lexists(tree.on_disk(to)) and name_of(path) in name_of(to)
         how = "was" if is_sure or identity_at(tree.on_disk(to)) == local[to].identity else "may have been"
         waits[path] = f"it {how} moved to {to!r}, which is left out, so it stays on the grid until either is deleted"
         waits[path] += MAYBE_MOVED
+        if directories := [at for at in above(path) if at in gone]:  # One answer will do for all of its files.
+            waits[directories[-1]] = f"of its files, {path!r} {waits.pop(path).removeprefix('it ')}"
     for path, to in moved_out(remote, {path: synced[path].remote for path in synced.keys() - remote.keys()}).items():
         waits[path] = f"it was moved on the grid to {to!r}, which is left out, so it stays here until either is deleted"
     problems = problems | {path: node.skip for path, node in local.items() if node.skip not in ("", LEFT_OUT)}
