@@ -12,9 +12,13 @@ file by hashes of a sample of its first lines. Comments do not count, or a licen
 Nor does one shared heading, which a tester found to keep an unrelated table out.
 
 With `sync` stopped, a file that got a new inode, a new name and new lines was still sent, until 0.7.0. The disk then shows the same as after
-deleting it and writing another. Now every new file around it stays out if a left-out one has vanished since the last run. That costs a question after
-`make clean`, and not a secret. Two tests had asserted the guess, and were changed. It is still sent if its old name is in use again, which looks like any edit beside a new file.
-A copy that the member makes is still synced: nothing is guessed there. `tests/sync/test_limits.py` has the tests.
+deleting it and writing another. Now every new file stays out if a left-out one has vanished or been replaced since the last run. That costs a question after
+`make clean`, and not a secret. One release of a directory answers for all such files in it. Four tests had asserted the guess, and were changed.
+
+A first version also held back a whole folder whose record was lost, and every new file on FAT beside a log that had grown. So a file that is older than the
+left-out one is exempt, and on a disk with no time of birth only a vanished name counts. There, a write in place and a replacement look alike.
+
+A copy of a left-out file stays out too. Comparing whole files at their first scan missed one that was still being written, so its first 16 KiB are compared until it is sent. One that is changed there before a scan sees it is the member's new file. `tests/sync/test_limits.py` has the tests.
 
 **Cost:** Such a file may need `--release`. The first 16 KiB of each left-out file are read at a start, and when it changes.
 

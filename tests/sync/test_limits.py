@@ -73,11 +73,6 @@ def test_such_a_file_stays_though_its_directory_is_removed_while_stopped(a, root
     assert on_grid().keys() == {"other"} and len(root.trash()) == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the disk shows the same as after an edit or deletion of it, and any new file",
-)
 @pytest.mark.parametrize("command", ["mv .env settings && echo next > .env", "mkdir ../far && mv .env ../far/settings"])
 def test_a_rewritten_left_out_file_stays_out_though_nothing_has_vanished_around_it(a, on_grid, command):
     a.write({LIST: b".env", "d/.env": SECRET}), a.once()
@@ -143,8 +138,9 @@ def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_deleted(a, o
     assert "blog.md" in on_grid()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy beside its original is taken for a new file")
 def test_a_plain_copy_of_a_left_out_file_stays_out(a, on_grid):
     a.write({LIST: b".env", ".env": SECRET}), a.once()
     a.shell("cp .env .env.old"), a.once(code=None)
     assert SECRET not in on_grid().values()
+    run("sync", "--release", a / ".env.old"), a.once()
+    assert on_grid() == {LIST: b".env", ".env.old": SECRET}

@@ -7,11 +7,13 @@ from contextlib import closing
 
 import pytest
 
+from tenfold.frontends.app.needs import needs_of
 from tenfold.frontends.sync.disk import system
 from tenfold.frontends.sync.disk.content import Checked
 from tenfold.frontends.sync.disk.notifiers import Inotify, WholeTree
 from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.leaving_out import exclusions
+from tenfold.frontends.sync.reporting.status import read_status
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.sync.test_copies import restore
@@ -210,10 +212,28 @@ def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_seen_to_go(a
     wait_for((root / name).find)
 
 
-def test_one_that_was_deleted_unseen_holds_back_only_new_files_around_it(a, on_grid):
+def test_one_that_was_deleted_unseen_holds_back_only_new_files(a, on_grid):
     a.write({LIST: b"log", "d/log": b"log", "d/draft": b"draft", "far/other": b"other"}), a.once()
     a.shell("rm d/log && mv d/draft d/log.txt && echo new > d/blog.md && echo new > far/blog.md"), a.once()
-    assert {"d/log.txt", "far/blog.md"} <= on_grid().keys() and a.status()["kept_out"].keys() == {"d/blog.md"}
+    assert "d/log.txt" in on_grid() and a.status()["kept_out"].keys() == {"d/blog.md", "far/blog.md"}
+
+
+@pytest.mark.parametrize("copied", [0, 20_000])
+def test_a_copy_stays_out_although_a_scan_sees_it_unfinished(tmp_path, copied):
+    (tmp_path / LIST).write_text("dump"), (tmp_path / "dump").write_bytes(secret := SECRET * 20_000)
+    (folder := Scanned(tmp_path)).offered()
+    (tmp_path / "copy").write_bytes(secret[:copied])
+    assert folder.offered("copy") <= {b""}
+    (tmp_path / "copy").write_bytes(secret)
+    assert not folder.offered("copy")
+
+
+def test_releasing_a_directory_lets_those_in_and_nothing_else(a, on_grid):
+    a.write({LIST: b"log\n.env", "log": b"log", ".env": SECRET}), a.once()
+    a.write({"d/one": b"1", "d/e/two": b"2", "three": b"3"}), a.shell("rm log && mv .env d/settings"), a.once()
+    assert "2 new files in “d” are not being saved" in [need.title for need in needs_of(a.top, read_status(a.top))]
+    run("sync", "--release", a / "d"), a.once()
+    assert on_grid().keys() == {LIST, "d/one", "d/e/two"}
 
 
 @pytest.mark.parametrize("was_empty", [False, True])
@@ -300,7 +320,7 @@ def test_a_file_that_is_edited_and_given_any_name_between_two_runs_stays_out(tmp
     if made_anew:
         (tmp_path / ".env").write_bytes(b"the next")
     folder.restart()
-    assert folder.offered() == ({b"user=\nkey=\n"} if made_anew else set())
+    assert not folder.offered()
 
 
 @pytest.mark.parametrize("kind", [Inotify, WholeTree])

@@ -1,6 +1,7 @@
 """What in a folder's status needs the member, in plain words and with what to do."""
 
 import shlex
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
@@ -13,7 +14,7 @@ from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, sentence
 from tenfold.frontends.app.wording import UNSHARE
 from tenfold.frontends.sync.grid.share import REMOVED
-from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY
+from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY, MAY_BE
 from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT, OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError
 from tenfold.frontends.sync.planning.last_copies import DELETED_FOR_GOOD
@@ -51,6 +52,11 @@ def needs_of(top: Path, status: Status) -> Iterator[Need]:
         for path, cause in islice(status.problems.items(), _MOST):
             if path != TOP:
                 yield _of_problem(top, path, cause)
+    doubted = Counter(path.partition("/")[0] for path, rule in status.kept_out.items() if rule.startswith(MAY_BE))
+    for path, count in islice(((at, count) for at, count in doubted.items() if count > 1), _MOST):
+        advice = "A private file has gone while Tenfold was stopped, and may be among them under another name."
+        address = link("release", folder=top, path=path)
+        yield Need(f"{count} new files in “{path}” are not being saved", advice, "", "Sync them", address)
     for path, rule in islice(status.kept_out.items(), _MOST):
         address = link("release", folder=top, path=path)
         if rule.startswith(STRANDED):

@@ -13,7 +13,7 @@ from tenfold.frontends.sync.choices import changing_choices
 from tenfold.frontends.sync.disk.content import stamp_of
 from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.disk.system import identity_at, write_durably
-from tenfold.frontends.sync.leaving_out.exclusions import ask_to_release
+from tenfold.frontends.sync.leaving_out.exclusions import MAY_BE, ask_to_release
 from tenfold.frontends.sync.leaving_out.ignoring import HANDED_OVER, OWN_FOLDER, Rules, has_own_record, read_lists
 from tenfold.frontends.sync.memory.record import RECORD_FILE, Record
 from tenfold.frontends.sync.reporting.status import (
@@ -52,6 +52,10 @@ def release(places: list[Path], pin: str = "") -> None:
     for place, identity in identities.items():
         if pin and _mark(place, identity) != pin:
             raise ReplacedError(place.name)
+    for top, path, is_directory, _ in releases[:]:  # One answer will do for all that only may have been left out.
+        doubted = (at for at, rule in statuses[top].kept_out.items() if rule.startswith(MAY_BE))
+        if is_directory and path not in statuses[top].kept_out | statuses[top].problems:
+            releases += [(top, at, False, top / at) for at in doubted if path in above(at)]
     requests = {}
     for top, path, is_directory, place in releases:
         if (problem := statuses[top].problems.get(path, "")).startswith(IN_DOUBT):

@@ -54,6 +54,8 @@ So are as many identities whose paths have been taken by others.
 PRIVATE = "it is the folder of a device, which has its keys"
 INNER = "it is a synced folder of its own"
 LAST_COPY = "it is no longer shared with you, so this copy may be the last"
+COPY_OF = "it may be a copy of"
+MAY_BE = "it came while the folder was stopped, and may be a renamed version of"
 _FILE, _RELEASES = "left-out", "release-*"
 _ENDINGS = {"directory": True, "file": False}
 """Of a request's name, with whether it is for a directory."""
@@ -308,6 +310,8 @@ class Exclusions:
             names = (path,) if is_shared else (path, before, known)
             rule = next((self._noted[at].rule for at in names if at in self._noted), "")
             rule = rule or ("" if is_shared else stray) or self._rule_until_now(path, before, is_directory, was_there)
+            if not (rule or was or before in self._synced or is_directory or self._withdrawn.rule_for(path, False)):
+                rule = self._rule_by_doubt(path, identity, is_new)
         rule = rule or self._withdrawn.rule_for(path, is_directory)
         if stray:
             del self._strays[identity]
@@ -322,6 +326,14 @@ class Exclusions:
                 self._withdrawn.follow(before, path)
             self._places[identity] = path
         return bool(rule)
+
+    def _rule_by_doubt(self, path: str, identity: str, is_new: bool) -> str:
+        """For a file that is not synced. An earlier scan may have seen a copy while that was still empty."""
+        if not self._likeness:
+            return ""
+        if (original := self._likeness.original_of(path, identity)) and original not in self._released:
+            return f"{COPY_OF} {original!r}"
+        return f"{MAY_BE} {former!r}" if is_new and (former := self._likeness.may_have_been(path, identity)) else ""
 
     def _marks(self, path: str, identity: str, changed_ns: int) -> tuple[int, ...]:
         if path in self._noted and self._marked.get(path) == (identity, changed_ns):

@@ -5,24 +5,27 @@ own stays out, such as `.env.old`. So does one anywhere that starts with much th
 use again.
 
 While no folder ran, nothing at all may be left to know it by. So if a left-out file is then nowhere to be found, every
-new file around it stays out until the member releases it.
+new file stays out until the member releases it. That holds even if another has its name, as after a save by renaming.
+A copy of a left-out file always stays out. It is known by its start, since it may not be whole yet.
 
 Other identities are *fickle*. On a disk with no time of birth, such as exFAT, each write changes them. So does a copy,
 FAT's next mount, or overlayfs as it copies something up from a lower layer. There much less of a likeness is enough.
 """
 
+import hashlib
 import os
 import re
+import stat
 import zlib
 from collections import Counter
 from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, lru_cache
 from pathlib import Path
 
-from tenfold.frontends.sync.disk.content import open_file
+from tenfold.frontends.sync.disk.content import open_file, stamp_of
 from tenfold.frontends.sync.disk.system import identity_at, may_exist
-from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, is_gits, is_within, name_of, parent_of
+from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, is_gits, name_of, parent_of
 
 MOST_MARKS, MARKED_BYTES = 16, 16 << 10
 _COMMENTS = b"#", b"/", b"*", b"%", b";"
@@ -63,7 +66,7 @@ class Likeness:
     ) -> None:
         self._top, self._noted, self._same_inodes = top, noted, same_inodes
         self._others = set(filter(None, others))
-        self._marks, self._was_stopped = marks, was_stopped
+        self._marks, self._fickle, self._was_stopped = marks, fickle, was_stopped
         self._by_trait: dict[_Trait, list[str]] = {}
         for path, (identity, is_directory) in noted.items():
             for trait in _traits(path, identity, is_directory):
@@ -80,26 +83,41 @@ class Likeness:
                     continue
                 if self._has_left(former, path, before, trait[0]) and not self._is_other(trait):
                     return former
-        return "" if is_directory else self._former_by_lines(path) or self._vanished_near(path, before)
+        return "" if is_directory else self._former_by_lines(path)
 
-    def _vanished_near(self, path: str, before: str) -> str:
-        """One whose directory holds this path, or lies under this path's own."""
-        near = (at for at in self._vanished if is_within(before, [at]) or is_within(at, [parent_of(before)]))
-        return "" if is_gits(path) else next(map(self._vanished.__getitem__, near), "")
+    def may_have_been(self, path: str, identity: str) -> str:
+        """A left-out file that has gone unwatched, if this new one may be a later save of it."""
+        if identity in self._others or is_gits(path):
+            return ""
+        return next((at for one, at in self._vanished if at in self._fickle or birth_of(one) <= birth_of(identity)), "")
+
+    def original_of(self, path: str, identity: str) -> str:
+        """The left-out file of which this unsynced one may be a copy."""
+        if identity in self._others or is_gits(path) or not (start := _start_of(os.path.join(self._top, path))):
+            return ""
+        return self._by_start.get(start, "")
 
     @cached_property
-    def _vanished(self) -> dict[str, str]:
-        """By directory, a left-out file that has gone unwatched, and has not just been moved."""
+    def _by_start(self) -> dict[bytes, str]:
+        files = (path for path, (_, is_directory) in self._noted.items() if not is_directory)
+        return {_start_of(os.path.join(self._top, path)): path for path in files}
+
+    @cached_property
+    def _vanished(self) -> list[tuple[str, str]]:
+        """The identities and paths of those that have gone or been replaced, and have not just been moved."""
+
+        def is_gone(path: str, identity: str) -> bool:
+            place = str(self._top / path)
+            return not may_exist(place) or (path not in self._fickle and identity_at(place) not in ("", identity))
+
         files = ((path, identity) for path, (identity, is_directory) in self._noted.items() if not is_directory)
-        gone = {
-            identity: path for path, identity in files if self._was_stopped and not may_exist(str(self._top / path))
-        }
+        gone = {one: path for path, one in files if self._was_stopped and is_gone(path, one)}
         for directory, _, names in os.walk(self._top):
             if not gone:
                 break
             for name in names:
                 gone.pop(identity_at(os.path.join(directory, name)), None)
-        return {parent_of(path): path for path in gone.values()}
+        return list(gone.items())
 
     def _former_by_lines(self, path: str) -> str:
         """Half of a left-out file's marks are enough, since it has been edited. One or two may be just a heading."""
@@ -140,6 +158,20 @@ class Likeness:
     def _is_other(self, trait: _Trait) -> bool:
         """Files that were made together have one time."""
         return trait[0] == "time" and any(birth_of(other) == trait[1] for other in self._others)
+
+
+def _start_of(place: str) -> bytes:
+    """A hash of a file's first bytes, if it has any."""
+    with suppress(OSError):
+        if stat.S_ISREG((found := os.lstat(place)).st_mode) and found.st_size:
+            return _read_start(place, stamp_of(found))
+    return b""
+
+
+@lru_cache(1 << 16)
+def _read_start(place: str, stamp: str) -> bytes:
+    with open_file(place, buffering=0) as file:
+        return hashlib.sha256(file.read(MARKED_BYTES)).digest()
 
 
 def is_part(part: str, name: str) -> bool:
