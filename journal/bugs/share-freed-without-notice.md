@@ -11,10 +11,10 @@
 - only the first 256 names have gone;
 - the folder has a read cap, which showed no rows, or starts at the share's cap, and so has no link.
 
-**Fix:** The rule rests on what lasts (`planning/last_copies.py`). If a share has lost half of its files, or 128 names, the record marks them. A marked file is deleted only if the share has no discarded row, and the grid then still has that file. Each step judges the share again, since its plan may have seen only part.
+**Fix:** In a share, a file is deleted from the folder only if the share has no discarded row, and the grid then still has that file (`acting/following.py`). When a link goes, the record marks its files for the same check. An empty file is exempt, since it may skip the trash, and so is a directory that was made for the member's own alias.
 
-Never following a final deletion in a share would need no threshold. It was not chosen, since each emptied trash, and each file that a mount saves and then renames, would leave a question with every colleague who was offline.
+A first fix applied this only once a share had lost half of its files, or 128 names. A freeing that spared most files, because they were saved during it, then still took the copies of the rest.
 
-**Cost:** Two more reads for each deletion that is followed outside `home:`. After `rm --final` of half of a share, each colleague deletes their own copy. A freeing by 0.6.0 that spares most files, because they were saved during it, is still followed for the rest.
+**Cost:** Two or three more reads for each deletion that is followed in a share. A colleague's `rm --final` is not followed, nor is a deletion whose trash was emptied, or expired, before the folder saw it. The member deletes each such copy. Two older tests expected that of a folder that starts at a cap, and were changed.
 
-**Test:** `tests/sync/test_last_copy.py`, those that begin with `test_they_stay`. One is expected to fail.
+**Test:** `tests/sync/test_last_copy.py`, those that begin with `test_they_stay`, and `test_of_a_shares_deleted_files_only_those_stay_that_the_grid_has_lost`.

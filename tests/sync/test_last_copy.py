@@ -2,6 +2,7 @@
 
 import asyncio
 import sqlite3
+import zlib
 from contextlib import closing
 
 import msgspec
@@ -17,7 +18,6 @@ from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.frontends.app.needs import needs_of
 from tenfold.frontends.sync.acting.steps import Steps
 from tenfold.frontends.sync.choices import changing_choices
-from tenfold.frontends.sync.planning import last_copies
 from tenfold.frontends.sync.planning.planner import Do
 from tenfold.frontends.sync.reporting.status import read_status
 from tests.live_grid import tenfold as run
@@ -142,14 +142,6 @@ async def test_they_stay_beside_a_file_that_a_late_save_has_spared(a, live, shar
     assert a.files() == ALL
 
 
-async def test_they_stay_between_two_batches_of_names(a, live, shared, untold, monkeypatch):
-    a.write(later := {f"ledgers/{name}": b"later" for name in "xyz"}), a.once()
-    monkeypatch.setattr(last_copies, "BATCH_ENTRIES", 2)
-    await free_untold(live, shared.cap(), "dropped", spared="xyz")
-    await a.once_in_process()
-    assert a.files() == ALL | later
-
-
 @pytest.mark.parametrize("stage", STAGES)
 async def test_they_stay_if_the_plan_saw_only_the_first_of_them_go(a, live, shared, untold, monkeypatch, stage):
     async def free_and_run(steps, step):
@@ -165,7 +157,6 @@ async def test_they_stay_if_the_plan_saw_only_the_first_of_them_go(a, live, shar
     assert not stages and a.files() == ALL | later
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grid shows the same as after 'rm --final' of a few")
 async def test_they_stay_if_the_freeing_spares_most_of_the_share(a, live, shared, untold):
     a.write(late := {f"ledgers/{name}": b"late" for name in "xyz"}), a.once()
     await free_untold(live, shared.cap(), "dropped", spared="xyz")
@@ -181,9 +172,22 @@ async def test_a_last_copy_can_be_deleted_or_saved_again(a, live, shared, untold
     assert files_under(shared.parent.parent) == {"work/ledgers/kept": b"sums"}
 
 
-def test_a_final_removal_of_one_file_among_several_is_followed(a, shared):
-    (shared / "third").create(b"third"), a.once(), (shared / "third").remove(final=True), a.once()
-    assert a.files() == ALL
+@pytest.mark.parametrize("is_seen", [False, True])
+def test_of_a_shares_deleted_files_only_those_stay_that_the_grid_has_lost(a, root, shared, is_seen):
+    (shared / "final").create(b"final"), (shared / "empty").create(b""), a.once()
+    (shared / "final").remove(final=True), (shared / "empty").remove(final=True), (shared / "sums").remove()
+    if is_seen:
+        a.once(code=1)
+        assert a.files().keys() == {"notes", "ledgers/2026/old", "ledgers/final"}
+    (root / "ledgers").remove(recursive=True), a.once(code=1)
+    assert a.files().keys() == {"notes", "ledgers/final"}
+
+
+def test_a_final_removal_under_the_members_own_alias_is_followed(a, live, tmp_path):
+    live.cli("alias", "create", alias := f"own{zlib.crc32(bytes(tmp_path))}")
+    a.cap = f"{alias}:"
+    a.write(THEIRS), a.once(), live.cli("rm", "--final", f"{alias}:sums"), a.once()
+    assert a.files().keys() == {"2026/old"}
 
 
 @pytest.mark.parametrize("without", ["", *model.RULES])

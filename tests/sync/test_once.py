@@ -119,10 +119,11 @@ def test_files_that_get_new_caps_are_neither_deleted_nor_in_conflict(a, root, on
     assert a.files() == on_grid() == TREE | {"a.txt": b"edited meanwhile"}
 
 
-def test_a_deletion_that_was_cut_off_before_its_name_went_is_finished(a, root, synced):
-    (root / "a.txt").open().delete()
-    a.once()
-    assert not (a / "a.txt").exists() and not (root / "a.txt").find()
+def test_a_deletion_that_was_cut_off_before_its_name_went_is_finished(a, root):
+    (own := root / "own").mkdir()
+    a.cap += "/own"
+    a.write(TREE), a.once(), (own / "a.txt").open().delete(), a.once()
+    assert not (a / "a.txt").exists() and not (own / "a.txt").find()
 
 
 @pytest.mark.parametrize("mishap", ["missing", "unmounted", "emptied", "half copied", "database lost"])

@@ -13,11 +13,11 @@ from tenfold.client.read.finder import DELETED
 from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, sentence
 from tenfold.frontends.app.wording import UNSHARE
+from tenfold.frontends.sync.acting.following import DELETED_FOR_GOOD
 from tenfold.frontends.sync.grid.share import REMOVED
 from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY, MAY_BE
 from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT, OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError
-from tenfold.frontends.sync.planning.last_copies import DELETED_FOR_GOOD
 from tenfold.frontends.sync.reporting.health import State
 from tenfold.frontends.sync.reporting.status import IN_DOUBT, MAYBE_MOVED, STRANDED, Status, is_running
 from tenfold.frontends.sync.trees import HOLDS_CODE, TOP

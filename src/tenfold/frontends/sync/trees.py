@@ -120,7 +120,7 @@ class Remote(msgspec.Struct, frozen=True, gc=False):
     is_link: bool = False
     """What it leads to lives elsewhere, and can end without passing through this member's trash."""
     may_be_last: bool = False
-    """Only in the record: it was in a swept share (`last_copies.py`), or may be or lie in a link that is not marked."""
+    """Only in the record: it was in a link that has gone, or may be or lie in a link that is not marked."""
 
 
 class Synced(msgspec.Struct, frozen=True, gc=False):

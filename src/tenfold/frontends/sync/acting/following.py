@@ -3,11 +3,15 @@
 An entry of a trash has a fingerprint of what its remover saw (`client/directory/trash/fingerprints.py`). If it differs
 from that, an edit has gone with it. The remover would put it back, but may have died. So any folder that has the
 version in the trash does that, instead of deleting its own.
+
+The end of a share can look just like the deletion of its files: release 0.6.0 gives no notice of it, and files that are
+saved meanwhile are spared. So a file of a share is deleted here only while the grid still has it, as in a trash.
 """
 
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Hashable
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -31,11 +35,13 @@ from tenfold.format.sections import Tag
 from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.grid.grid_tree import node_of
 from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
-from tenfold.frontends.sync.planning.last_copies import DELETED_FOR_GOOD, is_swept
-from tenfold.frontends.sync.trees import DELETED, Remote, Synced, Tree, above, child_of, is_within, name_of, parent_of
+from tenfold.frontends.sync.trees import DELETED, TOP, Remote, above, name_of, parent_of
 
 log = logging.getLogger(__name__)
 
+DELETED_FOR_GOOD = (
+    "it has been deleted for good, so this copy may be the last. Delete it here too, or rename it to have it saved"
+)
 _T = TypeVar("_T")
 _MOST_READS = 512
 
@@ -56,10 +62,9 @@ async def has_ended(grid: Grid, node: Remote) -> bool:
     return (is_removed(header) and not is_own) or pointer.is_closed(header)
 
 
-async def _names_and_freeing(snapshot: Snapshot) -> tuple[set[str], bool]:
-    """A directory's keys, and whether something that has lost its name there is yet to be freed. Any cap will do."""
-    rows = await scan(snapshot)
-    return {key for key, _ in rows}, any(HIDDEN in key and stored_state(raw) is State.DISCARDED for key, raw in rows)
+async def _is_freeing(snapshot: Snapshot) -> bool:
+    """Whether something that has lost its name in a directory is yet to be freed. Any cap will do."""
+    return any(HIDDEN in key and stored_state(raw) is State.DISCARDED for key, raw in await scan(snapshot))
 
 
 def _may_have_been_conditional(item: Item) -> bool:
@@ -69,8 +74,8 @@ def _may_have_been_conditional(item: Item) -> bool:
 
 
 class Following:
-    def __init__(self, remote: RemoteTree, synced: Tree[Synced]) -> None:
-        self._remote, self._grid, self._synced = remote, remote.grid, synced
+    def __init__(self, remote: RemoteTree) -> None:
+        self._remote, self._grid = remote, remote.grid
         self._reads: dict[Hashable, asyncio.Future[Any]] = {}
 
     async def check(self, path: str, was: Remote) -> None:
@@ -89,29 +94,23 @@ class Following:
                     raise OutdatedError
 
     async def check_not_last(self, path: str, was: Remote) -> None:
-        """See `planning/last_copies.py`. A row is dropped only once all under it is freed, so rows are read first.
+        """For a file. A row is dropped only once all under it is freed, so rows are read first."""
+        shares = self._remote.shares.intersection(above(path))
+        if TOP in shares:
+            with suppress(NotFoundError):  # What was made for an alias is the member's own, and can be in no trash.
+                shares -= {TOP} if self._remote.top in await self._shared(TOP, self._grid.aliases.tops) else set()
+        if shares or was.may_be_last:
+            freeing = [await self._is_freeing(share) for share in shares]
+            if await has_ended(self._grid, was):
+                raise PathError(DELETED_FOR_GOOD)
+            if any(freeing):
+                raise ChangedError("it may be being deleted for good")
 
-        The plan may have seen only part of a sweep, so each share is judged again as it is now.
-        """
-        shares = [*self._remote.shares.intersection(above(path))]
-        if was.kind is not Kind.FILE or not (shares or was.may_be_last):
-            return
-        looks = {share: await self._look(share) for share in shares}
-        is_freed = await has_ended(self._grid, was)
-        if is_freed or any(is_freeing for _, is_freeing in looks.values()):
-            swept = (self._is_swept(share, names) for share, (names, _) in looks.items())
-            if was.may_be_last or any(swept):
-                raise (PathError(DELETED_FOR_GOOD) if is_freed else ChangedError("it may be being deleted for good"))
-
-    async def _look(self, share: str) -> tuple[set[str], bool]:
+    async def _is_freeing(self, share: str) -> bool:
         if not ((entry := self._remote.entries.get(share)) and entry.cap):
             raise ChangedError
         with self._remote.doubting(node_of(entry).identity):
-            return await self._grid.chores.looks.look(self._grid.file(entry.cap), "freeing", _names_and_freeing)
-
-    def _is_swept(self, share: str, names: set[str]) -> bool:
-        left, nodes = {child_of(share, name) for name in names}, self._remote.nodes
-        return is_swept(share, self._synced, lambda at: at not in nodes or not is_within(at, left))
+            return await self._grid.chores.looks.look(self._grid.file(entry.cap), "freeing", _is_freeing)
 
     async def _removed_from(self, directory: WriteCap) -> dict[str, list[Item]]:
         """By name. A row is dropped only once it is filed, so this order misses none."""

@@ -105,7 +105,7 @@ class Steps:
         self._record = folder.record
         self._grid, self._check = remote.grid, Checks(folder, local, remote)
         self._suspicions, self._trashing = Suspicions(self._record), Trashing(self._record, remote)
-        self._following = Following(remote, self._record.synced)
+        self._following = Following(remote)
         self._overtaken: set[str] = set()
         """The paths of the files that changed during the last try at sending them."""
         self._copies: dict[str, str] = {}
@@ -662,7 +662,8 @@ class Steps:
         assert step.local
         if step.do is Do.REMOVE_LOCAL and step.synced:
             await self._following.check(step.path, step.synced.remote)
-            await self._following.check_not_last(step.path, step.synced.remote)
+            if step.local.size and step.synced.remote.kind is Kind.FILE:  # An empty one may skip the trash.
+                await self._following.check_not_last(step.path, step.synced.remote)
         await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
@@ -782,7 +783,14 @@ class Steps:
         was = replace(step.synced.remote, is_link=False, may_be_last=False)
         if not self._remote.tree.is_heir(step.path, was.identity) and await has_ended(self._grid, step.synced.remote):
             was = replace(was, content=ENDED)
-        self._record.put({step.path: Synced(step.synced.local, was)})
+        below = (
+            (at, self._record.synced[at])
+            for at in self._record.synced.under(step.path)
+            if at not in self._record.attempts
+        )
+        files = {at: one for at, one in below if one.remote.kind is Kind.FILE and step.synced.remote.is_link}
+        marked = {at: Synced(one.local, replace(one.remote, may_be_last=True)) for at, one in files.items()}
+        self._record.put({**marked, step.path: Synced(step.synced.local, was)})
 
     async def _move_record(self, step: Step) -> None:
         self._record.move(step.path, step.to)

@@ -55,7 +55,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tenfold.client.directory.entry import Kind
-from tenfold.frontends.sync.planning.last_copies import is_swept
 from tenfold.frontends.sync.trees import (
     DELETED,
     LEFT_OUT,
@@ -143,7 +142,6 @@ def plan(
     is_heir: Callable[[str, str], bool] = lambda *_: False,
     links: Collection[str] = (),
     ended: Container[str] = (),
-    shares: Collection[str] = (),
     skipped: Collection[str] = (),
     unskipped: Collection[str] = (),
     deleted: Collection[str] = (),
@@ -156,7 +154,7 @@ def plan(
     `is_same` says whether it must be the old one. `is_shared` says whether someone may have been given a cap of the
     grid's directory at a path, or of one of its files. `is_heir` says whether it may have the work on the one with an
     identity. The `unskipped` were skipped at some time since the last plan. The `deleted` are meant to go all the same.
-    `paths` has at least those at which the trees differ. The `shares` can end unseen (see `last_copies.py`).
+    `paths` has at least those at which the trees differ.
     """
 
     def is_new(was: str, now: str) -> bool:
@@ -168,8 +166,6 @@ def plan(
     planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_new, links, ended)
     if lost := planning.revived() + planning.unmounted() + planning.superseded():
         return [Step(Do.MERGE, path) for path in lost]
-    if marks := planning.last_copies(shares):
-        return marks
     if followed := planning.followed():
         return followed
     if forgotten := planning.missing_from({*skipped, *unskipped}, {*deleted}):
@@ -407,23 +403,6 @@ class _Planning:
     def superseded(self) -> list[str]:
         """Links whose directories have come by another name. Their records would hold up the fetch there."""
         return [path for path in self._there.unlike if path in self._synced and self._remote[path].skip == LINKED]
-
-    def last_copies(self, shares: Collection[str]) -> list[Step]:
-        """Records which files have gone from swept shares."""
-
-        def is_gone(path: str) -> bool:
-            node = self._synced[path].remote
-            return path in gone and node.identity not in self._there.identities and not is_within(path, self._skipped)
-
-        gone = self._there.gone if shares else set()
-        files = {at: was for at in filter(is_gone, gone) if (was := self._synced[at]).remote.kind is Kind.FILE}
-        files = {at: was for at, was in files.items() if at in self._local and not was.remote.may_be_last}
-        swept = {at for at in with_all_above(files).intersection(shares) if is_swept(at, self._synced, is_gone)}
-        return [
-            Step(Do.RECORD, path, was.local, replace(was.remote, may_be_last=True), was)
-            for path, was in sorted(files.items())
-            if is_within(path, swept) and path not in self._attempts
-        ]
 
     def followed(self) -> list[Step]:
         """Records the moves that this device has made in the folder just before it was cut off."""
