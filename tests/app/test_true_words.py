@@ -91,7 +91,7 @@ def test_going_back_undoes_what_a_paused_folder_has_not_sent(ann):
     pause(ann), (ann.top / "second").write_bytes(b"scrambled"), (ann.top / "third").unlink()
     ann.page.goto(f"{ann.address}rewind?at=home:&when={then}")
     ann.sees("have not been sent"), ann.click("Put it back"), ann.sees("have been put back")
-    (ann.top / "first").write_bytes(b"later work"), ann.click("Status", "Resume")
+    (ann.top / "first").write_bytes(b"later work"), (ann.top / "second").chmod(0o600), ann.click("Status", "Resume")
     wait_for(lambda: ann.cli("get", "home:first").stdout == b"later work", PATIENCE_S)
     ann.has("second", b"good"), ann.has("third", b"good")
     assert [path.read_bytes() for path in ann.top.glob("second (conflict*")] == [b"scrambled"]

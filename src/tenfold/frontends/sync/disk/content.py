@@ -32,10 +32,6 @@ def modified_ns(stamp: str) -> int:
     return int(stamp.split(":")[1])
 
 
-def changed_ns(stamp: str) -> int:
-    return max(map(int, stamp.split(":")[1:3]), default=0)
-
-
 def open_file(place: str, buffering: int = -1) -> IO[bytes]:
     """For reading. Raises `ChangedError` if something else has taken its name, such as a pipe, which would block."""
     try:
