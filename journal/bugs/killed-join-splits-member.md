@@ -11,3 +11,5 @@
 **Cost:** One read at a start. The command `join` is unchanged: it warns, but a kill leaves no warning.
 
 **Test:** `tests/app/test_true_words.py`, `test_a_joining_that_was_cut_off_does_not_split_a_member`.
+
+**A later find.** A tester saw "'home' already exists" on choosing a folder after such a kill. The page and the repeat both made that alias, and the loser failed. Now either will do. `tests/app/test_joining.py` has the test.

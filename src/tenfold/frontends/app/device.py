@@ -14,6 +14,8 @@ from tenfold.base.tasks import Tasks
 from tenfold.client.api.grid import Grid, connect
 from tenfold.client.api.joining import begin_as_member
 from tenfold.client.api.usage import own_usage
+from tenfold.client.directory.errors import EntryExistsError
+from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.stored.asking import is_unmade
 from tenfold.config.keys import KEYS_FILE
@@ -38,6 +40,12 @@ class Settings(msgspec.Struct):
     has_saved_code: bool = False
     skipped: dict[str, dict[str, str]] = {}
     """By local folder, a copy of its `Choices.skipped`, for when the folder is lost."""
+
+
+async def provide_home(grid: Grid) -> None:
+    if HOME not in await grid.aliases.all():
+        with suppress(EntryExistsError):  # A joining that was cut off may be finishing at this moment.
+            await grid.aliases.provide(HOME)
 
 
 class RunningDevice:

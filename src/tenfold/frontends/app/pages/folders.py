@@ -12,6 +12,7 @@ from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import fold, split_path
 from tenfold.errors import BadInputError, ConflictError
 from tenfold.frontends.app import desktop
+from tenfold.frontends.app.device import provide_home
 from tenfold.frontends.app.rendering import link, mark_of, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.choices import changing_choices, choices_file, directory_in, read_choices
@@ -81,8 +82,8 @@ async def add(visit: Visit) -> web.Response:
             action=link("add-folder", **answers | {"merge": True}),
             back=link("add-folder", at=place),
         )
-    if place.root == HOME and HOME not in await visit.grid.aliases.all():
-        await visit.grid.aliases.provide(HOME)
+    if place.root == HOME:
+        await provide_home(visit.grid)
     await place.entry()
     _check_new(visit, top)
     _make(top)
