@@ -7,6 +7,8 @@ import pytest
 
 from tenfold.errors import TenfoldError
 from tenfold.frontends.app.device import provide_home
+from tests.app.member import invite
+from tests.live_grid import tenfold
 from tests.members.household import Household
 
 
@@ -18,3 +20,18 @@ async def test_a_folder_can_be_chosen_while_a_joining_that_was_cut_off_is_finish
     await asyncio.gather(provide_home(home.session()), provide_home(home.session()))
     await home.do("put home:note text")
     assert await home.shown(await home.cap("home:note")) == "text"
+
+
+def test_a_joining_that_fails_advises_no_command(make_grid, computer):
+    def advice_for(code):
+        ann.join(code)
+        return ann.page.get_by_role("alert").inner_text()
+
+    ann, keeper = computer("ann"), (grid := make_grid()).folder / "cooperative"
+    revoked, good = tenfold("coop", "invite", "Sam", "--quota", "1 GB", "--dir", keeper).text, invite(grid)
+    grid.cli("coop", "revoke", "Sam", "--dir", keeper), grid.cli("publish", keeper / "roster")
+    said = [advice_for(good[:60] + ("b" if good[60] == "a" else "a") + good[61:]), advice_for(revoked)]
+    grid.kill(*range(10))
+    said.append(advice_for(good))
+    assert "copy it again" in said[0] and "ask it for a new one" in said[1] and "answer" in said[2]
+    assert not [word for word in ("--", "block", "'tenfold ") if word in "".join(said)]

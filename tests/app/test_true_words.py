@@ -138,6 +138,13 @@ def test_the_folder_that_is_synced_is_the_one_that_was_meant(ann):
         assert (ann.user / name / ".tenfold-sync").is_dir()
 
 
+def test_a_folder_that_is_paused_or_cannot_be_made_is_not_called_saved(ann):
+    (ann.user / "file").write_bytes(b""), choose(ann, ann.user / "file"), ann.sees("not a folder", "[role=alert]")
+    expect(ann.page.locator("main")).not_to_contain_text("among your folders")
+    ann.page.goto(ann.address), pause(ann), ann.click("Stop syncing", "Stop syncing")
+    choose(ann, ann.top), ann.click("Sync it"), ann.sees("is still paused, so nothing in it is saved")
+
+
 @pytest.mark.parametrize("is_overtaken", [False, True])
 def test_a_joining_that_was_cut_off_does_not_split_a_member(shared_grid, computer, is_overtaken):
     laptop, code = computer("laptop"), invite(shared_grid)

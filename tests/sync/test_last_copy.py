@@ -15,6 +15,7 @@ from tenfold.client.directory.removal.removing import Removal
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash import emptying
 from tenfold.client.directory.trees.walking import Place, Walk
+from tenfold.client.read.finder import DELETED
 from tenfold.frontends.app.needs import needs_of
 from tenfold.frontends.sync.acting.steps import Steps
 from tenfold.frontends.sync.choices import changing_choices
@@ -84,6 +85,20 @@ async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, sha
         await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=has_expired and walk)
     a.once(code=3)
     assert passes and a.files() == ALL
+
+
+async def test_work_in_a_removed_share_outlasts_the_expiry_of_its_owners_trash(a, live, shared, on_grid):
+    a.start(), a.wait_until_synced(len(ALL)), shared.remove(recursive=True)
+    wait_for(lambda: "ledgers" in a.status()["problems"])
+    work = {"sums": b"mine", "new": b"new"}
+    a.write({f"ledgers/{path}": content for path, content in work.items()})
+    async with tenfold.connect(live.home) as grid:
+        walk = await Walk(grid).through([Place.of(shared.parent.entry().cap)])
+        await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=walk)
+    wait_for(lambda: a.status()["problems"].get("ledgers") == DELETED)
+    a.shell("mv ledgers mine")
+    wait_for(lambda: (status := a.status())["state"] == "synced" and status["files"] == 4 and len(on_grid()) == 4)
+    assert on_grid() == {"notes": b"notes"} | {f"mine/{path}": content for path, content in (THEIRS | work).items()}
 
 
 STAGES = "discarded", "freed", "dropped", "deleted"

@@ -156,3 +156,12 @@ def test_however_a_link_is_moved_or_removed_between_kills_what_it_leads_to_stays
         return theirs.picture() == before
 
     assert ([seed for seed in range(300) if not is_whole(seed)] == []) == knows_links
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a name that is taken has files moved one by one")
+def test_no_spare_name_stays_if_a_colleague_takes_the_new_name_and_adds_to_the_old_directory():
+    pair = Pair("d1/", "d1/f", "d2/", "d2/g")
+    pair.b.add("d3", pair.b.new(Kind.DIRECTORY)), pair.b.add("d1/new", pair.b.new(Kind.FILE, b"new"))
+    pair.world.settle([pair.b], random.Random(0))
+    pair.a.move("d1", "d3"), pair.a.move("d2", "d1")
+    assert not [path for path in pair.settle() if "being renamed" in path]

@@ -99,6 +99,16 @@ def test_a_save_by_an_editor_that_was_open_when_it_was_skipped_is_named_and_can_
     assert b"a day's work" in on_grid().values()
 
 
+def test_a_file_that_an_editor_holds_open_leaves_only_once_its_last_write_is_saved(a, on_grid):
+    a.write(TREE), a.once()
+    with (a / "photos/2026/a.jpg").open("r+b", buffering=0) as editor:
+        a.start("--skip", "photos")
+        wait_for(lambda: a.files().keys() == {*REST, "photos/2026/a.jpg"})
+        editor.write(b"a day's work")
+    a.wait_until_it_has(REST)
+    assert on_grid() == TREE | {"photos/2026/a.jpg": b"a day's work"}
+
+
 def test_it_keeps_its_path_when_a_copy_replaces_the_directory_above(a, on_grid):
     a.write(TREE), a.once(), a.once("--skip", "photos/2026")
     a.shell("cp -a photos ../copy && rm -r photos && mv ../copy photos"), a.once()
