@@ -8,6 +8,6 @@
 
 **Fix:** A vanished left-out file holds back only new files around it, with what may have been renamed to them. No question concerns `.git`. A new directory is doubted only if it has readers of its own. A move lifts the notice, and a folder believes one only where it comes by a link, an alias or a cap. Only a tree that a folder has removed is put back, and that is logged. Going back forgets only edits from before it. A rename whose other end is seen raises no question. An inner folder is scanned before it is released. Sound choices stay.
 
-**Cost:** A secret that is rewritten and moved to an unrelated directory while `sync` is stopped is sent. A tree that a folder has removed still comes back whole if a colleague changes it before a late device has followed.
+**Cost:** The first of these let a secret through, and [was widened again](edited-then-renamed-leaks.md). A tree that a folder has removed still comes back whole if a colleague changes it before a late device has followed.
 
 **Test:** `tests/sync/test_limits.py`, `test_no_question_lets_half_of_a_change_through`, and tests in `test_last_copy.py`, `test_links.py` and `tests/app/test_true_words.py`. The narrower putting back, the rename and the limit were checked only with the tester's scripts.

@@ -6,10 +6,10 @@
 
 **Cause:** Only directories got a removal notice.
 
-**Fix:** A file whose cap was handed out gets one too, in a version that changes nothing else, so its fingerprint holds. The folder looks for it when it reads the file, and inside each save. Such a link can now also be deleted or renamed in the folder. A first version missed a file that was removed within seconds of its making, which takes another way into the trash.
+**Attempt, since undone:** A file whose cap was handed out got one too, in a version that changed nothing else. The folder looked for it when it read the file, and inside each save. Two independent testers found that the notice outlasted a restore by 0.6.0, or an `ln` out of the removed tree, so that a live file was no longer synced. It was also missing for a file that had been hard-linked or replaced.
 
-**Cost:** One more save to remove or restore such a file. A hard-linked file gets no notice, since it may live on.
+**Why the folder alone cannot tell:** It has only the file's cap. A removal changes the owner's directory and trash, which that cap does not open. On real processes the file's signed header was the same before and after its removal, and after that of its directory. So a cure needs a new record from the remover, which every restorer must lift. Release 0.6.0 does neither. A notice that ended at the next save would still stop the folder after such a restore, until someone else saved.
 
-**Test:** `tests/sync/test_last_copy.py`, `test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced` and the next two.
+The edit is not lost: the folder keeps its copy, and expiry gives a file that was saved meanwhile its name back.
 
-**Undone, and open again.** Two independent testers found that the notice outlasts a restore by 0.6.0, or an `ln` out of the removed tree, so that a live file is no longer synced. The tests of that fix went with it.
+**Test:** `tests/sync/test_last_copy.py`, `test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced`, is expected to fail.
