@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 from datetime import datetime, timedelta
 
 import pytest
@@ -161,8 +162,10 @@ def test_a_joining_that_was_cut_off_does_not_split_a_member(shared_grid, compute
 
 def test_scrambled_notes_are_mended_in_one_step(ann):
     put(ann, {"note": b"good"}), ann.has("note", b"good"), ann.sees("All is saved", "h1")
+    ann.process.send_signal(signal.SIGSTOP), os.waitpid(ann.process.pid, os.WUNTRACED)  # Or it might see only a part.
     for file in [path for path in ann.top.rglob("*") if path.is_file()]:
         file.write_bytes(b"scrambled" * 100)
+    ann.process.send_signal(signal.SIGCONT)
     ann.click("Compare afresh", "Compare them"), ann.has("note", b"good")
 
 

@@ -95,9 +95,9 @@ async def test_work_in_a_removed_share_outlasts_the_expiry_of_its_owners_trash(a
     async with tenfold.connect(live.home) as grid:
         walk = await Walk(grid).through([Place.of(shared.parent.entry().cap)])
         await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=walk)
-    wait_for(lambda: a.status()["problems"].get("ledgers") == DELETED)
-    a.shell("mv ledgers mine")
-    wait_for(lambda: (status := a.status())["state"] == "synced" and status["files"] == 4 and len(on_grid()) == 4)
+    a.kill()
+    assert DELETED in a.once(code=3)
+    a.shell("mv ledgers mine"), a.once()
     assert on_grid() == {"notes": b"notes"} | {f"mine/{path}": content for path, content in (THEIRS | work).items()}
 
 
