@@ -36,6 +36,8 @@ class DeletedError(NotFoundError):
 
     deleted_us = 0
     """When, by the clock of the device that deleted it, if that is known."""
+    last = 0, 0
+    """If it was deleted by its cap, its last size, and its time of modification in microseconds."""
 
 
 class UnvouchedError(NotFoundError):

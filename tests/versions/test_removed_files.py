@@ -16,7 +16,7 @@ from tenfold.errors import RefusedError
 from tenfold.protocol.file.keeping import DAY_S, next_history
 from tenfold.server.limits import quota
 from tests.operations.test_cooperative import Member
-from tests.versions.helpers import kept_bytes, later, moment, on_device, settled
+from tests.versions.helpers import kept_bytes, later, moment, on_device, settled, tree
 from tests.versions.test_keeping import publish
 
 SIZE = 220_000
@@ -319,3 +319,17 @@ async def test_a_file_that_a_fast_clock_made_is_guarded_once_it_has_had_its_name
     await (root / "noise").create(world.random.randbytes(4 * SIZE))
     await root.restore_to(before)
     assert await read(root, ["thesis"]) == {"thesis": text}
+
+
+@pytest.mark.parametrize("is_worked_in", [False, True])
+@on_device()
+async def test_a_deletion_by_cap_is_no_work_in_a_removed_tree_and_hides_none(world, grid, is_worked_in):
+    root = await tree(grid, "junk/a", "junk/b")
+    one, other = [await (root / "junk" / name).open() for name in "ab"]
+    await (root / "junk").remove(recursive=True)
+    await one.delete()
+    if is_worked_in:
+        await other.replace(b"work")
+    await root.trash()
+    await later(world, 31)
+    assert (await root.trash(), await (root / "junk").find() is not None) == ([], is_worked_in)

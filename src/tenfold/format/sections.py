@@ -46,6 +46,7 @@ class Tag(IntEnum):
     SIDE = 151
     DEPARTED = 152
     OWN_CAPS = 155
+    LAST = 156
 
 
 OF_ONE_VERSION = Tag.HISTORY, Tag.UNCHANGED, Tag.AUTHOR, Tag.APPENDERS

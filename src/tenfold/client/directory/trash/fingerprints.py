@@ -27,7 +27,7 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import LATE_US
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import NotFoundError, TenfoldError, UnavailableError, UnvouchedError
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.sections import Tag
@@ -110,7 +110,8 @@ async def fingerprint_if_unchanged(session: Session, entry: Entry, since_us: int
     """That of the very versions in which no new work was found."""
     seen: Seen = {}
     fingerprint = fingerprint_of(await stamps_under(session, entry, seen))
-    has_ended = seen.get(entry.cap) is None or (entry.register and not await Register(session, entry).tokens())
+    is_gone = (found := seen.get(entry.cap)) is None or (isinstance(found, Stat) and not found.sequence)
+    has_ended = is_gone or (entry.register and not await Register(session, entry).tokens())
     return None if not has_ended and await has_new_work(session, entry, since_us, seen) else fingerprint
 
 
@@ -168,5 +169,8 @@ async def _read(session: Session, entry: Entry) -> Stat | list[Entry] | None:
         return (await Table(session, entry.write_cap).listing()).entries
     except UnvouchedError:
         raise
+    except DeletedError as error:  # Its deletion is no new work, so it keeps its stamp.
+        size, saved_us = error.last
+        return Stat(size, 0, "", modified_ns=min(saved_us * 1000, (1 << 63) - 1)) if size else None
     except NotFoundError:
         return None

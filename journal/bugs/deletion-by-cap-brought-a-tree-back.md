@@ -1,0 +1,12 @@
+# A deletion by cap brought a removed tree back
+
+A known issue.
+
+**Cause.** The deleted file's size and time were missing from the tree's fingerprint, so the tree seemed worked in.
+
+**Fix.** Such a deletion keeps both, in section 156. On real processes, servers of 0.6.0 keep it across a restart, and its commands take the file for deleted.
+Judging such a tree by its files' dates would need no section, but would lose the work of a device with a slow clock.
+
+**Left.** If 0.6.0 deletes the file, or judges the tree, it still comes back. Nothing is lost by that.
+
+**Test.** `versions/test_removed_files.py::test_a_deletion_by_cap_is_no_work_in_a_removed_tree_and_hides_none`.
