@@ -172,7 +172,6 @@ async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_s
     assert await sams.read() == b"form"
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedError, reason="the check follows links, and forgetting does not")
 @on_device()
 async def test_forgetting_what_was_moved_lifts_the_refusal_for_a_link_too(world, grid):
     root = await tree(grid, "photos/f", "share/g")
@@ -180,6 +179,17 @@ async def test_forgetting_what_was_moved_lifts_the_refusal_for_a_link_too(world,
     await (root / "photos/f").rename(root / "f")
     await (root / "share").forget_history(moved=True)
     assert await (root / "share").cap()
+
+
+@on_device()
+async def test_it_erases_nothing_of_a_colleagues_behind_a_link(world, grid):
+    root, sam = await tree(grid, "f"), world.device("sam")
+    photos = grid.path((await sam.run(tree(sam.grid, "f"))).root)
+    await (root / "photos").link(photos)
+    then = await moment(grid)
+    await (photos / "f").rename(await tree(grid) / "f")
+    await root.forget_history(moved=True)
+    assert await (await (photos / "f").revision(at=then)).read() == b"f"
 
 
 @on_device()

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry
+from tenfold.client.directory.links.link_copies import is_own
 from tenfold.client.directory.moves.leaving import HOME, shares_left
 from tenfold.client.directory.moves.veils import is_veiled
 from tenfold.client.directory.session import Session
@@ -72,7 +73,7 @@ async def check_arrival(source: "GridPath", above: Sequence[Entry], target: "Gri
 
 
 async def forget(session: Session, top: Entry) -> None:
-    """Erases the history of the directories and pointers that have such keys. Links are not followed."""
+    """Erases the history of the directories and pointers that have such keys. Behind a link, only the member's own."""
 
     async def forget_in(keeper: Cap) -> None:
         if keeper.directory:  # The current version must not have them either.
@@ -80,8 +81,13 @@ async def forget(session: Session, top: Entry) -> None:
             await session.chores.finished(keeper)
         await session.file(keeper).forget_history()
 
-    found = await _find(session, top, for_writers=True, links=False)
-    await each({one.keeper: None for one in found}, forget_in, _AT_ONCE)
+    async def forget_if_own(keeper: Cap) -> None:
+        if is_own(session, (await session.file(keeper).past.own())[-1].header):  # A pointer may be deleted.
+            await forget_in(keeper)
+
+    for links in False, True:
+        found = await _find(session, top, for_writers=True, links=links)
+        await each({one.keeper: None for one in found}, forget_if_own if links else forget_in, _AT_ONCE)
 
 
 class _Tree(NamedTuple):
