@@ -333,3 +333,15 @@ async def test_a_deletion_by_cap_is_no_work_in_a_removed_tree_and_hides_none(wor
     await root.trash()
     await later(world, 31)
     assert (await root.trash(), await (root / "junk").find() is not None) == ([], is_worked_in)
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("link", ["p/top", "p/deep/top"])
+@on_device()
+async def test_a_link_that_lay_in_its_own_target_is_restored(world, grid, link, is_moved):
+    root = await tree(grid, "p/deep/f")
+    await (root / link).link(root / "p")
+    then = await moment(grid)
+    await ((root / link).rename(root / "top") if is_moved else (root / link).remove(recursive=True))
+    await root.restore_to(then)
+    assert await (root / link).find() and not await root.restore_to(then)

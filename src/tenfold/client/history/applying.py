@@ -154,7 +154,8 @@ class Applying:
                 source = Directory(self._session, item.holder)
                 if old.enters_share:
                     await self._clear(item, source)
-                await source.rename(item.name, holder, name, replace=False, trail=parent.path.trail)
+                trail = parent.path.trail if item.entry.counted else None  # A link may have lain in its own target.
+                await source.rename(item.name, holder, name, replace=False, trail=trail)
             del self._plan.matched[spot_of(item)]
         elif entry.kind is Kind.SYMLINK:
             await holder.symlink(name, entry.target, mtime_ns=entry.mtime_ns)

@@ -245,8 +245,8 @@ async def _move(
             raise CalledOffError(name)
         if entry.kind is Kind.DIRECTORY and trail:
             await _clear_the_way(trail, target, entry)
-        if entry.kind is Kind.DIRECTORY:  # The mark would give its cap to those who have only the inner directory's.
-            await _check_outside(target, entry)
+        if entry.kind is Kind.DIRECTORY and entry.counted:
+            await _check_outside(target, entry)  # The mark would give its cap to those who have only the inner one's.
         plan = await target.edit(
             partial(arrive, change, as_open(without_trash_notes(entry)).but(name=new_name), ticket)
         )
