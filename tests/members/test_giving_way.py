@@ -4,7 +4,8 @@ import itertools
 
 import pytest
 
-from tenfold.errors import RefusedError
+from tenfold.client.directory.trash.trashed import trash_cap
+from tenfold.errors import RefusedError, UnavailableError
 from tests.members.household import Household, cut_off
 
 
@@ -20,6 +21,32 @@ async def test_a_colleagues_quota_costs_a_member_none_of_their_trash():
     await home.do(*(f"rm {name}" for name in names[1:]))
     assert await home.trash() == ["old", *names]
     await home.do(f"restore {names[-1]}")
+
+
+@pytest.mark.parametrize("unread", ["old", "old/f"])
+async def test_no_newer_entry_goes_in_the_stead_of_one_that_is_out_of_reach(unread):
+    async def fail(*_):
+        raise UnavailableError
+
+    home = await Household.make("mkdir old", "fill old/f 500000", "fill newer 500000")
+    file = (grid := home.session()).file((await home.entries())[unread].cap)
+    await home.do("rm-r old", "rm newer")
+    leave_room(home, "ann", 0)
+    file.own_header = file.look = fail
+    assert await home.run("fill new 300000", grid) and await home.trash() == ["old", "newer"]
+    await home.do("fill new 300000")
+    assert await home.trash() == ["newer"]
+
+
+async def test_nor_in_the_stead_of_one_whose_whole_trash_is():
+    async def fail(*_):
+        raise UnavailableError
+
+    home = await Household.make("mkdir d", "fill d/old 500000", "fill newer 500000", "rm d/old", "rm newer")
+    trash = (grid := home.session()).file(trash_cap(await home.cap("d")))
+    leave_room(home, "ann", 0)
+    trash.own_header = trash.look = fail
+    assert await home.run("fill new 300000", grid) and await home.trash() == ["d/old", "newer"]
 
 
 async def test_a_tree_with_a_colleagues_file_is_passed_over():

@@ -1,7 +1,8 @@
 """Which entries of the trash may be deleted to make room in a member's quota, and how much each frees.
 
 An entry goes whole, by one edit of its trash, so one that is restored meanwhile loses nothing. It is passed over if
-anything under it is another member's, is in use, has been saved since its removal, or could not be read.
+anything under it is another member's, is in use, has been saved since its removal, or is lost. One that is only out
+of reach keeps its turn, so that nothing newer goes in its stead.
 
 History guards what a file held a day ago, also if the file has been removed since. Such a file gives way only into
 history (see `into_history.py`). That takes an entry of its own, so a tree or a hard link with one is passed over.
@@ -22,7 +23,7 @@ from tenfold.client.directory.trash.expiring import is_worked_in
 from tenfold.client.directory.trees.walking import Item, Walk
 from tenfold.client.history.names import Names
 from tenfold.client.history.revision import NoSuchVersionError, Revision, UnlistedError
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.errors import BygoneError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
 from tenfold.protocol.file.keeping import DAY_S, is_a_day_old
@@ -57,6 +58,7 @@ class GivingWay:
         """Those that may only give way into history."""
         self.has_withheld = False
         """Whether something was passed over for history's sake."""
+        self._unread: list[Item] = []
         self._refused_bytes = refused_bytes
         self._session, self._walk, self._member = session, walk, member
         now_s = session.peers.host.wall_us() // 10**6
@@ -97,18 +99,27 @@ class GivingWay:
                 if freed_bytes:
                     yield item, freed_bytes
 
+    def is_in_turn(self, item: Item, unread_us: list[int]) -> bool:
+        """`unread_us` has the time of the oldest entry of each trash that is out of reach."""
+        turns = [*map(_turn_of, self._unread), *((True, time_us) for time_us in unread_us)]
+        return all(_turn_of(item) < turn for turn in turns)
+
     async def _weigh(self, item: Item) -> list[Entry]:
         """The entries that go with it, or none if it is passed over."""
-        items = self._walk.under(item) or []
+        if not (items := self._walk.under(item) or []) and self._walk.outage:
+            self._unread.append(item)
         entries = [one.entry for one in items if one.entry.counted]
         entries += [row for entry in entries for row in self._abandoned.get(entry.cap, ())]
         entries += filter(None, (one.entry.link_copy for one in items))
-        with suppress(TenfoldError):
+        try:
             if not any(cap.index in self._in_use for entry in entries for cap in entry.caps):
                 await each(entries, self._ask)
                 await each([one for one in items if one.label], self._check_unchanged)
                 await self._check_history(item, items)
                 return entries
+        except TenfoldError as error:
+            if isinstance(error, UnavailableError) and not isinstance(error, NotFoundError | BygoneError):
+                self._unread.append(item)
         return []
 
     async def _check_history(self, top: Item, items: list[Item]) -> None:

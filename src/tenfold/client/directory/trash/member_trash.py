@@ -247,9 +247,12 @@ class MemberTrash:
         found_bytes, enough_bytes = 0, await self._shortage(refusal)
         in_use = {refusal.index, *reach.aliases, *self._spared, *self.wanted()}
         giving = GivingWay(session, reach, refusal.owner, in_use, refused_bytes)
+        unread_us = [one.mtime_ns // 1000 for one in reach.elsewhere if reach.outage and one.cap not in reach.places]
         async with aclosing(giving.oldest_first()) as entries:
             async for item, size in entries:
                 if refusal.index in self.precautions and not (item.label and item.label.is_precaution):
+                    return False
+                if not giving.is_in_turn(item, unread_us):
                     return False
                 chosen[item] = size
                 if (found_bytes := found_bytes + size) >= enough_bytes:
