@@ -80,7 +80,7 @@ async def resume_and_print(grid: Grid, data: IO[bytes], progress: Progress | Non
 async def _unused_cap(grid: Grid, ticket: Ticket) -> WriteCap | None:
     with suppress(BadInputError, UnavailableError):
         cap = parse_cap(ticket.text).write_cap()
-        if await presence(grid.file(cap)) is Presence.ABSENT:
+        if await presence(grid.file(cap)) in (Presence.ABSENT, Presence.UNKNOWN):  # Nobody has its cap yet.
             return cap
     return None
 

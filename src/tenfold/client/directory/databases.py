@@ -17,7 +17,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.history.revision import Revision
 from tenfold.client.local.source import Data, can_seek
-from tenfold.errors import BygoneError, NotFoundError, RefusedError, UnavailableError
+from tenfold.errors import BygoneError, NotFoundError, RefusedError, UnavailableError, vouched
 from tenfold.format.caps import WriteCap
 
 SQLITE_MAGIC = b"SQLite format 3\0"
@@ -103,7 +103,7 @@ async def _has_lease(session: Session, file: File) -> bool:
 
 async def _has_content(session: Session, log: Entry) -> bool:
     """SQLite may end a journal by zeroing its start."""
-    with suppress(NotFoundError):
+    with suppress(NotFoundError), vouched():
         return bool(log.cap and log.kind is Kind.FILE and any(await session.file(log.cap).read(0, len(SQLITE_MAGIC))))
     return False
 

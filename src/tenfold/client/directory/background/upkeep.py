@@ -357,7 +357,9 @@ class Upkeep:
             return
         if now == row:
             stalled = row.state is State.EXPECTED and self._now_s() < row.until_s + STALLED_UPLOAD_S
-            if not (stalled and await presence(self.session.file(row.write_cap)) is Presence.ABSENT):
+            if not (
+                stalled and await presence(self.session.file(row.write_cap)) in (Presence.ABSENT, Presence.UNKNOWN)
+            ):
                 await self._discard(row, partial(_given_up_if, row))
         elif now:
             self._chores.start(self.cap, now.name, partial(self._watch, now, self._left_s(now)))

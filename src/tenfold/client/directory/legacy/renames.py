@@ -22,7 +22,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.once import merge_counts
-from tenfold.errors import BygoneError, NotFoundError, TenfoldError
+from tenfold.errors import BygoneError, NotFoundError, TenfoldError, vouched
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
@@ -154,7 +154,7 @@ class Rescue:
             heir = await self._holder.get(self._name)
             if not (heir and heir.kind is Kind.FILE and heir.counted) or heir.write_cap.index in (last.index, gone):
                 return
-            with suppress(NotFoundError):
+            with suppress(NotFoundError), vouched():
                 return await self._holder.session.file(heir.write_cap).edit(partial(edit, heir))
             gone = heir.write_cap.index  # It may just have been replaced in its turn.
 

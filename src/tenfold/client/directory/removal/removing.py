@@ -112,7 +112,7 @@ class Removal:
 
     async def delete_if_made(self, cap: WriteCap) -> None:
         with suppress(BygoneError):  # A lease or a change log is not revived.
-            if await presence(self._session.file(cap)) is Presence.ABSENT:
+            if await presence(self._session.file(cap)) in (Presence.ABSENT, Presence.UNKNOWN):
                 return
         await self._delete(cap, missing_ok=True)
 

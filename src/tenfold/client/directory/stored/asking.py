@@ -10,7 +10,7 @@ from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.moves import veils
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.rules import Outcome, Pending
-from tenfold.errors import BygoneError, DeletedError, NotFoundError, UnavailableError, UnvouchedError
+from tenfold.errors import BygoneError, DeletedError, NotFoundError, UnavailableError, UnvouchedError, vouched
 from tenfold.format import pointer
 from tenfold.format.sections import Tag
 from tenfold.format.verdict import Ticket
@@ -85,14 +85,26 @@ class Presence(enum.Enum):
     ABSENT = enum.auto()
     EXISTS = enum.auto()
     DELETED = enum.auto()
+    UNKNOWN = enum.auto()
+    """It may have been on disks that are lost."""
 
 
 async def presence(file: File) -> Presence:
     try:
         await file.stat()
+    except UnvouchedError:
+        return Presence.UNKNOWN
     except NotFoundError as error:
         return Presence.DELETED if isinstance(error, DeletedError) else Presence.ABSENT
     return Presence.EXISTS
+
+
+async def exists(file: File) -> bool:
+    """Raises if nobody can say."""
+    with suppress(NotFoundError), vouched():
+        await file.stat()
+        return True
+    return False
 
 
 async def is_unmade(file: File) -> bool:

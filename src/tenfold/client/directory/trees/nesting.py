@@ -11,7 +11,7 @@ where it leads, so its move is first awaited or called off.
 """
 
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
 from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
@@ -23,7 +23,7 @@ from tenfold.client.directory.stored import rules
 from tenfold.client.directory.stored.asking import judged
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash.trashed import trash_cap
-from tenfold.errors import NotFoundError
+from tenfold.errors import NotFoundError, vouched
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.verdict import Verdict
 
@@ -91,7 +91,8 @@ async def edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGene
 
     async def edges_of(cap: Cap) -> list[Edge] | None:
         try:
-            _, rows, hidden = await Table(session, cap).stored()
+            with vouched() if cap in named else nullcontext():
+                _, rows, hidden = await Table(session, cap).stored()
         except NotFoundError:
             return None
         moving = await each([row for row in rows if row.move], as_it_stands)
@@ -101,7 +102,7 @@ async def edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGene
             hidden.append(Entry.for_cap("", trash, owned=True))
         return [Edge(cap, row) for row in (*entries, *hidden) if await counts(row)]
 
-    holders, trashes = {top: top}, set[Cap]()
+    holders, trashes, named = {top: top}, set[Cap](), set[Cap | None]()
     level = [top] if top.directory else []
     while level:
         listings = dict(zip(level, await each(level, edges_of), strict=True))
@@ -111,6 +112,8 @@ async def edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGene
         for edges in (*listings.values(), *await each(again, edges_of)):
             for edge in edges or ():
                 yield edge
+                if edge.entry.state is State.NAMED and edge.entry.cap not in trashes and edge.holder not in trashes:
+                    named.add(edge.entry.cap)
                 for cap in (edge.entry.cap, edge.entry.next_cap):
                     if cap and cap.directory and cap not in holders:
                         holders[cap] = edge.holder
