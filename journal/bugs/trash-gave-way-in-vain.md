@@ -12,4 +12,16 @@
 
 A first attempt used the whole count only as a veto, at every try. A recorded run still lost trash with it.
 
-**Test.** The last two tests of `simulation/test_giving_way.py`.
+**Test.** The two tests on 13 servers in `simulation/test_giving_way.py`.
+
+## To a save that something else refused
+
+**Found by** reading the order of a server's checks, and then shown in the simulator and on real processes.
+
+**Cause.** A server said "over quota" first. So the trash was deleted, and the repeat was refused because history, the disk or the memory was full.
+
+**Fix.** Those refusals come first. Servers of 0.6.0 keep their order.
+
+Two guesses were wrong. Sixty saves around the exact size that the trash could free, whole and piped, on 10 and 13 servers, lost nothing. And where four servers are full, giving way let the save pass, so the device need not prefer their refusal.
+
+**Tests.** `versions/test_removed_files.py::test_no_trash_gives_way_to_a_rewrite_that_a_full_history_refuses`, and `simulation/test_giving_way.py::test_nothing_gives_way_to_a_save_that_full_disks_would_refuse`.

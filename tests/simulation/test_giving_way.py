@@ -125,3 +125,14 @@ async def test_a_save_that_the_trash_has_given_way_to_is_not_refused_for_its_own
         await asyncio.sleep(1.2)
         slow.release()
     assert await saving
+
+
+@simulated(converges=False)
+async def test_nothing_gives_way_to_a_save_that_full_disks_would_refuse(world):
+    device = world.device()
+    file, root = await device.run(device.grid.create(b"")), device.grid.path(await filled(world, 3))
+    for server in world.servers:
+        server.server.quota.max_row_bytes = -1
+    with pytest.raises(RefusedError, match="disks are full"):
+        await device.run(file.append(world.random.randbytes(PART)))
+    assert len(await device.run(root.trash())) == 3

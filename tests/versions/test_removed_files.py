@@ -82,6 +82,19 @@ async def test_the_burst_is_refused_once_history_is_full(world, grid):
     assert await read(root, texts) == texts
 
 
+@on_device()
+async def test_no_trash_gives_way_to_a_rewrite_that_a_full_history_refuses(world, grid):
+    root, _, _ = await two_days_old(world, grid, "abc")
+    await (root / "draft").create(world.random.randbytes(SIZE), mtime_ns=1)
+    for name in "ab":
+        await (root / name).put(world.random.randbytes(SIZE))
+    await settled()
+    await (root / "draft").remove()
+    with pytest.raises(RefusedError, match="history is full"):
+        await (root / "c").put(world.random.randbytes(SIZE + 100_000))
+    assert [one.path for one in await root.trash()] == ["draft"]
+
+
 async def fill_quota(path):
     """To the last few bytes. No trash gives way."""
     file = await path.create(b"")
