@@ -9,4 +9,3 @@ All are still open. Each attempt was a small change, run against the tests nearb
 | K62: a killed `mkdir` | Ask the new file's group first | That fixes it, but every new name costs a further request, and `test_round_trips` fails. It can be had at that price |
 | K76: a copy that its maker cannot free | Refuse to copy a colleague's file | `rm --final` ends as unknown, and the file's caps go on working |
 | K76: a tree of several members' files | Let it give way all the same | The colleague's file was deleted. Taking only one's own files out of it was not tried |
-| `unshare ALIAS:` under a parent out of reach | Refuse aliases that were added by cap | That fixes it, but a directory with no other name could then never be unshared. One test failed, on the wording |

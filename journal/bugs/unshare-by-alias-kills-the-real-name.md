@@ -10,6 +10,6 @@
 
 **Cost.** It reads all that the member can reach.
 
-**Left.** A parent to which no alias or link leads is not found (`members/test_known_limits.py`). Refusing every alias that `alias create` did not make would end that, and would need an option for directories that have only ever had a cap.
+**A parent to which no alias or link leads** cannot be found. So an alias is refused unless its directory was made for it. For a directory that has only ever had a cap, the member says so with `--force`, which a repeat after an interruption does not need.
 
-**Test.** `members/test_namesakes.py::test_an_alias_is_not_unshared_from_under_a_linked_directory`.
+**Test.** `members/test_namesakes.py::test_an_alias_is_not_unshared_from_under_a_linked_directory`, and `members/test_known_limits.py::test_an_alias_is_not_unshared_from_under_a_parent_that_is_out_of_reach`.

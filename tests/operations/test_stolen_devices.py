@@ -114,7 +114,8 @@ def test_an_alias_that_was_then_unshared_by_hand_is_not_named_again(make_grid):
     zoe = Member(grid := make_grid(), "zoe")
     zoe("alias", "add", "loose", zoe("mkdir").text)
     zoe("rekey", code := new_key(grid), "--unshare", code=None)
-    zoe("unshare", "loose:")
+    zoe("unshare", "loose:", code=2)
+    zoe("unshare", "--force", "loose:")
     assert b"'loose'" not in zoe("rekey", code, "--unshare", code=None).stderr
 
 

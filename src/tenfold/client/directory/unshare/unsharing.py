@@ -83,8 +83,11 @@ class Name(NamedTuple):
     entry: Entry
 
 
-async def own_aliases(aliases: Directory, alias: str, cap: WriteCap) -> list[Name]:
-    """The aliases of a directory, which must have no other name as far as its member can tell."""
+async def own_aliases(aliases: Directory, alias: str, cap: WriteCap, *, is_top: bool) -> list[Name]:
+    """The aliases of a directory, which must have no other name. It does not know what is above it.
+
+    So it must be known to lie in no tree, or its member must have said so, now or as they began to unshare it.
+    """
     session = aliases.session
     if not cap.directory:
         raise PathError(f"{alias}: is an alias of a file; unshare the path where that lives")
@@ -101,7 +104,13 @@ async def own_aliases(aliases: Directory, alias: str, cap: WriteCap) -> list[Nam
             for top in other.cap, *(item.entry.cap for item in items if not item.entry.counted):
                 if top and not isinstance(top, VerifyCap) and await way_down(session, top, cap):
                     raise PathError(f"{alias}: lives under {other.name}:, so unshare it by its path there")
-    return [Name(aliases, entry) for entry in entries if entry.cap == cap]
+    names = [Name(aliases, entry) for entry in entries if entry.cap == cap]
+    if not (is_top or any(entry.next_cap or entry.is_unsharing for _, entry in names)):
+        raise PathError(
+            f"{alias}: may lie in another directory, which would lose it; unshare it by its path there, or if it has"
+            f" only ever had a cap, run 'tenfold unshare --force {alias}:'"
+        )
+    return names
 
 
 async def call_off(name: Name) -> None:
