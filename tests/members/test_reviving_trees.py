@@ -211,12 +211,11 @@ async def test_a_device_that_hears_of_the_loss_only_as_it_adds_a_name_makes_the_
     assert list(await home.entries()) == ["new"]
 
 
-@pytest.mark.xfail(strict=True, reason="the new file's group is not asked before the name is added")
 async def test_so_does_one_whose_directory_is_in_a_group_that_lost_nothing():
     for steps in range(8):
         home = await Household.make(seed=steps)
         home.world.era, grid = 1, home.session(steps=steps)
-        grid.peers.groups.view = lambda index: SimpleNamespace(era=0)
+        grid.peers.groups.view, home.world.servers_of = lambda index: SimpleNamespace(era=0), lambda index: [index]
         await home.run("mkdir d", grid)
         assert {entry.cap.index for entry in await home.session().directory(home.top).entries()} <= home.world.stored
 
