@@ -117,12 +117,8 @@ async def test_a_hard_link_that_has_parted_keeps_its_saves_and_its_history_to_it
     assert await contents(private) == [b"2", b"secret", b"later"]
 
 
-UNNOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says what the file was made from")
-
-
-@pytest.mark.parametrize(
-    ("name", "is_noted"), [("d", True), ("d", False), ("f", True), pytest.param("f", False, marks=UNNOTED)]
-)
+@pytest.mark.parametrize("name", ["d", "f"])
+@pytest.mark.parametrize("is_noted", [True, False])
 @on_device()
 async def test_what_was_unshared_and_renamed_gets_its_name_back(world, grid, name, is_noted, monkeypatch):
     if not is_noted:  # As by release 0.6.0.
@@ -211,8 +207,11 @@ async def test_an_unsharing_goes_on_when_the_trees_own_trash_gives_way_to_it(wor
     assert await texts(shared) == before and len(await shared.trash()) < 9
 
 
+@pytest.mark.parametrize("is_noted", [True, False])
 @on_device()
-async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(world, grid):
+async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(world, grid, is_noted, monkeypatch):
+    if not is_noted:  # As by release 0.6.0.
+        monkeypatch.setattr(Entry, "lineage", (), raising=False)
     root = await tree(grid, "shared/wages")
     sams, then = grid.path(await (root / "shared").read_cap()), await moment(grid)
     await (root / "private").mkdir()
@@ -221,6 +220,17 @@ async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(
     await (root / "private/wages").put(b"secret")
     await root.restore_to(then)
     assert await texts(sams) == {} and await texts(root) == {"private/wages": b"secret"}
+
+
+@on_device()
+async def test_it_goes_to_the_trash_if_it_has_a_name_that_another_is_to_get_back(world, grid):
+    root = await tree(grid, "shared/wages", "notes")
+    then = await moment(grid)
+    await (root / "notes").remove()
+    await (root / "shared/wages").rename(root / "notes")
+    await (root / "notes").unshare()
+    await root.restore_to(then)
+    assert await texts(root) == {"notes": b"notes"} and [one.path for one in await root.trash()] == ["notes"]
 
 
 @on_device()
