@@ -205,3 +205,19 @@ async def test_a_wrong_date_on_the_holders_hides_no_key_from_being_forgotten(wor
         server.skew_s -= 40 * DAY_S
     with pytest.raises(BadInputError):
         await grid.file((await (root / "pub").entry()).cap).revision(at=before)
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+@on_device()
+async def test_nor_any_replaced_file_from_being_erased(world, grid, is_final):
+    path, caps = await tree(grid, "f") / "f", []
+    for text in b"1", b"2", b"3":
+        await save(path, text)
+        caps.append((await path.entry()).cap)
+        await settled()
+    for server in world.servers:
+        server.skew_s += 40 * DAY_S
+    await (path.remove(final=True) if is_final else path.forget_history())
+    for server in world.servers:
+        server.skew_s -= 40 * DAY_S
+    assert not [one for cap in caps[:-1] for one in await grid.file(cap).past.own() if one.has_content]
