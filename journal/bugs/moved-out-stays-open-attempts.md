@@ -8,4 +8,4 @@ A known issue (K38), and still open. The cap that a sharer has kept is the file'
 | Refuse the move | The same three, and one in `versions/test_by_name.py`. No file could be claimed by moving it |
 | End a given cap at a rename over its file | Every save by renaming cut colleagues off: the first eight cases in `members/test_renames.py` |
 
-What leaves a share through `GridPath.rename` is now noted as given out. Mounts and synced folders do not note it yet.
+What leaves a share is now noted as given out, so that no restore puts anything under its keys.

@@ -7,7 +7,11 @@ The files were a known issue, and an independent tester found the directories.
 **Fix.** A file that brings caps of its own gets section 155, and a restore by cap or link refuses to put older files' content into it. What leaves a share is noted as given. A directory that leaves one and is to gain anything is made anew.
 That made a repeated restore match the originals in the trash, so copies in their places are now matched from the top down.
 
-**Still open.** A move by 0.6.0, a mount or a synced folder leaves no note. Nor are the caps that `create()` and `mkdir()` return noted; nothing was tried for those.
+**Moves that left no note.** An independent tester showed that those of 0.6.0 did not, and mounts and synced folders did not either.
+Every release counts an entry's moves. So the entry now also counts those that are known to have left no share, and any other move makes its key count as known. A caller that says nothing is thus safe.
+The cost is that a file which 0.6.0 saved by renaming from another directory is restored under new caps.
+
+**Still open.** If 0.6.0 itself moves such a file over another, nothing marks its header, and a restore by cap has no entry to ask. Refusing all of those would refuse every file that an editor saved under 0.6.0.
 A forged `was` gains the writer of a noted share nothing, as a test shows.
 
 **Tests.** `versions/test_former_keys.py`.

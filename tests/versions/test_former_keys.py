@@ -1,12 +1,16 @@
 """No cap is given out through whose history its holder could open what lives elsewhere."""
 
 from contextlib import suppress
+from functools import partial
+from unittest import mock
 
 import pytest
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import NoSuchEntryError
+from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.renames import pointers
 from tenfold.client.directory.stored.btree import scan
 from tenfold.client.history import former_keys
 from tenfold.errors import BadInputError, RefusedError
@@ -154,21 +158,64 @@ async def test_a_removed_link_comes_back_whatever_a_shut_out_writer_does_to_its_
     assert await texts(other) == {"g": b"d/f"}
 
 
-UNNOTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a younger file passes for an editor's save")
+async def move_unnoted(path, target):
+    """As release 0.6.0 does."""
+    await (await path.holder()).rename(path.name, await target.holder(), target.name, wait=True)
 
 
-@pytest.mark.parametrize("is_noted", [True, pytest.param(False, marks=UNNOTED)])
+@pytest.mark.parametrize("is_noted", [True, False])
+@pytest.mark.parametrize("moved", ["d/form", "d"])
 @on_device()
-async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_share(world, grid, is_noted):
-    root = await tree(grid, "pay", "shared/f")
-    then = await moment(grid)
-    await (root / "shared/form").create(b"form")
-    sams = await (grid.path(await (root / "shared").read_cap()) / "form").open()
-    if is_noted:
-        await (root / "shared/form").rename(root / "pay")
-    else:  # As a mount, a synced folder or release 0.6.0 does.
-        await (await (root / "shared/form").holder()).rename("form", await (root / "pay").holder(), "pay", wait=True)
+async def test_a_restore_puts_nothing_under_the_key_of_a_file_that_came_from_a_share(world, grid, is_noted, moved):
+    root = await tree(grid, "pay", "shared/d/f")
+    then, name = await moment(grid), await (root / "pay").open()
+    await (root / "shared/d/form").create(b"form")
+    sams = await (grid.path(await (root / "shared").read_cap()) / "d/form").open()
+    await (root / "d").mkdir()
+    await (GridPath.rename if is_noted else move_unnoted)(root / "shared" / moved, root / moved)
+    await (root / "d/form").rename(root / "pay")
+    with pytest.raises(RefusedError, match="caps of its own"):
+        await name.restore(at=then)
     await (root / "pay").restore_to(then)
+    assert (await sams.read(), (await texts(root))["pay"]) == (b"form", b"pay")
+
+
+@on_device()
+async def test_nor_into_a_directory_that_came_from_one(world, grid):
+    root = await tree(grid, "d/pay", "shared/f")
+    then = await moment(grid)
+    await (root / "d").remove(recursive=True)
+    await (root / "shared/d").mkdir()
+    await (root / "shared").read_cap()
+    await move_unnoted(root / "shared/d", root / "d")
+    for restore in (root / "d/pay").restore, partial((root / "d/pay").restore_to, then):
+        with pytest.raises(RefusedError, match="another directory"):
+            await restore()
+
+
+@on_device()
+async def test_a_save_from_another_private_directory_is_restored_under_the_names_cap(world, grid):
+    root = await tree(grid, "pay", "scratch/f")
+    cap, then = await (root / "pay").cap(), await moment(grid)
+    await (root / "scratch/new").create(b"new")
+    await (root / "scratch/new").rename(root / "pay")
+    await (root / "pay").remove()
+    await (root / "pay").restore()
+    await (root / "pay").restore_to(then)
+    assert await grid.file(cap).read() == b"pay"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cap has no entry, and nothing marks the file")
+@on_device()
+async def test_nor_does_a_restore_by_cap_fill_a_file_that_an_older_release_has_moved_over(world, grid, monkeypatch):
+    monkeypatch.setattr(pointers, "_note_own_caps", mock.AsyncMock())
+    root = await tree(grid, "pay")
+    then, name = await moment(grid), await (root / "pay").open()
+    await (root / "form").create(b"form")
+    sams = grid.file(await (root / "form").read_cap())
+    await (root / "form").rename(root / "pay")
+    with suppress(RefusedError):
+        await name.restore(at=then)
     assert await sams.read() == b"form"
 
 

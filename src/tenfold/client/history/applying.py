@@ -155,7 +155,7 @@ class Applying:
                 if old.enters_share:
                     await self._clear(item, source)
                 trail = parent.path.trail if item.entry.counted else None  # A link may have lain in its own target.
-                await source.rename(item.name, holder, name, replace=False, trail=trail)
+                await source.rename(item.name, holder, name, replace=False, leaves_share=old.leaves_share, trail=trail)
             del self._plan.matched[spot_of(item)]
         elif entry.kind is Kind.SYMLINK:
             await holder.symlink(name, entry.target, mtime_ns=entry.mtime_ns)

@@ -5,7 +5,7 @@ every old version can be fetched.
 
 - One old file matches one present file. What matches nothing goes to the trash, or is made anew.
 - Old content goes only under keys that opened it then, fresh keys, or those of an editor's later file whose cap was
-  never given out.
+  never given out, and which has come from no shared directory.
 - The directories that lead to the path are used as they stand, or made anew. A newer one that is shared is refused.
 - While an old directory cannot be read, nothing that existed then goes to the trash.
 - A database's logs come back only if it and they are all of that very time (see `directory/databases.py`).
@@ -126,7 +126,7 @@ async def stands_for(names: Names, old: Entry, now: Entry, time_us: int) -> bool
         return False
     if now.cap == old.cap or old.mark in now.was:
         return True
-    return not (now.given or now.register or await names.existed(now.write_cap, time_us))
+    return not (now.given or now.may_have_left_share or now.register or await names.existed(now.write_cap, time_us))
 
 
 async def was_or_is_database(session: Session, old: Revision | None, now: Cap | None) -> bool:
@@ -334,7 +334,7 @@ class Plan:
             if here and stays and not old.match and spot not in self.matched:
                 self.take(old, here)
             if old.only:
-                if old.match and old.match.entry.may_be_shared:
+                if old.match and old.match.entry.may_be_known:
                     raise RefusedError(f"nothing was changed: {old.path} is now another directory, and a shared one")
                 old.entry = old.match.entry if old.match else old.entry.but(owned=True)
             old.is_placed = bool(old.match and old.match is here)

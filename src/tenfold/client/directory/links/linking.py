@@ -87,7 +87,7 @@ async def _hard_link(source: Upkeep, name: str, destination: Upkeep, new_name: s
         nonlocal made
         entry, token = await source.edit(with_register), new_token(session)
         made = legacy_marks.unstamped(entry).without_caps().but(name=new_name, owned=True, token=token, serial=0)
-        made = made.but(former_names=(), first_edits=())
+        made = made.but(former_names=(), first_edits=(), private_serial=0)
         register = Register(session, entry)
         await tickets.issue(session, ticket := register.ticket(token))
         await destination.edit(partial(arrive, change, made, Move(ticket, Role.ARRIVING)))

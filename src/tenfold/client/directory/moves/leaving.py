@@ -24,6 +24,13 @@ def shares_left(source: Sequence[Entry], target: Sequence[Entry], *, from_home: 
     return [depth for depth in shared if not is_on(target, source[depth])]
 
 
+def leaves_share(source: Sequence[Entry], target: Sequence[Entry], *, from_home: bool = False) -> bool | None:
+    """None if it leaves a directory that may itself have left one."""
+    if shares_left(source, target, from_home=from_home):
+        return True
+    return None if any(entry.may_have_left_share and not is_on(target, entry) for entry in source[1:]) else False
+
+
 def still_shared(share: str, moved: str) -> str:
     """Anyone may have chosen the names, so they are kept from steering a terminal."""
     share, moved = (name if name.isprintable() else repr(name) for name in (share, shlex.quote(moved)))

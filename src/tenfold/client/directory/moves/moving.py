@@ -212,7 +212,9 @@ async def _move(
     moved: Moved | None = None
 
     async def leave(change: Change, rows: Rows) -> tuple[Entry, Ticket]:
-        entry = tickets.next_attempt(terms.movable(await rows.found(name)))
+        entry = tickets.next_attempt(found := terms.movable(await rows.found(name)))
+        if terms.leaves_share is False and not found.may_have_left_share:
+            entry = entry.but(private_serial=entry.serial)
         if entry.next_cap:
             raise BeingUnsharedError(name)
         if legacy_marks.is_half_renamed(entry):

@@ -96,8 +96,8 @@ class Terms(NamedTuple):
     """If given, only this may be replaced."""
     pin: str = ""
     """If given, only the entry with this mark may be moved."""
-    leaves_share: bool = False
-    """Others may have kept its keys, so it counts as given out."""
+    leaves_share: bool | None = None
+    """If so, it counts as given out. If nobody has said, others may have kept its keys all the same."""
 
     def movable(self, entry: Entry) -> Entry:
         if self.pin and entry.mark != self.pin:
@@ -186,7 +186,7 @@ async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | No
             if (number or not lives_on) and not pointer.is_closed(header):
                 turn = renaming.next_turn(old, heir, header) + bool(number)  # `_gather` needs one too.
                 section = pointer.leading(cap.write_cap(), heir.write_cap, turn) if leads_on else pointer.ENDED
-                if leads_on and (heir.is_shared or heir.register):
+                if leads_on and (heir.may_be_known or heir.register):
                     await _note_own_caps(session, heir)
                 return Plan(old, number, turn, section, check)
     if inherits and lives_on:

@@ -101,7 +101,7 @@ def inherited(old: Entry, heir: Entry, succession: Succession) -> Entry:
     if not passed:
         return heir
     pointers = tuple(dict.fromkeys([*passed, *heir.pointers]))[:MAX_POINTERS]
-    was = heir.was or (() if heir.is_shared or heir.register else old.was)
+    was = heir.was or (() if heir.may_be_known or heir.register else old.was)
     heir = heir.but(pointer_given=heir.pointer_given or old.pointer_given or old.given)
     return heir.but(pointers=pointers, turn=succession.turn, was=was)
 

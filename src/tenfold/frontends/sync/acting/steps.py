@@ -27,6 +27,7 @@ from tenfold.client.directory.adding.resuming import create_resumably
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.moves.leaving import leaves_share
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.listing import remove_unless_changed
 from tenfold.client.history.former_keys import check_arrival
@@ -415,10 +416,12 @@ class Steps:
         trail = (self._grid.path(self._remote.top) / parent_of(to)).trail
         ends = {step.path: entry, parent_of(to): self._remote.entries[parent_of(to)]}
         await self._check.no_log_to_meet(step.to)
+        leaves = None
         if source.cap != target.cap:
             place = (top := self._grid.path(self._remote.top)) / step.path
             try:
-                await check_arrival(place, await place.parent.trail(), top / to, await trail())
+                leaves = leaves_share(left := await place.parent.trail(), entered := await trail())
+                await check_arrival(place, left, top / to, entered)
             except PathError:  # If either end has been moved, this has the grid read again.
                 await together((self._remote.check_shared(*end) for end in ends.items()), 2)
                 raise
@@ -431,7 +434,7 @@ class Steps:
             self._record.begin(step.path, Attempt(to=step.to))
             await self._flush()
             if not (new and new.names_same(entry) and await legacy.resume_move(source, old, target, new)):
-                await source.rename(entry.name, target, name, replace=False, trail=trail)
+                await source.rename(entry.name, target, name, replace=False, leaves_share=leaves, trail=trail)
         if not step.is_replaced:
             self._note_work(step)
         elif was_shared:
