@@ -64,6 +64,17 @@ def test_a_database_is_copied_over_its_backup_with_its_log_but_not_alone(cli, ro
         assert contents(root, "db", "db-wal") == [database, day]
 
 
+@pytest.mark.parametrize("options", [["-f"], []])
+def test_a_log_is_moved_only_after_its_database(cli, root, options):
+    (root / "y").mkdir()
+    texts = {"db-wal": b"commits", "db": b"SQLite format 3\0new", "y/db": b"SQLite format 3\0old"}
+    for name, text in texts.items():
+        (root / name).create(text)
+    cli("mv", *options, *(f"{root.cap()}/{name}" for name in ("db-wal", "db", "y")), code=0 if options else 2)
+    place = root / "y" if options else root
+    assert contents(place, "db-wal", "db") == [texts["db-wal"], texts["db"]]
+
+
 def test_a_copy_does_not_change_its_source_through_a_hard_link(cli, root):
     for name in ("from/deep/b", "from/a"):
         (root / name).parent.mkdir(parents=True, exist_ok=True)

@@ -5,9 +5,11 @@ from contextlib import nullcontext
 
 import pytest
 
+from tenfold.cli.copying import Copy
+from tenfold.cli.ends import GridEnd
 from tenfold.client.directory.lease import Lease
 from tenfold.client.directory.moves.replacing import force
-from tenfold.errors import RefusedError
+from tenfold.errors import BadInputError, RefusedError
 from tests.versions.helpers import moment, on_device, texts, tree
 
 SQLITE, DUCKDB = b"SQLite format 3\0", b"checksumDUCK\0\0\0\0"
@@ -57,6 +59,21 @@ async def test_a_database_that_a_mount_has_locked_is_left_alone(world, grid, how
     await lease.give_back()
     await change()
     assert await file.read() == SQLITE
+
+
+@pytest.mark.parametrize("names", [["db", "db-wal", "db-shm"], ["db", "db-journal"], ["db-wal"]])
+@on_device()
+async def test_so_are_its_logs_by_a_copy(world, grid, names):
+    root, backup = await tree(grid, "db-wal", "db-shm"), await tree(grid, "other", *names)
+    file, before = await (root / "db").create(SQLITE), await texts(root)
+    if "db" in names:
+        await (backup / "db").put(SQLITE + b"older")
+    assert await Lease(grid, file, list, asyncio.get_running_loop().time).take()
+    await (target := await GridEnd.at(root)).load(["other", *names])
+    with pytest.raises(BadInputError, match=f"all was copied but {len(names)}"):
+        sources = await (await GridEnd.at(backup)).children()
+        await Copy(lambda *_: None, recursive=False).run(sources, target, inside=True)
+    assert await texts(root) == before | {"other": b"other"}
 
 
 @on_device()

@@ -20,6 +20,7 @@ from tenfold.cli.unfinished_copies import UnfinishedCopy
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.adding.copier import CALLS_AT_ONCE, SMALL_BYTES, Copier
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.databases import LOG_INDEX, database_of
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
@@ -109,6 +110,8 @@ class Step(NamedTuple):
     progress: Progress
     ends: object = None
     """The identity of another source, which loses its name by this step."""
+    follows: object = None
+    """For what may be a log, the identity of its database. It is copied only once that has been."""
 
 
 async def _differ(first: Sourced, second: Sourced) -> bool:
@@ -116,6 +119,15 @@ async def _differ(first: Sourced, second: Sourced) -> bool:
     return item.identity != its.identity and (
         item.size != its.size or await one.digest(item) != await other.digest(its)
     )
+
+
+def _with_logs_following(steps: list[Step]) -> list[Step]:
+    def followed(label: str) -> object:
+        log = label.endswith(LOG_INDEX) and by_label.get(database_of(label) + "-wal")
+        return log or by_label.get(database_of(label))
+
+    by_label = {step.job.target.label: step.item.identity for step in steps}
+    return [step._replace(follows=followed(step.job.target.label)) for step in steps]
 
 
 def _is_link(target: End) -> bool:
@@ -209,19 +221,34 @@ class Copy:
                         ends = identity if identity in sources else None
                 self._unread[item.identity] += 1
                 steps.append(Step(job, item, self._count(item.size), ends))
-        return steps
+        return _with_logs_following(steps)
 
     async def _copy_files(self, steps: list[Step]) -> None:
         """A source that is also a target is replaced only once it has been copied."""
-        while ready := [step for step in steps if not self._unread[step.ends]]:
-            steps = [step for step in steps if self._unread[step.ends]]
+
+        def is_ready(step: Step) -> bool:
+            return not self._unread[step.ends] and (
+                step.follows == step.item.identity or not self._unread[step.follows]
+            )
+
+        def is_plain(step: Step) -> bool:
+            """A database comes late, so that its log follows soon."""
+            return step.item.identity not in followed
+
+        followed = {step.follows for step in steps if step.follows}
+        while ready := [*filter(is_ready, steps)]:
+            ready = [*filter(is_plain, ready)] or ready
+            begun = {step.job.target for step in ready}
+            steps = [step for step in steps if step.job.target not in begun]
             await each(ready, self._copy, FILES_AT_ONCE)
             small, self._small = [step for steps in self._small.values() for step in steps], {}
             await each(small, self._copy_small, CALLS_AT_ONCE)
-        self._skipped += [(step.job.source, PathError(_IN_THE_WAY)) for step in steps]
+        for step in steps:
+            why = _IN_THE_WAY if self._unread[step.ends] else "its database has not been copied"
+            self._skipped.append((step.job.source, PathError(why)))
 
     async def _copy(self, step: Step) -> None:
-        job, item, progress, _ = step
+        job, item, progress, *_ = step
         with self._skipping(job.source):
             if isinstance(job.target, GridEnd) and job.target.new_in and item.size <= SMALL_BYTES:
                 return self._small.setdefault(job.target.new_in, []).append(step)
@@ -233,7 +260,7 @@ class Copy:
             self._unread[item.identity] -= 1
 
     async def _copy_small(self, step: Step) -> None:
-        (source, target, *_), item, progress, _ = step
+        (source, target, *_), item, progress, *_ = step
         assert isinstance(target, GridEnd) and target.new_in
 
         async def check() -> None:

@@ -5,7 +5,7 @@ So a database is never given other content as a whole while a log stays beside i
 
 import asyncio
 from collections.abc import AsyncIterator, Container
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.background.holder import Holder
@@ -30,8 +30,13 @@ _PATIENCE_S = 3.0
 _PAUSE_S = 0.25
 
 
-class HasLogError(RefusedError):
-    pass
+class DatabaseError(RefusedError):
+    """It concerns only one database and its logs."""
+
+
+def database_of(name: str) -> str:
+    """The name beside which this one would be a log or its index, if any."""
+    return next((name.removesuffix(ending) for ending in (*LOGS, LOG_INDEX) if name.endswith(ending)), "")
 
 
 async def is_database(file: File | Revision) -> bool:
@@ -61,7 +66,7 @@ async def unused(session: Session, entry: Entry, label: str) -> AsyncIterator[No
     lease, began_at = Lease(session, file, list, now), now()
     while not await lease.take():
         if now() - began_at > _PATIENCE_S + TERM_S * lease.seems_abandoned:
-            raise RefusedError(f"nothing was changed, since a program on a mount has the database {label!r} open")
+            raise DatabaseError(f"nothing was changed, since a program on a mount has the database {label!r} open")
         await asyncio.sleep(_PAUSE_S)
     try:
         yield
@@ -73,8 +78,11 @@ async def unused(session: Session, entry: Entry, label: str) -> AsyncIterator[No
 async def replacing(
     session: Session, holder: Holder | None, entry: Entry, label: str, also: Container[str] = ()
 ) -> AsyncIterator[None]:
-    """The same for a block that gives a name other content. It also raises if a database's log would stay."""
-    async with unused(session, entry, label):
+    """The same for a block that gives a database or log other content. It also raises if a log would stay."""
+    (database,) = (
+        (await holder.table.get_each([name]))[0] if holder and (name := fold(database_of(entry.name))) else [None]
+    )
+    async with unused(session, entry, label), unused(session, database, name) if database else nullcontext():
         if holder:
             await check_logs(holder, entry, label, also)
         yield
@@ -86,7 +94,7 @@ async def check_logs(holder: Holder, entry: Entry, label: str, also: Container[s
         staying = [name for ending in LOGS if (name := fold(entry.name + ending)) not in also]
         for log in filter(None, (await holder.table.get_each(staying))[0]):
             if await _has_content(holder.session, log) and await is_database(holder.session.file(entry.cap)):
-                raise HasLogError(
+                raise DatabaseError(
                     f"the database {label!r} has the log {log.name!r}, which would be played into its new content;"
                     " open and close the database, or remove the log"
                 )
