@@ -1,7 +1,8 @@
 """A database and its logs are restored and replaced as one thing."""
 
 import asyncio
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
+from functools import partial
 
 import pytest
 
@@ -9,7 +10,7 @@ from tenfold.cli.copying import Copy
 from tenfold.cli.ends import GridEnd
 from tenfold.client.directory.lease import Lease
 from tenfold.client.directory.moves.replacing import force
-from tenfold.errors import BadInputError, RefusedError
+from tenfold.errors import BadInputError, RefusedError, TenfoldError
 from tests.versions.helpers import moment, on_device, texts, tree
 
 SQLITE, DUCKDB = b"SQLite format 3\0", b"checksumDUCK\0\0\0\0"
@@ -133,3 +134,21 @@ async def test_but_not_with_that_of_an_earlier_database_of_its_name(world, grid,
     await (root / "db").remove()
     await (root if everything else root / "db").restore(everything=everything)
     assert await texts(root) == {"db": SQLITE + b"backup"}
+
+
+@pytest.mark.parametrize("backup", ["backup", "d/db"])
+@pytest.mark.parametrize("is_its_own", [False, True])
+@on_device()
+async def test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_it_went(
+    world, grid, backup, is_its_own
+):
+    root = await tree(grid, "db", "db-wal", backup)
+    for name in backup, "db":
+        await (root / name).put(SQLITE + name.encode())
+    await (root / "db").remove()
+    steps = [(root / "db-wal").remove, partial((root / backup).rename, root / "db")]
+    for step in reversed(steps) if is_its_own else steps:
+        await step()
+    with suppress(TenfoldError):  # The earlier database's name is in use.
+        await root.restore(everything=True)
+    assert ("db-wal" in await texts(root)) == is_its_own

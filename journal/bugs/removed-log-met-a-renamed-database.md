@@ -1,0 +1,13 @@
+# A removed log came back beside a database that had been renamed to its name
+
+**Found by** an independent tester of the clients.
+
+**Seen.** After `rm db db-wal` and `mv backup db`, `trash restore --all` put the log beside the backup, whose tables it replaced.
+
+**Cause.** A log stays in the trash if its database has changed since, and a rename to a free name changes no time.
+
+**Fix.** A database that has ever been renamed or moved gets the log only if the directory's history shows it under that name before the log was removed.
+
+**Cost.** Without history such a log stays in the trash, with a warning. It can be restored by its name.
+
+**Test.** `versions/test_databases.py::test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_it_went`.
