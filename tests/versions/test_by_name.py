@@ -234,6 +234,16 @@ async def test_it_goes_to_the_trash_if_it_has_a_name_that_another_is_to_get_back
 
 
 @on_device()
+async def test_so_does_one_that_may_have_been_in_a_directory_that_is_gone(world, grid):
+    root = await tree(grid, "a", "c", "d/f")
+    then = await moment(grid)
+    await (root / "d").remove(recursive=True, final=True)
+    await (root / "a").rename(root / "c")
+    assert lines(await root.restore_to(then)) == ["create a", "create c", "skip d", "trash c"]
+    assert await texts(root) == {"a": b"a", "c": b"c"}
+
+
+@on_device()
 async def test_a_file_has_its_old_content_before_it_is_moved_back(world, grid, monkeypatch):
     root = await tree(grid, "d/wages")
     then = await moment(grid)

@@ -7,7 +7,7 @@ every old version can be fetched.
 - Old content goes only under keys that opened it then, fresh keys, or those of an editor's later file whose cap was
   never given out, and which has come from no shared directory.
 - The directories that lead to the path are used as they stand, or made anew. A newer one that is shared is refused.
-- While an old directory cannot be read, nothing that existed then goes to the trash.
+- While an old directory cannot be read, nothing that existed then goes to the trash, unless its name is needed.
 - A database's logs come back only if it and they are all of that very time (see `directory/databases.py`).
 """
 
@@ -422,9 +422,8 @@ class Plan:
                 self._unmatch(old)
                 spots.add(spot_of(item))
         for parent, item in list(self.added()) if spots else ():
-            is_in_the_way = any(fold(old.entry.name) == fold(item.name) for old in parent.children)
-            if not (is_in_the_way or spots.isdisjoint(map(spot_of, self.walk.under(item) or [item]))):
-                self._keep(parent, item, "it has been unshared since, so it stays where it is")
+            if not spots.isdisjoint(map(spot_of, self.walk.under(item) or [item])):
+                self._spare(parent, item, "it has been unshared since, so it stays where it is")
 
     def _leads_out(self, link: Old) -> bool:
         if link.only or link.entry.counted or not isinstance(link.entry.cap, WriteCap):
@@ -436,7 +435,12 @@ class Plan:
         parent, item = added
         for one in self.walk.under(item) or [item]:
             if one.entry.counted and any([await self._names.existed(cap, self._time_us) for cap in one.entry.caps]):
-                return self._keep(parent, item, "where it was is not known")
+                return self._spare(parent, item, "where it was is not known")
+
+    def _spare(self, parent: Old, item: Item, why: str) -> None:
+        """Unless another is to get its name back."""
+        if not any(fold(old.entry.name) == fold(item.name) for old in parent.children if old.match or not old.problem):
+            self._keep(parent, item, why)
 
     def _keep(self, parent: Old, item: Item, why: str) -> None:
         parent.children.append(old := Old(parent.path / item.name, item.entry, is_placed=True, problem=why))
