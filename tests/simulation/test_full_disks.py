@@ -5,6 +5,8 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from unittest import mock
 
+import pytest
+
 from tenfold.errors import RefusedError
 from tenfold.store.errors import DiskFullError
 from tests.simulation.machines import outcome
@@ -13,6 +15,23 @@ from tests.simulation.world import simulated
 
 def without_reserve(server):
     return mock.patch.object(server.server.store, "put_meta", side_effect=DiskFullError("the disk is full"))
+
+
+@pytest.mark.parametrize("content", [b"", b"x"])
+@simulated(converges=False)
+async def test_files_that_full_disks_have_refused_take_none_of_the_room_for_deletions(world, content):
+    device = world.device()
+    await device.create(b"first")
+    await asyncio.sleep(70)
+    for server in (full := world.servers[:3]):
+        server.drive.fill()
+    await asyncio.sleep(5)
+    files = [await device.create(content) for _ in range(100)]
+    await asyncio.sleep(5)
+    world.servers[9].kill()
+    for file in files[-3:]:
+        await file.delete()
+    assert not any([(await server.state(file.cap.index)).doubts for server in full for file in files])
 
 
 @simulated(converges=False)
