@@ -36,7 +36,7 @@ Four machines are restored with their keys, and three others missed the last sav
 Eight founders with neither folder are likewise a new cooperative that two volunteers have yet to join. Waiting for those two would end that case and stop every such cooperative; ten would still found it anew.
 Both have more than three holders that deny what they acknowledged. [The argument as first written](bugs/limits-of-forgetting.md) holds.
 
-One such machine is K25's liar. Where only its data folder goes back, the argument does not hold, and [a fix is left to land](bugs/power-cut-hid-a-lost-save.md).
+One such machine is K25's liar. Where only its data folder goes back, the argument did not hold, and [that is fixed](bugs/power-cut-hid-a-lost-save.md).
 
 ## An unconfirmed edit that is shown, and then dropped
 

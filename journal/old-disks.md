@@ -14,7 +14,7 @@ That was wrong in one direction and slow in the other.
 |---|---|
 | A number for each start, beside the keys | Misses a backup taken while the server ran |
 | A counter that ticks every few seconds | Misses a backup, a save and a kill within one tick, and calls a backup old that lacks nothing |
-| Sync the key folder before each acknowledgement | Exact, but a second sync in every save, often on the same arm. [Since tried for notices](bugs/power-cut-hid-a-lost-save.md) |
+| Sync the key folder before each acknowledgement | Exact, but a second sync in every save, often on the same arm. [Since done for notices](bugs/power-cut-hid-a-lost-save.md) |
 | The folder's inode numbers | A snapshot of the block device keeps them, and moving the folder changes them |
 | Neighbours say "you had more" | One liar could make all ten forget after a power cut |
 | **Copy the store's change number after it is durable: to the key folder unsynced, and signed to the neighbours** | Chosen |

@@ -24,4 +24,4 @@ An earlier pair of runs gave 17 s for 0.5.0 and 19 s for the cure, before [the s
 
 **Tests.** Two in `tests/simulation/test_full_disks.py`, which were expected failures.
 `test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_disks` was one too, and now passes, most likely because refused saves no longer use up room with their retries. That is the "failure" for which the cure was first dropped.
-Its bug remains with more edits, so the test has a second case, which is expected to fail.
+Its bug remains with more edits, so the next test is expected to fail.

@@ -169,12 +169,7 @@ async def test_a_name_can_be_removed_after_many_edits_on_four_filled_disks(world
     await device.run(path.remove(final=True))
 
 
-NO_ROOM = pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edits apart")
-
-
-@pytest.mark.parametrize("more_rounds", [0, pytest.param(3, marks=NO_ROOM)])
-@simulated(converges=False)
-async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_disks(world, more_rounds):
+async def remove_after_edits_on_four_filled_disks(world, more_rounds):
     device = world.device()
     path = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "note"
     await device.run(path.create(b"note"))
@@ -189,6 +184,18 @@ async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_di
     for edited in [files[-10:], *[files] * more_rounds]:
         await asyncio.gather(*(outcome(device.run(file.write(0, b"y"))) for file in edited))
     await device.run(path.remove(final=True))
+
+
+@simulated(converges=False)
+async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_disks(world):
+    await remove_after_edits_on_four_filled_disks(world, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edits apart")
+@simulated(seeds=range(5), converges=False)
+async def test_so_it_can_after_more_rounds_of_edits(world):
+    """In about one schedule of five, some room happens to be left."""
+    await remove_after_edits_on_four_filled_disks(world, 3)
 
 
 @simulated(converges=False)

@@ -128,3 +128,13 @@ async def test_revoked_holders_that_come_back_give_an_idle_device_no_old_version
     for server in holders[6:]:
         server.pause()
     assert await outcome(idle.read()) != b"_"
+
+
+@simulated(servers=15, group_bits=0, converges=False)
+async def test_four_holders_whose_key_folders_hang_are_replaced(world):
+    file, holders = await stored(world)
+    for server in holders[:4]:
+        server.key_drive.hung_until = world.clock() + 1000
+    await outcome(file.append(b"A"))
+    await asyncio.sleep(30)
+    await file.append(b"B")

@@ -25,7 +25,8 @@ GONE_HOURS = 7 * 24
 _PREFIX = b"doubt/"
 _MAX_ASKED = 256
 _AT_ONCE = 32
-_REST_EACH_S = 0.05
+_REST_EACH_S = 0.1
+"""A session that breaks sends all its open questions again, so a round may cost several for each case."""
 _LONGEST_REST_S = 5.0
 
 
