@@ -1,8 +1,14 @@
 """A file is not deleted or unshared while it has a hard link in a trash that the member could empty."""
 
+import asyncio
+import itertools
+
 import pytest
 
 from tenfold.client.directory.links.removed_links import RemovedLinkError
+from tenfold.client.directory.register import Register
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trash.filing import dropped, file_rows
 from tests.members.household import Household
 from tests.members.test_keeping_every_name import a_month_later
 from tests.members.test_link_copies import LINKED, OLD, REMOVED, holding
@@ -89,3 +95,38 @@ async def test_a_link_in_a_colleagues_private_trash_does_not_keep_the_caps_alive
     await link.restore()
     assert (await home.shown(cap), await home.shown(await link.cap())) == (None, OLD)
     await sam.chores.close()
+
+
+async def file_late(home, rows, steps, *meanwhile):
+    """A session that has seen these rows sleeps through the commands. Returns whether it did."""
+    grid = home.session(steps=steps)
+    grid.awake, filing = asyncio.Event(), asyncio.ensure_future(file_rows(grid, home.top, rows))
+    while grid.steps >= 0 and not filing.done():
+        await asyncio.sleep(0)
+    slept = not filing.done()
+    await Table(home.session(), home.top).edit(lambda table: table.swap(rows[0].name, dropped))  # As its filer does.
+    await home.do(*meanwhile)
+    grid.awake.set()
+    await filing
+    await grid.chores.close()
+    return slept
+
+
+@pytest.mark.parametrize("is_spare_already", [False, True])
+async def test_a_session_that_files_a_row_late_does_not_uncount_its_restored_name(is_spare_already, monkeypatch):
+    monkeypatch.setattr(Register, "_prune", lambda self, _: self._session.turn())  # Its save may be on its way.
+    for steps in itertools.count():
+        home = await Household.make("mkdir d", "put f text", "ln f d/g", seed=steps)
+        grid = home.session()
+        other = Register(home.session(), (await home.entries())["d/g"])
+        await (other.doubt() if is_spare_already else home.do("final d/g"))
+        await grid.directory(home.top).remove("f", wait=True)
+        rows = (await Table(grid, home.top).listing()).hidden
+        grid.steps = 0  # It has filed the row, but not dropped it.
+        await grid.chores.close()
+        await other.confirm()
+        slept = await file_late(home, rows, steps, "restore f", *["ln f d/g"] * (not is_spare_already))
+        await home.do("final d/g")
+        assert rows and await home.files() == {"f": "text"}
+        if not slept:
+            break

@@ -17,7 +17,7 @@ is made before an entry names it, and lists just the first name.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Annotated, TypeVar
 
@@ -171,7 +171,7 @@ class Register:
         await self._add(lambda names: names.counted.add(token), _Names({FIRST}))
 
     async def settle(self) -> None:
-        """Records the verdict on this name."""
+        """Records the verdict on this name. It always saves."""
         await self._edit(lambda _: None, only_own=True)
 
     async def count_again(self) -> bool:
@@ -237,8 +237,18 @@ class Register:
         with suppress(TenfoldError):
             await self._edit(lambda names: names.in_use.clear(), only_own=True)
 
-    async def remove_if_spare(self, *, wants_copy: bool = False) -> bool:
-        """Stops counting this name, if the file has another in use. Returns whether so."""
+    async def remove_if_spare(
+        self, *, wants_copy: bool = False, is_removed: Callable[[], Awaitable[bool]] | None = None
+    ) -> bool:
+        """Stops counting this name, if the file has another in use. Returns whether so.
+
+        `is_removed` is asked after the register is read. A restore changes its answer and then calls `settle`, so one
+        of the two sees the other.
+        """
+
+        async def check() -> None:
+            if is_removed and not await is_removed():
+                raise _Unchanged
 
         def remove(names: _Names) -> bool:
             if self._token in names.counted and names.in_use <= {self._token}:
@@ -249,7 +259,7 @@ class Register:
             return True
 
         try:
-            return await self._edit(remove, prune=True)
+            return await self._edit(remove, prune=True, check=check)
         except DeletedError:  # The file has ended since an earlier call.
             return wants_copy
         except (_Unchanged, NotFoundError):
@@ -310,12 +320,21 @@ class Register:
             return _Names() if isinstance(error, DeletedError) else _Names({FIRST})
         return await self._decided(names, names.pending)
 
-    async def _edit(self, change: Callable[[_Names], T], *, only_own: bool = False, prune: bool = False) -> T:
+    async def _edit(
+        self,
+        change: Callable[[_Names], T],
+        *,
+        only_own: bool = False,
+        prune: bool = False,
+        check: Callable[[], Awaitable[None]] | None = None,
+    ) -> T:
         """With `only_own`, the change does not depend on the count, so other names that are being made are let be."""
 
         async def edit(draft: Draft) -> T:
             names = _parse(await draft.read(0, draft.size))
             result = change(await self._decided(names, {self._token} if only_own else names.pending))
+            if check:
+                await check()
             if prune:
                 await self._prune(names.removed)
             await draft.truncate(0)

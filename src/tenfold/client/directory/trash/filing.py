@@ -53,7 +53,7 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
             session.chores.filed.add(directory)
             session.chores.progress += 1
 
-    are_spare = await each(rows, partial(_uncount_if_spare, session))
+    are_spare = await each(rows, partial(_uncount_if_spare, session, directory))
     spare = {row.name for row, is_spare in zip(rows, are_spare, strict=True) if is_spare}
     have_left = await each(links := [row for row in rows if row.name in spare], partial(_has_left_trash, session))
     left = {row.name for row, has_left in zip(links, have_left, strict=True) if has_left}
@@ -93,13 +93,21 @@ def dropped(row: Entry | None) -> Entry | None:
     return None if row and is_bound_for_trash(row) else row
 
 
-async def _uncount_if_spare(session: Session, row: Entry) -> bool:
+async def _uncount_if_spare(session: Session, directory: WriteCap, row: Entry) -> bool:
     """Returns whether so. A name that has pointers is never spare, since their caps are to work until it expires."""
+
+    async def is_removed() -> bool:
+        """Since the row was seen, it may have been filed and its name restored."""
+        with suppress(NotFoundError), vouched():
+            return (await Table(session, directory).get_each([row.name]))[0] != [None]
+        return False
+
     needed = legacy_marks.is_stamped(row) or row.pointers or (row.kind is Kind.DIRECTORY and row.owned)
     if row.register:
-        if not needed and await Register(session, row).remove_if_spare(wants_copy=row.kind is Kind.FILE):
+        register = Register(session, row)
+        if not needed and await register.remove_if_spare(wants_copy=row.kind is Kind.FILE, is_removed=is_removed):
             return True
-        await Register(session, row).doubt()
+        await register.doubt()
     return False
 
 
