@@ -118,7 +118,7 @@ async def test_a_name_comes_back_as_it_was(command):
     assert (await tree.names(), await tree.trash()) == (without(name), [name])
     await tree.do(f"restore {name}")
     assert (await tree.names(), await tree.trash()) == (START, [])
-    unseen = {"ctime_ns": 0, "serial": 0}
+    unseen = {"ctime_ns": 0, "serial": 0, "private_serial": 0}
     assert (await tree.entries())[name].but(**unseen) == before[name].but(**unseen)
     await tree.assert_nothing_leaks()
 
