@@ -22,7 +22,10 @@ An independent tester found three gaps in this fix. A row lost its notes on its 
 
 **Cost.** An edit numbered 1 by name reads its whole directory, saves it, and enters its file's line twice. A renamed row grows by 9 bytes, and 6 for each further name.
 
-**Left.** A new directory has no trace of the one whose name it took, so rotating a whole directory still lets number 1 apply again. That is an expected failure.
-It would take a signature in every directory on the path, and the editor may be unable to write those. Moves by 0.6.0 leave no trace either, nor do moves to another directory if the first attempt came by cap.
+**Whole directories.** A new directory had no trace of the one whose name it took. So a renamed directory's row keeps its names too, and the edit follows its path through each directory that has had a name on it.
+A first attempt that meets the fence is refused unless its path still leads to it. An edit numbered 1 by name now reads every directory on its path, and saves none but its own.
+
+**Left.** A directory that is moved into another leaves no trace. That is an expected failure. It would take a signature in every directory on the path, so every such edit would save the root,
+and moving a directory would have to collect those of its whole tree. Moves by 0.6.0 leave no trace either, nor do moves to another directory if the first attempt came by cap.
 
 **Tests.** `tests/simulation/test_counts_and_renames.py`, under "Rotation by several processes".

@@ -430,7 +430,6 @@ async def test_a_first_edit_does_not_follow_its_open_file_out_of_the_directory(w
     assert [await ledger.text(name) for name in ("ledger", "old/ledger")] == [b"t", b""]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new directory has no trace of the old one's names")
 @simulated(converges=False)
 async def test_a_first_edit_is_not_applied_again_after_its_whole_directory_was_rotated(world):
     ledger = await Ledger().make(world)
@@ -443,6 +442,59 @@ async def test_a_first_edit_is_not_applied_again_after_its_whole_directory_was_r
             await ledger.pay("till:1")
         await run(logs.rename(logs.parent / old))
     assert await run((await run((logs.parent / "second/ledger").open())).read()) == b""
+
+
+async def in_directories(world):
+    ledger = await Ledger().make(world)
+    ledger.path = ledger.path.parent / "shop/logs/ledger"
+    await renew_directories(ledger)
+    return ledger
+
+
+async def renew_directories(ledger, *moves):
+    for old, new in map(str.split, moves):
+        await ledger.editor.run((ledger.folder / old).rename(ledger.folder / new))
+    await ledger.editor.run((ledger.folder / "shop/logs").mkdir(parents=True))
+    await ledger.editor.run((ledger.folder / "shop/logs/ledger").create(b""))
+
+
+ELSEWHERE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the directory has left no trace")
+
+
+@pytest.mark.parametrize(
+    "moves",
+    [
+        ["shop old"],
+        ["shop/logs shop/old", "shop/old shop/older"],
+        ["shop/logs/ledger shop/logs/old", "shop/logs shop/old", "shop old"],
+        pytest.param(["shop/logs old"], marks=ELSEWHERE),
+    ],
+)
+@simulated(converges=False)
+async def test_nor_is_it_after_any_directory_on_its_path_was_moved_aside(world, moves):
+    ledger = await in_directories(world)
+    await ledger.pay("till:1")
+    await renew_directories(ledger, *moves)
+    with pytest.raises(ConflictError, match="number its edits under another name"):
+        await ledger.pay("till:1")
+    assert [await ledger.pay("shop:1") for _ in range(2)] == [False, True]
+    assert await ledger.text("ledger") == b"s"
+
+
+@simulated(converges=False)
+async def test_nor_is_a_first_attempt_that_its_directorys_rotation_and_its_repeat_have_overtaken(world):
+    ledger = await in_directories(world)
+    file = await ledger.open()
+    slow = world.hold(Write, sources=[ledger.till], where=lambda one: Header.parse(one.header).index == file.cap.index)
+    paying = asyncio.ensure_future(ledger.pay("till:1", file))
+    await world.until(lambda: slow.caught)
+    await renew_directories(ledger, "shop old")
+    repeat = await ledger.editor.run((ledger.folder / "shop/logs/ledger").open())
+    await ledger.editor.run(repeat.append(b"t", once="till:1"))
+    slow.release()
+    with pytest.raises(ConflictError, match="open it again"):
+        await paying
+    assert await ledger.till.run(file.read()) == b""
 
 
 RIVALS = {

@@ -1,26 +1,29 @@
 """The name by which a file was opened, as an edit numbered 1 needs it. `write/first_edit.py` has the rules.
 
 Number 1 may be the repeat of an edit that reached the name's former file, as after the rotation of a log. Nothing tells
-it from a new file's first edit. So a renamed file remembers its names, and the edit is refused while a file that had
-its name has counted its program. Such files are fenced too, in case the first attempt is still on its way.
+it from a new file's first edit. So what is renamed remembers its names, and the edit is refused while a file that had
+its path has counted its program. Such files are fenced too, in case the first attempt is still on its way.
 
 A file in another directory is out of sight. So the edit first signs its row, and a move copies those signatures into
 the header of the directory that it leaves. An edit that finds its own there is refused.
 """
 
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 
 from tenfold.client.directory.background.holder import Holder
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.names import TRASH_LABEL, fold
 from tenfold.client.directory.renames.pointers import fence
 from tenfold.client.directory.stored.rows import Rows
+from tenfold.client.directory.table import Table
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.once import MAX_NAMES, SALT_BYTES, Record, masked
-from tenfold.errors import ConflictError, DeletedError
-from tenfold.format.caps import Cap
+from tenfold.errors import ConflictError, DeletedError, NotFoundError
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.sections import Tag
 
@@ -31,7 +34,7 @@ _HASH_BYTES = 4
 
 def noting_name(entry: Entry) -> Entry:
     """For an entry that is about to be renamed."""
-    if entry.kind is not Kind.FILE:
+    if not entry.cap:
         return entry
     return entry.but(former_names=tuple(dict.fromkeys((_hashed(entry.name), *entry.former_names)))[:_MAX_FORMER_NAMES])
 
@@ -65,11 +68,25 @@ def _hashed(name: str) -> bytes:
     return tagged_hash("former-name", fold(name).encode(errors="surrogatepass"))[:_HASH_BYTES]
 
 
+def _moved(name: str) -> ConflictError:
+    return ConflictError(f"{name!r} has been replaced or moved, and nothing was applied; open it again")
+
+
+def _predecessors(entry: Entry, beside: list[Entry], elsewhere: list[Entry]) -> list[Entry]:
+    """The other rows that its path may have led to: in its own directory, and in those that have had that one's."""
+    name, hashed = fold(entry.name), _hashed(entry.name)
+    rows = [row for row in (*beside, *elsewhere) if hashed in row.former_names or fold(row.name) == entry.aside]
+    rows += [row for row in elsewhere if fold(row.name) == name]
+    return [row for row in rows if row.kind is entry.kind and not row.names_same(entry)]
+
+
 @dataclass(frozen=True)
 class OpenedName:
     holder: Holder
     entry: Entry
     may_be_reused: bool = True
+    above: Sequence[Entry] = ()
+    """The directories on its path, from the root to the holder."""
 
     async def confirm(self, caps: set[Cap], program: str, *, is_fenced: bool) -> None:
         """Saves the row, so that a rename which has read it starts again. One that has marked it is settled first.
@@ -79,7 +96,7 @@ class OpenedName:
 
         async def sign(rows: Rows) -> None:
             if not (row := await rows.get(now_named)) or caps.isdisjoint(row.caps):
-                raise ConflictError(f"{name!r} has been replaced or moved, and nothing was applied; open it again")
+                raise _moved(name)
             salt, departed = _departed(rows.draft)
             if self.may_be_reused and edit not in row.first_edits and _salted(salt, edit) in departed:
                 raise ConflictError(
@@ -92,8 +109,9 @@ class OpenedName:
         name = now_named = self.entry.name
         edit, now_ns = _hashed(f"{name}/{program}"), self.holder.session.peers.host.wall_us() * 1000
         if self.may_be_reused:
+            elsewhere = await self._rows_in_former_directories(is_fenced=is_fenced)
             entries = (await self.holder.table.listing()).entries
-            await self._rule_out_renamed(entries, program)
+            await self._rule_out_renamed(_predecessors(self.entry, entries, elsewhere), program)
             names = [entry.name for entry in entries if not caps.isdisjoint(entry.caps)]
             now_named = names[0] if names and not (is_fenced or name in names) else name
         with suppress(*[ConflictError, DeletedError] * (not (is_fenced or self.may_be_reused))):
@@ -109,9 +127,25 @@ class OpenedName:
                     " saving it, try again, and if this is a new file, number its edits under another name"
                 )
 
-        name = _hashed(self.entry.name)
         for former in entries:
-            had_name = name in former.former_names or fold(former.name) == self.entry.aside
-            if had_name and former.kind is Kind.FILE and former.counted and not former.names_same(self.entry):
+            if former.counted:
                 with suppress(DeletedError):
                     await fence(self.holder.session, former, partial(check, former))
+
+    async def _rows_in_former_directories(self, *, is_fenced: bool) -> list[Entry]:
+        """In those that have had its directory's path. A fenced file must not have lost that path itself."""
+        others: list[Entry] = []
+        for parent, entry in pairwise(self.above):
+            rows = await self._rows_in([parent])
+            if is_fenced and not any(row.name == entry.name and row.names_same(entry) for row in rows):
+                raise _moved(entry.name)
+            others = _predecessors(entry, rows, await self._rows_in(others))
+        return await self._rows_in(others)
+
+    async def _rows_in(self, directories: list[Entry]) -> list[Entry]:
+        session, rows = self.holder.session, []
+        for directory in directories:
+            if isinstance(directory.cap, WriteCap):
+                with suppress(NotFoundError if directory.state is State.NEW else DeletedError):
+                    rows += (await Table(session, directory.cap).listing()).entries
+        return rows
