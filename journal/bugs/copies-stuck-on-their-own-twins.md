@@ -8,6 +8,8 @@
 
 **Fix.** The rule covers its own attempt too, of which it knows that nobody was told "saved". If the absent three have it, that is [K28](../attempts-at-the-limits.md#k28), as for the others.
 
-**Left.** One seed of the 40 still ends as unknown, with and without the sync. There the twins are widely held, and the seven votes seem not to decide them, as in K52.
+**Left.** Two seeds of 60 still end as unknown, and the holders' states show why. In both, four of the seven had one twin first, and three had others, among them a higher one that all seven know.
+If the absent three had the first one too, it was saved. If they had the higher first, ten holders choose that, and a read may have shown it. The seven answer alike in both, so no choice is safe: this is K52.
+The expected failure is `test_seven_holders_decide_between_racing_copies_although_three_are_away`.
 
 **Test.** `test_a_copy_gives_up_its_own_twin_too_if_none_has_reached_three` in `tests/protocol/test_three_twins.py`.

@@ -22,6 +22,9 @@ Holders also ask again about a version that they have ruled out, when a fellow t
 **A bug in the first fix.** An independent tester found it on a half-upgraded grid. Servers of 0.6.0 follow the others' fences, but go on ruling the version out. A read showed it behind their fences,
 and the next heard four of them and passed it over. Such a fence no longer counts. Readers of 0.6.0 still count it, until the servers are upgraded. Two liars could do the same, as one can in K27.
 
+That is an expected failure, `test_nor_does_a_read_by_an_older_device`. Both the reader and the holders at fault run 0.6.0, so the upgraded ones could only withhold their fences until the rest have followed.
+That would hide the confirmed file meanwhile, which is the worse bug.
+
 **Cost.** An edit of unknown outcome takes effect without another save. It would have with the next one.
 
 **Left.** It takes eight honest holders, and about 10 to 20 s. The rest is K51 and K54: see [the limits](../limits-of-seven-and-four.md).

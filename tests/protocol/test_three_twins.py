@@ -83,3 +83,11 @@ def test_a_copy_that_hears_seven_does_not_give_up_a_twin_that_the_other_three_ha
 def test_a_copy_gives_up_its_own_twin_too_if_none_has_reached_three():
     base = choice(holders("0 0 1 1 2 2 -"), overdue=True, own=[triplet(2).id])
     assert base and base.id == triplet(2).parent
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the three that are away may have saved or shown either")
+def test_seven_holders_decide_between_racing_copies_although_three_are_away():
+    seven = "01 01 01 01 10 10 10"
+    if choice(holders(f"{seven} 10 10 10"), overdue=True) == choice(holders(f"{seven} 01 01 01"), overdue=True):
+        pytest.fail("the three make no difference")
+    assert choice(holders(seven), overdue=True)
