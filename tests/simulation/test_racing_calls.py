@@ -8,6 +8,7 @@ from itertools import pairwise
 import pytest
 
 from tenfold.errors import ConflictError, DeletedError
+from tenfold.protocol.wire.history_messages import GetKept
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
@@ -161,3 +162,17 @@ async def test_some_order_of_the_calls_explains_their_results(world, programs):
             assert is_explained(calls, first, await judge.run(judged.read()), history), calls
     assert isinstance(await watching, DeletedError)
     assert all(earlier.sequence < later.sequence for earlier, later in pairwise(seen))
+
+
+@simulated(converges=False, history=True)
+async def test_a_restore_that_a_deletion_overtakes_says_so(world):
+    restorer, file = world.device(), await world.device().create(FIRST)
+    version = (await file.stat()).version
+    await file.replace(b"second")
+    slow = world.hold(GetKept, sources=[restorer])
+    restoring = asyncio.ensure_future(outcome(restorer.run(restorer.grid.file(file.cap).restore(version=version))))
+    await world.until(lambda: slow.caught)
+    await file.delete()
+    await asyncio.sleep(0.5)
+    slow.release()
+    assert isinstance(await restoring, DeletedError)
