@@ -12,6 +12,8 @@ Every release counts an entry's moves. So the entry now also counts those that a
 The cost is that a file which 0.6.0 saved by renaming from another directory is restored under new caps.
 
 **Still open.** If 0.6.0 itself moves such a file over another, nothing marks its header, and a restore by cap has no entry to ask. Refusing all of those would refuse every file that an editor saved under 0.6.0.
+The caps that `create()` and `mkdir()` return are not noted. Noting them all was tried, and failed eight of 180 nearby tests: every save by renaming then brought caps of its own, so it could not be restored by cap, and the trash merged into no directory that a program had made.
+Nor would it be enough, since `open()`, `entry()` and each listing show the same caps.
 A forged `was` gains the writer of a noted share nothing, as a test shows.
 
 **Tests.** `versions/test_former_keys.py`.

@@ -268,3 +268,15 @@ async def test_nor_any_replaced_file_from_being_erased(world, grid, is_final):
     for server in world.servers:
         server.skew_s -= 40 * DAY_S
     assert not [one for cap in caps[:-1] for one in await grid.file(cap).past.own() if one.has_content]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `cap` and `read_cap` note that a cap is given out")
+@on_device()
+async def test_a_restore_puts_nothing_into_a_newer_directory_whose_maker_has_given_its_cap_away(world, grid):
+    root = await tree(grid, "d/pay")
+    then = await moment(grid)
+    await (root / "d").remove(recursive=True)
+    sams = grid.path((await (root / "d").mkdir()).read_cap())
+    with suppress(RefusedError):
+        await (root / "d/pay").restore_to(then)
+    assert await texts(sams) == {}
