@@ -255,3 +255,23 @@ def test_one_holders_mapped_page_does_not_undo_the_same_bytes_that_another_has_s
         with contextlib.suppress(OSError):
             memory.flush()
     assert stored.read() == b"NEW.."
+
+
+@pytest.mark.parametrize("unshared", ["jobs", "jobs/lock"])
+def test_a_lock_that_unshare_has_ended_guards_no_change_once_another_device_has_it(here, there, root, opened, unshared):
+    (root / "jobs").mkdir()
+    (root / "jobs/lock").create(b""), (root / "jobs/count").create(b"0")
+    fcntl.flock(opened(here / "jobs/lock"), fcntl.LOCK_EX)
+    (root / unshared).unshare()
+    sh("flock jobs/lock sh -c 'printf theirs > jobs/count'", there.path)
+    with pytest.raises(OSError, match=STALE):
+        (here / "jobs/count").write_bytes(b"outdated")
+    assert (root / "jobs/count").open().read() == b"theirs"
+
+
+def test_unsharing_a_file_that_is_no_longer_locked_delays_no_lock(here, there, root, grid):
+    stored = (root / "lock").create(b"")
+    sh("flock lock true", here.path)
+    wait_for(lambda: not grid.open(lease_cap(stored.cap)).read())
+    (root / "lock").unshare()
+    sh("flock --nonblock lock true", there.path)

@@ -15,7 +15,15 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import BygoneError, ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.errors import (
+    BygoneError,
+    ConflictError,
+    NotFoundError,
+    OutcomeUnknownError,
+    RefusedError,
+    TenfoldError,
+)
+from tenfold.format.caps import WriteCap
 from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
 
@@ -58,12 +66,12 @@ class Lease:
         """When it was last taken, nobody had had it since this device gave it back."""
         self.given_back: Stat | None = None
         self._awaited, self._now = awaited, now
-        self._host = grid.peers.host
+        self._grid, self._host = grid, grid.peers.host
         self.index = guarded.content_cap.index
         """That of the one file whose locks it covers."""
         self._guarded = guarded
         self._file = grid.file(lease_cap(guarded.content_cap.write_cap()))
-        self.token = self._new_token()
+        self.token = _new_token(self._grid)
         self._renewing: asyncio.Task[None] | None = None
         self._renewed_at = 0.0
         self._rival: tuple[Stat, float] | None = None
@@ -113,7 +121,7 @@ class Lease:
             return False
         except BygoneError:
             # Lost disks have hidden who holds it. A token of nobody's has everyone wait a term, and take over.
-            await self._file.revive(self._new_token())
+            await self._file.revive(_new_token(self._grid))
             return False
         if took_over:
             await _fence(self._guarded)
@@ -140,7 +148,7 @@ class Lease:
             self._renewing = self.given_back = None
             with contextlib.suppress(TenfoldError):
                 self.given_back = await self._file.commit(give_back)
-                self.token = self._new_token()
+                self.token = _new_token(self._grid)
 
     async def delete(self) -> None:
         """For a lease whose file turns out to be deleted. Whoever did that may have found no lease to delete."""
@@ -148,13 +156,8 @@ class Lease:
             if await presence(self._guarded) is Presence.DELETED:
                 await self._file.delete()
 
-    def _new_token(self) -> bytes:
-        return _FORMAT + self._host.random.randbytes(_TOKEN_BYTES - len(_FORMAT))
-
     async def _write(self, draft: Draft) -> None:
-        draft.sections |= _OVERDRAFT
-        await draft.truncate(0)
-        await draft.write(0, b"".join([self.token, *self._awaited()][:_MOST_TOKENS]))
+        await _write_tokens(draft, [self.token, *self._awaited()])
 
     async def _keep(self) -> None:
         while not self.lost:
@@ -174,6 +177,34 @@ class Lease:
             self._renewed_at = max(self._renewed_at, started_at)
         except (_Taken, NotFoundError):
             self.lost = True
+
+
+async def bar_copy(session: Session, old: WriteCap, new: WriteCap) -> None:
+    """For a file that is moving to a fresh key. If it may be locked, both leases become nobody's.
+
+    So everyone waits a term, in which the holder finds that it has lost the lock.
+    """
+
+    async def end(draft: Draft) -> None:
+        await _write_tokens(draft, [_new_token(session)])
+
+    lease = session.file(lease_cap(old))
+    with contextlib.suppress(TenfoldError):
+        if await presence(lease) in (Presence.ABSENT, Presence.DELETED) or not (await lease.stat()).size:
+            return
+        await lease.edit(end)
+    with contextlib.suppress(TenfoldError):  # Taking caps back comes first.
+        await session.file(lease_cap(new)).create(_new_token(session), None, new_key=False, sections=_OVERDRAFT)
+
+
+async def _write_tokens(draft: Draft, tokens: list[bytes]) -> None:
+    draft.sections |= _OVERDRAFT
+    await draft.truncate(0)
+    await draft.write(0, b"".join(tokens[:_MOST_TOKENS]))
+
+
+def _new_token(session: Session) -> bytes:
+    return _FORMAT + session.peers.host.random.randbytes(_TOKEN_BYTES - len(_FORMAT))
 
 
 async def _fence(file: File) -> None:

@@ -90,6 +90,7 @@ class Removal:
                     await self._free_copy(row, above, rescuer)
             if row.next_cap:  # It has no entries of its own, only copies of those that are about to be freed.
                 await self._delete(row.next_cap, missing_ok=True)
+                await self.delete_if_made(lease_cap(row.next_cap.write_cap()))
             if row.next_cap and register:
                 await self._delete(Register(self._session, row.superseded()).file.cap, missing_ok=True)
             if not cap.directory:

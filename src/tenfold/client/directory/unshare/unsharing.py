@@ -30,13 +30,14 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
+from tenfold.client.directory.lease import bar_copy
 from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.legacy import renames as legacy_renames
 from tenfold.client.directory.links import removed_links
 from tenfold.client.directory.links.link_copies import Ending, LinkCopies
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.removal.removing import Removal
+from tenfold.client.directory.removal.removing import Removal, lease_cap
 from tenfold.client.directory.renames.origin import copy_departed
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.shortages.overdraft import making
@@ -142,6 +143,7 @@ async def call_off(name: Name) -> None:
             is_open = True
         if is_open:
             await copy.delete(missing_ok=True, itself=True, before=unless_saved)
+            await Removal(session).delete_if_made(lease_cap(new))
         await holder.edit(forget)
 
 
@@ -293,6 +295,8 @@ class Unsharing:
             await _call_off_each(names)  # A repeat would fare no better, and the file could never be moved.
             self._refusal = refusal  # Smaller files may fit.
             return []
+        if not new.directory:  # Again, now that the old file can get no further lock.
+            await bar_copy(self._session, entry.write_cap, new)
         self._links.note_moved(former, new)
         self._fresh.add(new.index)
         freeing: list[Chore] = []
@@ -412,6 +416,8 @@ class _Copy:
             self._known, self._copied = await self._new.stat(), None
             with suppress(ConflictError):
                 await self._old.look(self._copy)  # This takes long, so other writers are not yet kept waiting.
+                if not self._cap.directory:
+                    await bar_copy(self._session, self._entry.write_cap, self._cap)
                 await self._old.point(self._close)
                 assert self._copied
                 return self._copied, self._known
