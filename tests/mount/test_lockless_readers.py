@@ -241,6 +241,16 @@ def test_a_shared_lock_on_a_read_only_mount_waits_for_another_devices_writer(sha
             fcntl.flock(reader, fcntl.LOCK_SH | fcntl.LOCK_NB)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open does not show that it relies on a lock")
+def test_a_child_of_its_holder_reads_no_half_of_a_later_change(shared_grid, start_mount, here, root, opened):  # noqa: F811
+    (root / "file").create(b"50 50")
+    mount = start_mount(shared_grid.home, root.cap().read_cap())
+    fcntl.flock(opened(mount / "file", "rb"), fcntl.LOCK_SH)
+    fcntl.flock(writer := opened(here / "file"), fcntl.LOCK_EX)
+    writer.write(b"40"), os.fsync(writer)
+    assert sh("cat file || true", mount.path) != "40 50"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux does not tell the mount of it")
 def test_a_lock_on_a_directory_excludes_other_devices(here, there):
     sh(f"flock . flock --nonblock '{there.path}' true", here.path, code=1)
