@@ -4,6 +4,7 @@ import asyncio
 from functools import partial
 
 import pytest
+from msgspec.structs import replace
 
 from tenfold.protocol.file.keeping import DAY_S
 from tenfold.protocol.wire.history_messages import GetKept, KeptVersions, Listed
@@ -354,3 +355,24 @@ async def test_holders_wrong_clocks_do_not_give_an_edit_for_an_earlier_time(worl
     for server in world.servers:
         server.skew_s -= skew_s
     assert b"2" not in (await read_at(file, before))[0]
+
+
+@pytest.mark.parametrize("liars", [1, 3])
+@on_device()
+async def test_liars_that_list_an_expired_version_do_not_postdate_the_next(world, grid, liars):
+    file = await grid.create(b"ancient")
+    saved_s = grid.peers.host.wall_us() // 10**6
+    await file.replace(b"good")
+    await settled()
+    for machine in world.network.machines.values():
+        machine.skew_s += 40 * DAY_S
+    time = await moment(grid)
+    await later(world, 1, reviewed=False)
+    await file.replace(b"bad")
+    for server in world.servers[-3:]:
+        server.kill()
+    for server in world.servers[:liars]:
+        reply = await server.run(server.server.history.reads.versions(None, GetKept(file.cap.index, with_expired=True)))
+        expired, *others = sorted(reply.versions, key=lambda one: one.sequence)
+        always(server, GetKept, replace(reply, versions=[replace(expired, age_s=0, signed_s=saved_s), *others]))
+    assert (await read_at(file, time))[0] == b"good"

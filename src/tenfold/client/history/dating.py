@@ -45,7 +45,7 @@ def end_of(lists: Lists, header: Header, offer: Offer | None) -> End:
     seen_s = keeping.seen_date_s([dates_s[key] for key, listed in offer.by_server.items() if listed.is_seen])
     likely_us = (median_low(dates_s.values()) if seen_s is None else seen_s) * _SECOND_US
     first_us = min(dates_s.values()) * _SECOND_US
-    postdated_us = median_low(listed.signed_s for listed in offer.by_server.values()) * _SECOND_US
+    postdated_us = keeping.postdated_s([listed.signed_s for listed in offer.by_server.values()]) * _SECOND_US
     return End(header.id, None if seen_s is None else likely_us, likely_us, first_us, postdated_us, arrival_us)
 
 
