@@ -357,6 +357,24 @@ async def test_holders_wrong_clocks_do_not_give_an_edit_for_an_earlier_time(worl
     assert b"2" not in (await read_at(file, before))[0]
 
 
+@on_device()
+async def test_the_date_of_a_slow_clocks_edit_outlasts_its_holders_disks(world, grid):
+    file = await grid.create(b"0")
+    await save_with_skew(world, lambda: file.append(b"1"), -DAY_S)
+    await settled()
+    before = await moment(grid)
+    await asyncio.sleep(10)
+    await save_with_skew(world, lambda: file.append(b"2"), -DAY_S)
+    await asyncio.sleep(10)
+    after = await moment(grid)
+    await settled()
+    for first in 0, 3, 6:
+        await empty_and_wait(grid, world.servers[first : first + 3])
+    await settled()
+    await outage(world, grid, world.servers)
+    assert ((await read_at(file, before))[0], await read_at(file, after)) == (b"0", (b"012", ""))
+
+
 @pytest.mark.parametrize("liars", [1, 3])
 @on_device()
 async def test_liars_that_list_an_expired_version_do_not_postdate_the_next(world, grid, liars):

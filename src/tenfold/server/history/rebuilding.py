@@ -133,7 +133,19 @@ class Rebuilder:
             found = await self._take_all(lists, await self._staying(lists, headers, shortfall), share, shortfall)
             shortfall.versions += lacked
             result = Result.THIN if result is Result.DONE and found is not Result.DONE else result
+        if lists.arrivals_s:
+            self._adopt_arrivals(lists, await KeptList.read(self._shares, index))
         return result if lists.has_quorum else Result.UNHEARD
+
+    def _adopt_arrivals(self, lists: Lists, own: KeptList) -> None:
+        """Holders that list no version have yet to be refilled, and so contradict nothing."""
+        listers = len({key for offer in lists.offers.values() for key in offer.by_server})
+        times_us = self._holds.signed_times_us(lists.index).union(entry.kept.time_us for entry in own.entries)
+        for time_us in times_us.intersection(lists.arrivals_s).difference(own.stored.arrivals):
+            ages_s = [lists.clocks_s[key] - at_s for key, at_s in lists.arrivals_s[time_us].items()]
+            if (at_s := keeping.arrival_date_s([lists.asked_s - age_s for age_s in ages_s], listers)) is not None:
+                self._holds.arrivals.setdefault(lists.index, {}).setdefault(time_us, max(0, at_s))
+                self._holds.queue(lists.index, hurried=True)
 
     async def _read_again(self, lists: Lists) -> None:
         """Raises UnreadError unless the disk now reads, or four others have each version. Those are then fetched.
