@@ -7,5 +7,6 @@
 **Fix.** Nobody waits for a twin of the saved version, nor for one that four have judged lost and seven have never acknowledged. Such a copy, or any that seven deny, no longer breaks a chain of shares on another server either. Nothing more is freed.
 
 **Left.** A loser that may have been confirmed is needed for its conflict copy. `leave` waits, and now says that saving the file again ends that.
+Its successor refuses a twin that has lost, and no server can make the copy. To leave without it would take one of as few as four shares. `test_it_is_handed_over_too` is the expected failure.
 
 **Tests:** `tests/repair/test_leaving_twins.py`.

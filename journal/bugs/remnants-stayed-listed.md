@@ -58,3 +58,6 @@ A device cannot tell lost from given way, so a restore after a burst may need `-
 
 A holder that refused a read for rot went on listing the version as whole until it scrubbed. It now checks that file at once, so the version is repaired, or ceases to be listed, within seconds of the first read.
 Rot that nobody has read cannot be known. The test of rot near the end has both ways of finding it.
+
+That it stays listed until then is no wrong answer. It was saved, and its time is "unavailable" whether it is listed or not: `test_listed_or_not_its_time_gives_no_other_version`.
+A version that has rotted on eight of ten holders is listed too. To rule either out, each listing would have to download all of history.

@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from tenfold.protocol.wire.status_messages import Holdup
-from tests.repair.test_leaving import leave, status, until_left
+from tests.repair.test_leaving import has_left, leave, status, until_left
+from tests.simulation.test_server_limits import known
 from tests.simulation.test_twins import split
 from tests.simulation.world import simulated
 
@@ -33,3 +34,14 @@ async def test_one_that_may_have_been_confirmed_is_named_as_undecided(world):
     await leave(holders[9])
     await asyncio.sleep(120)
     assert [one.cause for one in (await status(holders[9])).owed] == [Holdup.UNCONFIRMED]
+
+
+@known("its successor refuses a twin that has lost, and the next save needs it for the conflict copy")
+@simulated(servers=11, group_bits=0, converges=False)
+async def test_it_is_handed_over_too(world):
+    _, holders, starved = await split(world, 5, higher=True, both=True)
+    starved.release()
+    await asyncio.sleep(30)
+    await leave(holders[9])
+    await asyncio.sleep(120)
+    assert await has_left(holders[9])

@@ -13,7 +13,7 @@ from tenfold.store import slips
 from tenfold.store.archive import Card
 from tests.simulation.disk import SECTOR_BYTES
 from tests.store.machine import simulate
-from tests.versions.helpers import contents, on_device, settled, shelved
+from tests.versions.helpers import contents, moment, on_device, settled, shelved
 from tests.versions.test_full_lists import give_way
 from tests.versions.test_mending import edited, spoil
 from tests.versions.test_read_errors import scrub
@@ -106,3 +106,21 @@ async def test_a_version_on_three_holders_is_not_listed_once_one_has_found_rot_n
             await contents(file)
     await (settled() if finder == "scrubbing" else asyncio.sleep(12))
     assert await contents(file) == [b"0", b"2"]
+
+
+@on_device()
+async def test_listed_or_not_its_time_gives_no_other_version(world, grid):
+    world.patches.enter_context(mock.patch.object(listing, "_TRIED_CHUNKS", 8))
+    file = await grid.create(b"0")
+    await file.replace(world.random.randbytes(64 * CHUNK_BYTES))
+    time = await moment(grid)
+    await asyncio.sleep(5)
+    await file.replace(b"2")
+    await settled()
+    spoil(world.servers[0], "kept-0", 0.8)
+    await give_way(world.servers[3:], file, (await file.history())[1])
+    for count in 3, 2:
+        assert len(await file.history()) == count
+        with pytest.raises(UnavailableError):
+            await (await file.revision(at=time)).told().read()
+        await asyncio.sleep(12)
