@@ -22,8 +22,12 @@ Holders also ask again about a version that they have ruled out, when a fellow t
 **A bug in the first fix.** An independent tester found it on a half-upgraded grid. Servers of 0.6.0 follow the others' fences, but go on ruling the version out. A read showed it behind their fences,
 and the next heard four of them and passed it over. Such a fence no longer counts. Readers of 0.6.0 still count it, until the servers are upgraded. Two liars could do the same, as one can in K27.
 
-That is an expected failure, `test_nor_does_a_read_by_an_older_device`. Both the reader and the holders at fault run 0.6.0, so the upgraded ones could only withhold their fences until the rest have followed.
-That would hide the confirmed file meanwhile, which is the worse bug.
+The tester's case with a reader of 0.6.0 showed that on real processes: the edit, and then the version two before it, for good. It needs an absent holder whose return decides the version beneath.
+So until `veiled-moves` shows that a grid has upgraded, holders take a denial back only if all ten have answered. With one away, such a grid then says "unavailable" to read caps, as under 0.6.0.
+The test is `test_holders_take_back_no_denial_while_one_is_away_until_the_grid_has_upgraded`.
+
+With all ten, a reader of 0.6.0 can still be shown the edit, and the next be told "unavailable", or get less once a further holder has changed. That is an expected failure, `test_nor_does_a_read_by_an_older_device`.
+Withholding those fences too would hide a file whose ten holders are up, which is the worse bug.
 
 **Cost.** An edit of unknown outcome takes effect without another save. It would have with the next one.
 

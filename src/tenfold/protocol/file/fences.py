@@ -12,6 +12,8 @@ eight fences a rival's version cannot reach the three servers that a base needs,
 Readers may also have passed over a version that seven got late, only to meet one beneath it that they can neither show
 nor pass over. Every new claim would build on the upper one, so the holders fence that. With a fence each stops calling
 the version late, and calls itself unsure. Behind eight, too few deny it for any reader to pass it over again.
+Holders of release 0.6.0 take nothing back, and its readers count their fences all the same. So until a grid is known to
+have upgraded, this is done only if all ten have answered. Otherwise an absent one may yet decide the version beneath.
 
 A fence only refuses writers, so it cannot lose a save. Repair ignores it, and a slot's next holder inherits it.
 """
@@ -27,10 +29,11 @@ from tenfold.protocol.file.reading import READ_QUORUM, Answer, Verdict
 from tenfold.protocol.file.state import Fence, FileState
 
 
-def needed_for(answers: Sequence[Answer], least_sequence: int = 0) -> Header | None:
+def needed_for(answers: Sequence[Answer], least_sequence: int = 0, quorum_for_late: int = 0) -> Header | None:
     """The version that these answers would show to stay if they had all fenced it.
 
     Once four have, the rest follow. Otherwise a rival's write could be left on just them, which may block the file.
+    A version that readers have passed over is fenced only if `quorum_for_late` witnesses have answered.
     """
     choose = partial(reading.choose, more=False, overdue=True, least_sequence=least_sequence)
     choice = choose(answers)
@@ -38,7 +41,8 @@ def needed_for(answers: Sequence[Answer], least_sequence: int = 0) -> Header | N
         return None
     if choice.verdict is Verdict.FOUND:
         return header if READ_QUORUM <= sum(one.fenced == header.id for one in answers) < len(answers) else None
-    for wanted in filter(None, (header, choose(answers, writing=True).header)):
+    upper = choose(answers, writing=True).header if sum(one.counts for one in answers) >= quorum_for_late else None
+    for wanted in filter(None, (header, upper)):
         then = choose([_having_fenced(one, wanted.id) for one in answers])
         if then.verdict is Verdict.FOUND and then.header == wanted:
             return wanted

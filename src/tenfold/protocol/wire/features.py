@@ -23,3 +23,8 @@ FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY, QUOTA_LIST, VEILED_MO
 
 def oldest_device_protocol(switched_on: Container[str]) -> int:
     return 5 if PROTOCOL_5 in switched_on else OLDEST_PROTOCOL
+
+
+def may_have_0_6(switched_on: Container[str]) -> bool:
+    """Whether over three of a group's servers may still run that release."""
+    return VEILED_MOVES not in switched_on
