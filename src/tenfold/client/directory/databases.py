@@ -41,18 +41,18 @@ def database_of(name: str) -> str:
 
 async def is_database(file: File | Revision) -> bool:
     with suppress(NotFoundError):
-        return _starts_database(await file.read(0, len(SQLITE_MAGIC)))
+        return starts_database(await file.read(0, len(SQLITE_MAGIC)))
     return False
 
 
 def may_be_database(data: Data) -> bool:
     if isinstance(data, bytes | bytearray | memoryview):
-        return _starts_database(bytes(data[: len(SQLITE_MAGIC)]))
+        return starts_database(bytes(data[: len(SQLITE_MAGIC)]))
     if not can_seek(data):
         return True
     offset, start = data.tell(), data.read(len(SQLITE_MAGIC))
     data.seek(offset)
-    return _starts_database(start)
+    return starts_database(start)
 
 
 @asynccontextmanager
@@ -116,5 +116,5 @@ async def _has_content(session: Session, log: Entry) -> bool:
     return False
 
 
-def _starts_database(start: bytes) -> bool:
+def starts_database(start: bytes) -> bool:
     return start == SQLITE_MAGIC or start[_DUCKDB_OFFSET:][: len(_DUCKDB_MAGIC)] == _DUCKDB_MAGIC

@@ -3,6 +3,7 @@
 import asyncio
 import os
 
+from tenfold.client.directory.databases import starts_database
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.format.statements import Header
@@ -135,10 +136,10 @@ class Checks:
 
     async def no_log_to_meet(self, path: str) -> None:
         """Before the folder's file at this path is put there on the grid, where a log may be left under its name."""
-        if databases.is_database(place := self._local.on_disk(path)):
+        if starts_database(databases.start_of(place := self._local.on_disk(path)) or b""):
             log = await databases.live_log_on_grid(self._grid, self._remote.holder(path), os.path.basename(place))
             if log:
                 raise PathError(
-                    f"the grid has {log!r}, which is left from another SQLite database and would damage this one;"
+                    f"the grid has {log!r}, which is left from another database and would damage this one;"
                     " once its program is closed, remove it with 'tenfold rm'"
                 )

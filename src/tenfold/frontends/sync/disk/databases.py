@@ -1,7 +1,8 @@
-"""SQLite databases, which are whole only while no program is at work on them.
+"""SQLite and DuckDB databases, which are whole only while no program is at work on them.
 
 SQLite says that by its locks, and after a crash by what its side files hold. Those belong to the programs of one
 device: beside another device's copy, they would be played into it. See https://sqlite.org/fileformat.html.
+The same holds for DuckDB and its `.wal`.
 
 On the grid a folder changes only the databases that belong to folders. See `frontends/sides.py`.
 """
@@ -12,6 +13,7 @@ from contextlib import suppress
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.databases import starts_database
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
@@ -25,9 +27,9 @@ from tenfold.frontends.sides import MAGIC, START_BYTES, is_wal_database
 from tenfold.frontends.sync.disk.content import open_file
 from tenfold.frontends.sync.disk.system import is_locked
 
-IN_USE = "it is an SQLite database in use, and waits until the program has finished with it"
+IN_USE = "it is a DuckDB or SQLite database in use, and waits until the program has finished with it"
 IN_USE_ELSEWHERE = f"{IN_USE}, on another device"
-IN_LOG = "it is an SQLite database in use, or left open: its last commits wait in its -wal until a program closes it"
+IN_LOG = "it is a database in use, or left open: its last commits wait in its -wal or .wal until a program closes it"
 IN_LOG_ELSEWHERE = f"{IN_LOG} on a mount"
 STRAY_LOG = (
     "its -wal on the grid has commits that a mount made to another SQLite database. To keep them, close that program"
@@ -36,7 +38,12 @@ STRAY_LOG = (
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
 
-_LOGS = {"-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"), "-journal": (bytes.fromhex("d9d505f920a163d7"),)}
+WALS = "-wal", ".wal"
+_LOGS = {
+    "-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"),
+    "-journal": (bytes.fromhex("d9d505f920a163d7"),),
+    ".wal": (bytes.fromhex("6400626500"),),
+}
 """How each starts while the database needs it. SQLite empties or zeroes a finished one."""
 _SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
 _SMALLEST_PAGE_BYTES = 512
@@ -45,9 +52,13 @@ _SHM_LOCK_BYTES = range(120, 129)
 
 
 def database_of(name: str) -> str:
-    """The database for which SQLite would give a side file this name or path, if there could be one."""
-    database = name.rpartition("-")[0] if name.endswith(tuple(_SIDE_FILES)) else ""
+    """The database whose side file would have this name or path, if there could be one."""
+    database = name.removesuffix(ending) if (ending := _ending_of(name)) else ""
     return database if os.path.basename(database) else ""
+
+
+def _ending_of(name: str) -> str:
+    return next(filter(name.endswith, _SIDE_FILES), "")
 
 
 def side_files_of(name: str) -> list[str]:
@@ -56,7 +67,11 @@ def side_files_of(name: str) -> list[str]:
 
 def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -> bool:
     """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
-    if database_start == MAGIC or (start or b"").startswith(_SIDE_FILES[name[name.rindex("-") :]]):
+    if (start or b"").startswith(_SIDE_FILES[ending := _ending_of(name)]):
+        return True
+    if ending == ".wal":
+        return _is_duckdb(database_start) and not start
+    if database_start == MAGIC:
         return True
     if name.endswith("-journal") and start == bytes(len(MAGIC)):
         return True  # In the mode PERSIST, SQLite zeroes the header, and leaves the pages.
@@ -64,7 +79,11 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
 
 
 def may_be_database(start: bytes | None) -> bool:
-    return start == MAGIC or _is_blank(start)
+    return starts_database(start or b"") or _is_blank(start)
+
+
+def _is_duckdb(start: bytes | None) -> bool:
+    return start != MAGIC and starts_database(start or b"")
 
 
 def has_whole_pages(size: int) -> bool:
@@ -116,16 +135,21 @@ def is_unfinished(place: str) -> bool:
 
 
 def is_live_log(place: str) -> bool:
-    """Whether this side file holds something that SQLite would play into its database."""
-    return (start_of(place) or b"").startswith(_LOGS.get(place[place.rindex("-") :], ()))
+    """Whether this side file holds something that would be played into its database."""
+    return (start_of(place) or b"").startswith(_LOGS.get(_ending_of(place), ()))
+
+
+def has_commits_in_log(place: str) -> bool:
+    return any(is_live_log(place + ending) for ending in WALS)
 
 
 def check_no_stray_log(place: str) -> None:
     """Before a file gets this name. A database that is gone may have left its log, or still be open."""
     for side in side_files_of(place):
         if is_live_log(side) or (side.endswith("-shm") and is_locked(side, _SHM_LOCK_BYTES, by_readers=True)):
+            kind = "DuckDB" if side.endswith(".wal") else "SQLite"
             raise PathError(
-                f"{os.path.basename(side)!r} is left from another SQLite database, and would damage this one;"
+                f"{os.path.basename(side)!r} is left from another {kind} database, and would damage this one;"
                 " close its program, and move or delete it"
             )
 

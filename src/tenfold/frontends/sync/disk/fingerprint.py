@@ -37,7 +37,7 @@ def _parts(top: str, left_out: Container[str]) -> Iterator[int]:
             elif stat.S_ISLNK(found.st_mode):
                 yield of_one(path, content=os.fsencode(os.readlink(place)))
             elif stat.S_ISREG(found.st_mode) and not databases.is_companion(place):
-                yield of_one(path, stamp_of(found)) + databases.is_live_log(f"{place}-wal")
+                yield of_one(path, stamp_of(found)) + databases.has_commits_in_log(place)
 
 
 def of_one(path: str, stamp: str = "", content: bytes = b"") -> int:

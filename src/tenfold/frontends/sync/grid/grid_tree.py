@@ -18,6 +18,7 @@ from tenfold.client.directory.unshare import ancestry
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import DeletedError, TenfoldError
 from tenfold.format.caps import Cap
+from tenfold.frontends.sync.disk.databases import WALS
 from tenfold.frontends.sync.grid.changes import HINT_DIGITS
 from tenfold.frontends.sync.grid.share import RemovedError
 from tenfold.frontends.sync.leaving_out.ignoring import Rules
@@ -196,7 +197,7 @@ class GridTree:
             if node.skip in ("", str(self.failures.get(node.identity))):
                 self.entries[path] = entry
             self.wals.pop(path, None)
-            if entry.cap and path.endswith("-wal") and (path, entry.cap) in self.side_files:
+            if entry.cap and path.endswith(WALS) and (path, entry.cap) in self.side_files:
                 self.wals[path] = entry.cap
         self.open, self.links, self.directories = building.open, building.links, building.directories
         for identity in dropped:
@@ -326,7 +327,7 @@ class _Building:
         tree, node = self._tree, node_of(entry)
         is_unread = node.identity not in tree.stats and node.identity not in tree.failures
         if skipped := self._skipped(path, entry):
-            node, is_needed = skipped, path.endswith("-wal") and (path, entry.cap) in tree.side_files
+            node, is_needed = skipped, path.endswith(WALS) and (path, entry.cap) in tree.side_files
         else:
             is_needed = node.identity in self._attempted
         if entry.cap and is_unread and is_needed:

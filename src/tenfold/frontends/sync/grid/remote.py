@@ -25,6 +25,7 @@ from tenfold.format.statements import Header
 from tenfold.frontends.change_logs import log_of
 from tenfold.frontends.sides import Side, side_of
 from tenfold.frontends.sync.disk.content import ChangedError
+from tenfold.frontends.sync.disk.databases import database_of
 from tenfold.frontends.sync.grid.changes import ChangeLogs
 from tenfold.frontends.sync.grid.grid_tree import GridTree, Listed, identity_of, is_link, node_of
 from tenfold.frontends.sync.grid.share import ElsewhereError, Name, RemovedError, Share, lost_of, names_on
@@ -255,7 +256,7 @@ class RemoteTree:
         ]
 
     def leave_out(self, path: str, entry: Entry) -> None:
-        """It has turned out to be an SQLite side file."""
+        """It has turned out to be a database's side file."""
         self.tree.side_files.add((path, entry.cap))
         self._outdated = self._is_all_outdated = True
 
@@ -263,7 +264,7 @@ class RemoteTree:
     def lacking_commits(self) -> dict[str, Side | None]:
         """The databases whose logs on the grid hold commits, and the side to which each is known to belong."""
         filled = (at for at, cap in self.tree.wals.items() if (stat := self.stats.get(identity_of(cap))) and stat.size)
-        databases = (database for path in filled if (database := path.removesuffix("-wal")) in self.entries)
+        databases = (database for path in filled if (database := database_of(path)) in self.entries)
         stats = {path: self.stats.get(self.nodes[path].identity) for path in databases}
         return {at: side_of(Header.parse(stat.header)) if stat and stat.header else None for at, stat in stats.items()}
 

@@ -161,7 +161,7 @@ def describe(
             is_unsent = path and has_changed(node, synced[path].local if path in synced else None)
             if is_unsent and not is_within(path, not_synced):
                 unsent[path] = Do.SEND.value
-        elif path.endswith("-wal") and _lacks_commits(tree, databases.database_of(path)):
+        elif path.endswith(databases.WALS) and _lacks_commits(tree, databases.database_of(path)):
             waits = waits | {databases.database_of(path): databases.IN_LOG}
     waits = unsent | waits
     for path, to in moved_out(local, {path: synced[path].local for path in sorted(gone, reverse=True)}).items():
@@ -205,7 +205,7 @@ def in_doubt(place: str) -> str:
 
 def _lacks_commits(tree: LocalTree, database: str) -> bool:
     node = tree.nodes.get(database) if database else None
-    return bool(node and not node.skip) and databases.is_live_log(f"{tree.on_disk(database)}-wal")
+    return bool(node and not node.skip) and databases.has_commits_in_log(tree.on_disk(database))
 
 
 def warnings_of(status: Status) -> set[str]:

@@ -1,0 +1,45 @@
+"""A DuckDB database never meets another device's log."""
+
+import subprocess
+import sys
+
+import pytest
+
+PROGRAM = """
+import duckdb, os, sys
+database = duckdb.connect(sys.argv[1])
+print(database.execute(sys.argv[2]).fetchall(), flush=True)
+os._exit(0) if sys.argv[3] == "dies" else database.close()
+"""
+
+
+def query(place, text, end="closes"):
+    return subprocess.check_output([sys.executable, "-c", PROGRAM, place, text, end], text=True).strip()
+
+
+@pytest.fixture(autouse=True)
+def synced(a, b):
+    query(a / "d.db", "CREATE TABLE t AS SELECT 0 x"), a.write({"other": b"other"}), a.once(), b.once()
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_one_whose_program_has_died_keeps_its_log_and_its_commits(a, b, on_grid, is_deleted):
+    query(a / "d.db", "INSERT INTO t VALUES (1)", "dies")
+    assert "commits wait" in a.once(code=1) and on_grid().keys() == {"d.db", "other"}
+    (b / "d.db").unlink() if is_deleted else query(b / "d.db", "INSERT INTO t VALUES (2)")
+    b.once(), a.once(code=1)
+    assert query(a / "d.db", "FROM t") == "[(0,), (1,)]"
+    a.once(), b.once()
+    assert {query(place, "FROM t") for place in b.top.glob("*.db")} == {
+        f"[(0,), ({row},)]" for row in ([1] if is_deleted else [1, 2])
+    }
+
+
+def test_a_log_that_an_earlier_release_has_sent_is_not_fetched(a, b, root):
+    query(a / "d.db", "INSERT INTO t VALUES (1)", "dies"), (root / "d.db.wal").create((a / "d.db.wal").read_bytes())
+    assert "commits wait" in b.once(code=1) and not (b / "d.db.wal").exists()
+
+
+def test_any_other_file_of_such_a_name_is_synced(a, b):
+    a.write(files := {"other.wal": b"wallpaper", "empty.wal": b""}), a.once(), b.once()
+    assert b.files().items() >= files.items()
