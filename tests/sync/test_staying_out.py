@@ -228,6 +228,19 @@ def test_a_copy_stays_out_although_a_scan_sees_it_unfinished(tmp_path, copied):
     assert not folder.offered("copy")
 
 
+def test_so_does_one_that_is_first_seen_with_its_original(tmp_path):
+    (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(SECRET)
+    shutil.copy2(tmp_path / ".env", tmp_path / "settings")
+    assert not Scanned(tmp_path).offered()
+
+
+def test_a_file_is_not_taken_for_a_copy_of_its_left_out_backup(a, on_grid):
+    a.write({LIST: b"*.bak", "thesis": b"thesis"})
+    wait_for(lambda: (a / "..").touch() or (a / "..").stat().st_mtime_ns > (a / "thesis").stat().st_mtime_ns)
+    a.shell("cp -p thesis thesis.bak"), a.once()
+    assert on_grid().keys() == {LIST, "thesis"}
+
+
 def test_releasing_a_directory_lets_those_in_and_nothing_else(a, on_grid):
     a.write({LIST: b"log\n.env", "log": b"log", ".env": SECRET}), a.once()
     a.write({"d/one": b"1", "d/e/two": b"2", "three": b"3"}), a.shell("rm log && mv .env d/settings"), a.once()

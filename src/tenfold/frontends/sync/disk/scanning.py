@@ -193,6 +193,7 @@ class LocalTree:
             self._scan(wanted := {TOP} if self._begin(wanted) else wanted)
             while self._begin(wanted):  # A line may have been added for something that the scan then came upon.
                 self._scan(wanted := {TOP})
+            self._scan(self.exclusions.keep_out_copies(self.nodes))
         except OSError as error:
             self._skip(TOP, _unreadable(error))
         self.exclusions.forget_lists(set(filter(self._is_gone, self.rules.by_directory.keys() - self._names.keys())))

@@ -31,7 +31,7 @@ from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.disk.system import keeps_births, may_exist, mount_of, mounted_since, write_durably
 from tenfold.frontends.sync.leaving_out.displaced import Hideout
 from tenfold.frontends.sync.leaving_out.ignoring import IGNORE_FILE, OWN_FOLDER, Lists, Rules, is_list, read_lists
-from tenfold.frontends.sync.leaving_out.likeness import Likeness, marks_of
+from tenfold.frontends.sync.leaving_out.likeness import Likeness, copies_among, marks_of
 from tenfold.frontends.sync.leaving_out.withdrawn import EarlierList, Withdrawn, merged
 from tenfold.frontends.sync.memory.record import UnwritableError
 from tenfold.frontends.sync.trees import (
@@ -120,6 +120,7 @@ class Exclusions:
     """A scan calls `begin`, then `judge` for each thing, directories before what they hold, and then `end`.
 
     It calls `read_lists` for each directory before it judges anything there, and starts again if `begin` says so.
+    `keep_out_copies` comes just before `end`.
     `has_unseen` tells whether the scans have failed to judge something.
     """
 
@@ -162,6 +163,8 @@ class Exclusions:
         """Where the directories were that this scan has found in a new place."""
         self._elsewhere: set[str] = set()
         """The paths whose things this scan has found under another."""
+        self._unsent: dict[str, str] = {}
+        """The identities of the files that this scan has let in, and that are not synced yet."""
         self._released: set[str] = set()
         self.given_up: set[str] = set()
         """The synced paths that were released while they were missing. The member has meant to delete them."""
@@ -311,7 +314,9 @@ class Exclusions:
             rule = next((self._noted[at].rule for at in names if at in self._noted), "")
             rule = rule or ("" if is_shared else stray) or self._rule_until_now(path, before, is_directory, was_there)
             if not (rule or was or before in self._synced or is_directory or self._withdrawn.rule_for(path, False)):
-                rule = self._rule_by_doubt(path, identity, is_new)
+                self._unsent[path] = identity
+                if self._likeness and is_new and (former := self._likeness.may_have_been(path, identity)):
+                    rule = f"{MAY_BE} {former!r}"
         rule = rule or self._withdrawn.rule_for(path, is_directory)
         if stray:
             del self._strays[identity]
@@ -327,13 +332,15 @@ class Exclusions:
             self._places[identity] = path
         return bool(rule)
 
-    def _rule_by_doubt(self, path: str, identity: str, is_new: bool) -> str:
-        """For a file that is not synced. An earlier scan may have seen a copy while that was still empty."""
-        if not self._likeness:
-            return ""
-        if (original := self._likeness.original_of(path, identity)) and original not in self._released:
-            return f"{COPY_OF} {original!r}"
-        return f"{MAY_BE} {former!r}" if is_new and (former := self._likeness.may_have_been(path, identity)) else ""
+    def keep_out_copies(self, nodes: Mapping[str, Local]) -> set[str]:
+        """Once a scan has noted all that is left out. Returns the paths that it must look at again."""
+        new, self._unsent = {at: one for at, one in self._unsent.items() if at in nodes and at not in self._noted}, {}
+        files = ((path, one.identity) for path, one in self._noted.items() if not one.is_directory)
+        copies = dict(copies_among(self._top, new, files))
+        moved = {was.local.identity for was in list(self._synced.values())} if copies else set()
+        for path in (found := {path for path in copies if new[path] not in moved}):
+            self.keep_out(path, new[path], nodes, f"{COPY_OF} {copies[path]!r}", is_directory=False)
+        return found
 
     def _marks(self, path: str, identity: str, changed_ns: int) -> tuple[int, ...]:
         if path in self._noted and self._marked.get(path) == (identity, changed_ns):

@@ -91,17 +91,6 @@ class Likeness:
             return ""
         return next((at for one, at in self._vanished if at in self._fickle or birth_of(one) <= birth_of(identity)), "")
 
-    def original_of(self, path: str, identity: str) -> str:
-        """The left-out file of which this unsynced one may be a copy."""
-        if identity in self._others or is_gits(path) or not (start := _start_of(os.path.join(self._top, path))):
-            return ""
-        return self._by_start.get(start, "")
-
-    @cached_property
-    def _by_start(self) -> dict[bytes, str]:
-        files = (path for path, (_, is_directory) in self._noted.items() if not is_directory)
-        return {_start_of(os.path.join(self._top, path)): path for path in files}
-
     @cached_property
     def _vanished(self) -> list[tuple[str, str]]:
         """The identities and paths of those that have gone or been replaced, and have not just been moved."""
@@ -158,6 +147,18 @@ class Likeness:
     def _is_other(self, trait: _Trait) -> bool:
         """Files that were made together have one time."""
         return trait[0] == "time" and any(birth_of(other) == trait[1] for other in self._others)
+
+
+def copies_among(top: Path, new: Mapping[str, str], left_out: Iterable[tuple[str, str]]) -> Iterator[tuple[str, str]]:
+    """Each new file that may be a copy, with its original. Both come as paths with identities. A copy is no older."""
+    by_start: dict[bytes, list[tuple[float, str]]] = {}
+    for path, identity in left_out if new else ():
+        if identity and (start := _start_of(os.path.join(top, path))):
+            by_start.setdefault(start, []).append((birth_of(identity), path))
+    for path, identity in new.items() if by_start else ():
+        if identity and not is_gits(path) and (originals := by_start.get(_start_of(os.path.join(top, path)))):
+            born, original = min(originals)
+            yield from [(path, original)] * (born <= birth_of(identity))
 
 
 def _start_of(place: str) -> bytes:
