@@ -3,8 +3,11 @@
 So there a file is made before anything names it, where otherwise its absence would say enough.
 """
 
+from contextlib import suppress
+
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.stored.asking import Presence, presence
+from tenfold.errors import UnavailableError
 from tenfold.format.caps import Cap
 
 
@@ -21,4 +24,6 @@ async def may_be_lost(session: Session, new: Cap, directory: Cap) -> bool:
         return True
     if {*holders(new.index).servers} == {*holders(directory.index).servers}:
         return False
-    return await presence(session.file(new)) is Presence.UNKNOWN
+    with suppress(UnavailableError):  # A group that has lost its disks answers no read until a save begins an era.
+        return await presence(session.file(new)) is Presence.UNKNOWN
+    return True
