@@ -8,6 +8,7 @@ from datetime import datetime, timedelta
 import pytest
 from playwright.sync_api import expect
 
+from tenfold.client.directory.databases import SQLITE_MAGIC
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
 from tenfold.format.deed import Role
@@ -189,6 +190,13 @@ def test_quitting_says_what_is_unsaved(ann):
 
 def test_a_name_is_not_taken_for_a_code(ann):
     ann.click("Files"), ann.upload({"export-utf16le-2027.csv": b"x"}), ann.has("export-utf16le-2027.csv", b"x")
+
+
+def test_an_upload_replaces_no_database_whose_log_would_stay(shared_grid, computer):
+    put(ann := computer("ann", invite(shared_grid)), {"db": SQLITE_MAGIC + b"old", "db-wal": b"commits"})
+    ann.page.on("dialog", lambda dialog: dialog.accept())
+    ann.click("Files"), ann.upload({"db": SQLITE_MAGIC + b"new"}), ann.sees("remove the log")
+    assert ann.cli("get", "home:db").stdout.endswith(b"old")
 
 
 def test_deleting_a_file_that_is_not_kept_here_makes_room_at_once(shared_grid, computer):

@@ -7,6 +7,7 @@ from urllib.parse import quote
 from aiohttp import web
 
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.databases import check_logs
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.path import Info
 from tenfold.client.local.scratch import scratch_file
@@ -116,6 +117,8 @@ async def upload(visit: Visit) -> web.Response:
         async for part in visit.request.content.iter_any():
             content.write(part)
         content.seek(0)
+        if visit["replace"] and (old := await place.find()):
+            await check_logs(await place.holder(), old, place.name)
         await (place.put(content) if visit["replace"] else place.create(content))
     return web.Response(status=204)
 
