@@ -29,7 +29,10 @@ from tenfold.frontends.sync.disk.system import is_locked
 
 IN_USE = "it is a DuckDB or SQLite database in use, and waits until the program has finished with it"
 IN_USE_ELSEWHERE = f"{IN_USE}, on another device"
-IN_LOG = "it is a database in use, or left open: its last commits wait in its -wal or .wal until a program closes it"
+IN_LOG = (
+    "it is a DuckDB or SQLite database in use, or left open: its last commits wait in its -wal or .wal until a program"
+    " closes it"
+)
 IN_LOG_ELSEWHERE = f"{IN_LOG} on a mount"
 STRAY_LOG = (
     "its -wal on the grid has commits that a mount made to another SQLite database. To keep them, close that program"
