@@ -4,6 +4,8 @@ import asyncio
 from unittest import mock
 
 from bench.membership import is_renewed, revoke
+from tenfold.base.waiting import abandon
+from tenfold.errors import TenfoldError
 from tenfold.server.limits.budget import Budget
 from tests.repair.scripts import restored
 from tests.simulation.machines import outcome
@@ -26,6 +28,46 @@ async def test_no_save_fails_in_a_surge_of_twice_the_capacity(world):
     files = await asyncio.gather(*(device.create(b"first") for device in devices * 3))
     slow_down(world, world.servers, write_s)
     assert {kind for kind, _ in await offer(world, files, 2 * capacity(write_s), 30)} == {"Stat"}
+
+
+@known("servers that rejoin take processor time from saves, which are tried only until the device's timeout")
+@simulated(servers=13, group_bits=3, converges=False)
+async def test_nor_when_a_third_of_the_servers_restart_at_the_peak(world):
+    devices, write_s, third = [world.device() for _ in range(16)], 0.05, world.servers[:4]
+    files = await asyncio.gather(*(device.create(b"first") for device in devices * 3))
+    slow_down(world, world.servers, write_s)
+    offering = asyncio.ensure_future(offer(world, files, capacity(write_s), 30))
+    await asyncio.sleep(5)
+    for server in third:
+        server.kill()
+    await asyncio.sleep(10)
+    for server in third:
+        server.start()
+    await world.until(lambda: all(server.server for server in third))
+    slow_down(world, third, write_s)
+    assert {kind for kind, _ in await offering} == {"Stat"}
+
+
+@known("polls time out in the servers' queues, and are sent again")
+@simulated(servers=13, group_bits=3, converges=False)
+async def test_servers_that_answer_only_20_requests_a_second_save_within_a_minute_of_a_change_of_holders(world):
+    async def save(file):
+        while isinstance(await outcome(file.append(b"!")), TenfoldError):
+            await asyncio.sleep(1)
+
+    device, returning, going = world.device(), world.servers[:3], world.servers[3:6]
+    files = [await device.create(b"_") for _ in range(16)]
+    for server in returning:
+        server.kill()
+    await asyncio.sleep(40)
+    for server in world.servers:
+        server.request_cost_s = server.opening_cost_s = 0.05
+    for back, gone in zip(returning, going, strict=True):
+        back.start()
+        gone.kill()
+    _, stalled = await asyncio.wait([asyncio.ensure_future(save(file)) for file in files], timeout=60)
+    abandon(stalled)
+    assert not stalled
 
 
 @simulated(packets=True, converges=False)
