@@ -6,17 +6,21 @@
 
 **Cause.** Holders can keep only chunks that were sealed for history, and no save sealed an old file again.
 
-**Fix.** An edit that would change such a file's bytes first saves a resealed copy of the base, which stands for it, and then runs again. Later edits wait behind it, as they do for room in the quota.
-A rename over the file does the same before it decides, and a directory before a name in it changes. A time before that copy gives it, with the warning that a file without history gets.
-The grid's own small files opt out where they are opened, so no header has to tell them apart.
+**Fix.** A save that replaces all or most of such a file first saves a resealed copy of the base, which stands for it, and then runs again. Later edits wait behind it, as they do for room in the quota.
+A rename over the file does the same before it decides, and `--at` then asks the name's pointer, since the directory may have no history. A time before that copy gives it, with the warning that a file without history gets. The grid's own small files opt out.
+If the content has rotted or the copy is refused, the save goes on without it, as history gives way on full disks too. In an outage the save fails.
 
-**Found by attacking the fix.** A mount took the copy for a colleague's save, `follow` took it for a whole save, and `--at` called the file younger than it was. Each has a test.
+**A failed attempt.** The first form sealed the file again before any edit but a short append, and was undone:
 
-**What is left.** Devices of 0.6.0 still overwrite for good. A file that has rotted is overwritten without a copy, or it could never be replaced. A follower of a file with insertions ends with an error when it is sealed again.
+| What it broke | Now |
+|---|---|
+| A file with a lost chunk could not be edited or replaced, since the copy went on trying to fetch it | The first sign of rot ends the copy |
+| A mount's long or locked append passed for an overwrite, and `tail -f` stopped at the new chunks | The draft is judged by the old bytes that it changes, whichever call made it |
+| On full disks a one-byte edit never ended, and emptying the file was refused | Small edits copy nothing, and a refused copy is left out. The endless transfer was not seen again, and its cause is unknown |
+| `cp -r` gave an old directory no history, although other commands did | No command does. What is removed from one goes to the trash all the same |
 
-**Cost.** The first overwrite, however small, downloads and uploads the whole file, and fails if that does. `history --on` pays that ahead of time. Appends pay nothing.
+**What is left.** Small edits in place, for which the copy would cost far more than the edit, and `File.edit`, which the grid's own files use. Devices of 0.6.0 still overwrite for good. A tree cannot be restored until its directories have had `history --on`.
 
-**Test.** `tests/versions/test_first_overwrite.py`
+**Cost.** The first whole save downloads and uploads the file once more, however little it changes. On full disks each tries that again: 5 s for 120 MB on loopback.
 
-**Undone, and open again.** With it, an old file that had lost one chunk could no longer be edited or replaced: two tests of `cluster/test_rot.py` failed in most runs. An independent tester of the fix also found that `tail -f` stops when a log is sealed again, and that a small edit on full disks never ends.
-Its tests went with it, and the expected failure in `keepers/test_open_limits.py` is back.
+**Tests.** `tests/versions/test_first_overwrite.py`, and for what is left `tests/keepers/test_open_limits.py`

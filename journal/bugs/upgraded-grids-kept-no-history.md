@@ -14,4 +14,4 @@ Older files were [mended later](old-files-kept-no-history.md).
 
 **Test.** `tests/operations/test_upgrades.py`
 
-The fix for old files has since been [undone](old-files-kept-no-history.md).
+Older files were [mended later](old-files-kept-no-history.md).

@@ -122,15 +122,15 @@ async def test_a_code_finds_the_grid_although_nobody_is_left_at_its_seven_addres
     assert isinstance(await outcome(device.run(join())), AddressBook)
 
 
-@open_bug("it would have to be sealed again first")
+@open_bug("the whole file would have to be sealed again first")
 @simulated(converges=False)
-async def test_a_file_from_before_history_keeps_what_is_overwritten_once_history_is_on(world):
+async def test_a_file_from_before_history_keeps_what_a_small_edit_overwrites(world):
     async def script(grid):
-        file = await grid.create(b"old")
+        file = await grid.create(b"old" * 10_000)
         await publish(world, grid, features=(HISTORY,))
         await file.stat()
         await asyncio.sleep(5)
-        await file.replace(b"new")
+        await file.write(0, b"new")
         return (await file.own_header()).history
 
     device = world.device()

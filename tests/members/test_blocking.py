@@ -23,6 +23,7 @@ from tests.operations.test_cooperative import Member
                 "number_shown",
                 "forget_if_deleted",
                 "touch",
+                "keep_content",
                 "create",
                 "decide",
                 "own_header",

@@ -88,9 +88,14 @@ async def test_a_tree_names_each_file_and_directory_that_it_has_only_from_earlie
 
 @on_device()
 async def test_a_file_without_history_does_not_pass_for_unchanged_by_its_time_of_modification(world, grid):
+    async def overwrite(draft):
+        """As a device of 0.6.0 does, which gives the file no history first."""
+        await draft.write(0, b"noise")
+        draft.modified_us = 5
+
     file = await grid.create(b"text", history=False)
     before = await moment(grid)
-    await file.replace(b"noise", mtime_ns=5000)
+    await file.edit(overwrite)
     assert [change.action for change in await grid.path(file.cap).restore_to(before)] == ["inexact"]
 
 

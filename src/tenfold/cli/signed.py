@@ -15,7 +15,7 @@ def say_signed(cooperative: Cooperative) -> None:
     print(f"Signed roster {cooperative.roster.serial}. It takes effect when you copy {path}")
     print("to any member's device and run 'tenfold publish' on it.")
     if HISTORY in cooperative.due_features:
-        print("It switches history on. Older files get it when first overwritten, or by 'tenfold history PATH --on'.")
+        print("It switches history on. Older files get it when next saved whole, or by 'tenfold history PATH --on'.")
 
 
 def invitation_path(cooperative: Cooperative, name: str) -> Path:

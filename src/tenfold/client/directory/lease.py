@@ -147,7 +147,7 @@ class Lease:
             self._renewing.cancel()
             self._renewing = self.given_back = None
             with contextlib.suppress(TenfoldError):
-                self.given_back = await self._file.commit(give_back)
+                self.given_back = await self._file.commit(give_back, keep_base=False)
                 self.token = _new_token(self._grid)
 
     async def delete(self) -> None:
@@ -213,4 +213,4 @@ async def _fence(file: File) -> None:
     async def seal(draft: Draft) -> None:
         await draft.write(0, await draft.read(0, 1))
 
-    await file.commit(seal, (0, 1))
+    await file.commit(seal, (0, 1), keep_base=False)

@@ -19,6 +19,7 @@ is made before an entry names it, and lists just the first name.
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -160,7 +161,7 @@ class Register:
         """For a file that does not have its names yet."""
         names = _Names({*tokens}, confirmed & {*tokens})
         if not await self._create(names):
-            await self.file.update(lambda _: names.pack())
+            await self.file.edit(partial(_store, names))
 
     async def expect(self, token: int) -> None:
         """Lists a further name as pending."""
@@ -337,8 +338,7 @@ class Register:
                 await check()
             if prune:
                 await self._prune(names.removed)
-            await draft.truncate(0)
-            await draft.write(0, names.pack())
+            await _store(names, draft)
             return result
 
         return await self.file.edit(edit)
@@ -386,6 +386,11 @@ async def has_other_names(session: Session, entry: Entry) -> bool:
     if entry.register:
         return await Register(session, entry).tokens() != [entry.token]
     return not entry.owned
+
+
+async def _store(names: _Names, draft: Draft) -> None:
+    await draft.truncate(0)
+    await draft.write(0, names.pack())
 
 
 def _parse(raw: bytes) -> _Names:

@@ -56,6 +56,8 @@ class Edit(Struct, eq=False):
     """If the file's current version cannot be had, it starts from nothing."""
     itself: bool = False
     """It applies even to a pointer. Any other edit goes on to the file that the pointer leads to."""
+    keeps_base: bool = False
+    """If it would replace the content of a file that has no history, the file is first given one."""
     appended: Appended | None = None
     """If it succeeds on a base, this is all that it does there. So another device may do it: see `posting.py`."""
     progress: Progress | None = None

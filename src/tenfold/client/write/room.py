@@ -1,4 +1,7 @@
-"""Trying a file's edits again once room has been made for them in the quota, in the order in which they were made."""
+"""Trying a file's edits again, in the order in which they were made, once something has been done that one needs.
+
+Mostly that is to make room in the quota.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -17,6 +20,21 @@ class _Behind(Exception):
     """An earlier edit is waiting for room."""
 
 
+class NeedsFirst(Exception):
+    """An edit raises this to be applied again after some other save of its file. It fails if that does."""
+
+    def __init__(self, work: Callable[[], Awaitable[None]]) -> None:
+        self.work = work
+        self.failure: Exception | None = None
+
+    async def meet(self) -> bool:
+        try:
+            await self.work()
+        except Exception as failure:
+            self.failure = failure
+        return True
+
+
 class Room:
     def __init__(self, finder: Finder, save: Save, make_room: MakeRoom) -> None:
         self._save, self._make_room = save, make_room
@@ -31,12 +49,16 @@ class Room:
     async def save(self, edit: Edit) -> tuple[object, Stat]:
         """A refused first version may yet take effect, but is safe to repeat. Any other such edit is not."""
 
-        def in_order(draft: Draft) -> Awaitable[object]:
+        async def in_order(draft: Draft) -> object:
             if self._making and not itself:
                 raise _Behind
             if draft.snapshot and not draft.snapshot.size:  # Nothing of anyone else's is in it.
                 self._finder.all_own = draft.snapshot.header.id
-            return apply(draft)
+            try:
+                return await apply(draft)
+            except NeedsFirst as need:
+                self._begin(need.meet)  # At once, or the next edit of its batch would overtake it.
+                raise
 
         turn = self._turn = self._turn + 1
         apply, itself, edit.apply = edit.apply, edit.itself, in_order
@@ -48,6 +70,10 @@ class Room:
                 saved = await self._save(edit)
             except _Behind:
                 await self._wait(turn)
+            except NeedsFirst as need:
+                await self._wait(turn)
+                if need.failure:
+                    raise need.failure from None
             except (RefusedError, OutcomeUnknownError) as error:
                 refusal = error if isinstance(error, RefusedError) else error.__cause__ if edit.creates else None
                 if not (isinstance(refusal, RefusedError) and refusal.short_bytes):
@@ -67,15 +93,19 @@ class Room:
 
     async def _has_room(self, refusal: RefusedError, turn: int) -> bool:
         seen = self._rooms_made
-        self._making = self._making or self._finder.peers.groups.spawn(self._make(refusal))
+        self._begin(lambda: self._make_room(refusal))
         await self._wait(turn)
         return self._rooms_made != seen
 
-    async def _make(self, refusal: RefusedError) -> None:
+    def _begin(self, work: Callable[[], Awaitable[bool]]) -> None:
+        """`work` says whether a refused edit is worth another try."""
+        self._making = self._making or self._finder.peers.groups.spawn(self._make(work))
+
+    async def _make(self, work: Callable[[], Awaitable[bool]]) -> None:
         try:
             if self._sent:
                 await asyncio.wait([edit.done for edit in self._sent])
-            self._rooms_made += await self._make_room(refusal)
+            self._rooms_made += await work()
         finally:
             self._making = None
             self._wake_first()

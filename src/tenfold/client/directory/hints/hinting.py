@@ -104,9 +104,9 @@ class Hints:
         try:
             with suppress(NotFoundError, RefusedError):  # Trying again would not help, so the sweep has to.
                 try:
-                    await log.commit(partial(extend, self.writer, hints), FIRST_PAGE)
+                    await log.commit(partial(extend, self.writer, hints), FIRST_PAGE, keep_base=False)
                 except RefusedError:  # The quota may have no room for another page.
-                    await log.commit(partial(extend, self.writer, hints, archives=False), FIRST_PAGE)
+                    await log.commit(partial(extend, self.writer, hints, archives=False), FIRST_PAGE, keep_base=False)
         except TenfoldError:
             self._unsent.setdefault(directory, set()).update(hints)
             raise

@@ -33,5 +33,5 @@ async def mended(session: Session, entry: Entry) -> Change:
 
     if entry.borrowed_key:
         session.peers.borrowed_keys[entry.write_cap.index] = entry.borrowed_key
-    saved = await session.file(entry.write_cap).commit(write_again) if entry.borrowed_key else None
+    saved = await session.file(entry.write_cap).commit(write_again, keep_base=False) if entry.borrowed_key else None
     return mend

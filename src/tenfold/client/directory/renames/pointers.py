@@ -129,6 +129,8 @@ class Plan(NamedTuple):
     section: bytes
     check: Callable[[Header, Stat], None]
     """Raises if this version must not be replaced."""
+    is_bare: bool = False
+    """The file has yet to get the history that is to keep its content."""
 
     @property
     def cap(self) -> WriteCap:
@@ -188,7 +190,7 @@ async def plan(rows: "Rows", old: Entry, heir: Entry, terms: Terms) -> Plan | No
                 section = pointer.leading(cap.write_cap(), heir.write_cap, turn) if leads_on else pointer.ENDED
                 if leads_on and (heir.may_be_known or heir.register):
                     await _note_own_caps(session, heir)
-                return Plan(old, number, turn, section, check)
+                return Plan(old, number, turn, section, check, session.file(cap).lacks_history(header))
     if inherits and lives_on:
         await _rule_out_counts(session, old)
     return None
@@ -309,6 +311,9 @@ async def _prepare(session: Session, plan: Plan) -> LinkCopies:
     """A file that is to end is copied for its removed names. If a pointer decides, the others are led through it."""
     copies = LinkCopies(session, plan.old, Ending.REPLACED)
     if not plan.decider:
+        with suppress(*GONE):
+            if plan.section != pointer.ENDED and plan.is_bare:
+                await session.file(plan.cap).keep_content()
         await copies.make()
     for cap in plan.old.caps[plan.decider + 1 :] if plan.decider else ():
         with preparing(), suppress(*GONE):

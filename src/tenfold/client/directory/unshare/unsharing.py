@@ -456,7 +456,7 @@ class _Copy:
             raise DeletedError("the file has been replaced")
         if self._copied != version.stat or displaced:
             with self._old.pinned(version):
-                self._known, self._copied = await self._new.commit(copy), version.stat
+                self._known, self._copied = await self._new.commit(copy, keep_base=False), version.stat
 
     async def _copy_rows(self, version: Snapshot, draft: Draft) -> None:
         await draft.truncate(0)

@@ -1,0 +1,172 @@
+"""A file from before history gets it unasked, before a save replaces all or most of it."""
+
+import asyncio
+
+import pytest
+
+from tenfold.client.directory.hints.change_log import change_log_cap
+from tenfold.client.directory.lease import Lease, lease_cap
+from tenfold.errors import ConflictError, UnavailableError
+from tenfold.frontends.change_logs import provide_log
+from tenfold.frontends.mount.view import View, current
+from tenfold.protocol.wire.features import HISTORY
+from tenfold.protocol.wire.messages import Fetch
+from tests.simulation.world import simulated
+from tests.versions.helpers import contents, moment, settled, tree
+from tests.versions.test_keeping import publish
+
+OLD = bytes(range(256)) * 200
+
+
+async def upgrade(world, grid, file):
+    await publish(world, grid, features=(HISTORY,))
+    await file.stat()
+    await asyncio.sleep(5)
+
+
+async def play(world, script):
+    await (device := world.device()).run(script(device.grid))
+
+
+async def rename_over(root, source):
+    await (root / source).create(b"new")
+    await (root / source).rename(root / "f")
+
+
+async def through_a_mount(root, file):
+    view = View(root.grid, file, await current(file))
+    view.truncate(0)
+    view.write(0, memoryview(b"new"))
+    await view.save()
+    view.close()
+
+
+OVERWRITES = {
+    "replace": (lambda root, file: file.replace(b"new", if_version=file.last_seen.version), b"new"),
+    "put": (lambda root, file: (root / "f").put(b"new"), b"new"),
+    "update": (lambda root, file: file.update(lambda old: b"new", once="till:1"), b"new"),
+    "write": (lambda root, file: file.write(1, bytes(len(OLD))), OLD[:1] + bytes(len(OLD))),
+    "splice": (lambda root, file: file.splice(1, len(OLD) - 2), OLD[:1] + OLD[-1:]),
+    "truncate": (lambda root, file: file.truncate(4096), OLD[:4096]),
+    "commit": (lambda root, file: file.commit(lambda draft: draft.truncate(0)), b""),
+    "rename": (lambda root, file: rename_over(root, "g"), b"new"),
+    "move": (lambda root, file: rename_over(root, "d/g"), b"new"),
+    "mount": (through_a_mount, b"new"),
+}
+
+
+@pytest.mark.parametrize("kind", OVERWRITES)
+@simulated()
+async def test_what_is_overwritten_is_kept(world, kind):
+    async def script(grid):
+        root, (overwrite, new) = await tree(grid, "d/other"), OVERWRITES[kind]
+        await upgrade(world, grid, file := await (root / "f").create(OLD))
+        time = await moment(grid)
+        await overwrite(root, file)
+        await settled()
+        assert await contents(file) == [OLD, new]
+        assert await (await (root / "f").revision(at=time)).read() == OLD
+
+    await play(world, script)
+
+
+@simulated()
+async def test_a_time_before_the_first_overwrite_gives_what_was_there(world):
+    async def script(grid):
+        await upgrade(world, grid, file := await grid.create(OLD))
+        time = await moment(grid)
+        await file.replace(b"noise")
+        await file.restore(at=time)
+        assert await file.read() == OLD
+
+    await play(world, script)
+
+
+@simulated(seeds=range(3))
+async def test_edits_keep_their_order_and_each_lands_once_beside_a_rival(world):
+    async def edit(grid, letter):
+        file = await grid.open(cap)
+        at = letter[0]
+        await asyncio.gather(
+            file.append(letter), file.write(at, b"?"), file.append(letter.upper()), file.write(at, letter)
+        )
+
+    async def make(grid):
+        await upgrade(world, grid, file := await grid.create(bytes(100)))
+        return file
+
+    first = world.device()
+    cap = (file := await first.run(make(first.grid))).cap
+    devices = {b"a": first, b"b": world.device()}
+    await asyncio.gather(*(device.run(edit(device.grid, letter)) for letter, device in devices.items()))
+    text = await first.run(file.read())
+    assert text[97:99] == b"ab" and sorted(end := text[100:]) == sorted(b"aAbB")
+    assert end.index(b"a") < end.index(b"A") and end.index(b"b") < end.index(b"B")
+
+
+@simulated()
+async def test_an_append_waits_behind_a_cut_that_waits_for_history(world):
+    async def script(grid):
+        await upgrade(world, grid, file := await grid.create(b"old"))
+        await asyncio.gather(file.append(b"1"), file.truncate(1), file.append(b"2"))
+        assert await file.read() == b"o2"
+
+    await play(world, script)
+
+
+@simulated()
+async def test_nothing_is_sealed_again_unless_a_members_content_is_at_stake(world):
+    async def script(grid):
+        root = await tree(grid, "f")
+        await upgrade(world, grid, file := await (root / "f").open())
+        seen = await file.stat()
+        for length in 1, 9000, 3 << 20:
+            await file.append(b"a" * length)
+            view = View(grid, file, await current(file))
+            view.write(None, memoryview(b"b" * 3 * length))
+            await view.save(locked=True)
+            view.close()
+        await file.write(5, b"part")
+        await file.replace(await file.read())
+        with pytest.raises(ConflictError):
+            await file.replace(b"new", if_version=seen.version)
+        await provide_log(grid, root.root)
+        grid.hints.announce(file.cap.index, [root.root])
+        await grid.hints.flush()
+        lease = Lease(grid, file, list, grid.peers.host.now)
+        assert await lease.take()
+        await lease.give_back()
+        for cap in file.cap, change_log_cap(root.root), lease_cap(file.cap):
+            assert not (await grid.file(cap).own_header()).history
+
+    await play(world, script)
+
+
+@simulated()
+async def test_an_overwrite_fails_while_the_old_content_is_out_of_reach(world):
+    async def script(grid):
+        await upgrade(world, grid, file := await grid.open(made.cap))
+        rule = world.hold(Fetch)
+        with pytest.raises(UnavailableError):
+            await file.truncate(0)
+        rule.release()
+        assert await file.read() == 30 * OLD
+
+    made = await world.device().create(30 * OLD)
+    await play(world, script)
+
+
+@simulated(converges=False)
+async def test_a_rotten_file_can_be_replaced_and_keeps_history_from_then_on(world):
+    async def script(grid):
+        await upgrade(world, grid, file := await grid.open(made.cap))
+        await file.replace(b"new")
+        await file.replace(b"newer")
+        assert await contents(file) == [b"new", b"newer"]
+
+    made = await (maker := world.device()).run(maker.grid.create(30 * OLD))
+    await asyncio.sleep(5)
+    for share, server in enumerate(world.holders(made)):
+        record = await server.run(server.server.store.read(made.cap.index, made.latest.header.id, share, 200, 1))
+        server.rot(bytes(record[100:140]))
+    await play(world, script)
