@@ -7,6 +7,9 @@
 **Fix.** If the old lease may be held, it and the copy's become nobody's before the file is closed, and again afterwards. So others wait one term. The holder knows its lock's directory by its path too, and its changes there fail with `ESTALE`.
 `unshare` does not wait for the lock, or a colleague could hold it off for ever.
 
+**A bug of the first fix.** It took a lease that "may be on lost disks" for held. In a group that had once lost seven disks, every unshared file's first lock then waited 15 s, as a second tester found.
+`test_unshare_gives_a_file_that_was_never_locked_no_lease` shows that.
+
 **Cost.** Two more reads for each file that is unshared. The first lock afterwards waits 15 s if the file was locked at the time.
 A holder on 0.6.0 still goes on under a new directory key.
 

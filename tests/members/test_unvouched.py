@@ -4,6 +4,7 @@ import pytest
 
 from tenfold.client.directory.entry import State
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.removal.removing import lease_cap
 from tenfold.client.history.places import for_each_file
 from tenfold.errors import BygoneError, UnavailableError
 from tests.members.household import Household
@@ -54,3 +55,11 @@ async def test_a_removed_hard_link_is_not_called_lost_while_its_copy_is_missing(
     home.world.versions |= disks
     await home.do("restore g")
     assert await home.files() == {"f": "later", "g": "text"}
+
+
+async def test_unshare_gives_a_file_that_was_never_locked_no_lease():
+    home = await Household.make("put f text")
+    home.world.era = 1
+    await home.do("put g text")
+    await home.do("unshare g")
+    assert lease_cap(await home.cap("g")).index not in home.world.versions

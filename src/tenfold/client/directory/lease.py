@@ -190,7 +190,8 @@ async def bar_copy(session: Session, old: WriteCap, new: WriteCap) -> None:
 
     lease = session.file(lease_cap(old))
     with contextlib.suppress(TenfoldError):
-        if await presence(lease) in (Presence.ABSENT, Presence.DELETED) or not (await lease.stat()).size:
+        # One that is in use is saved every few seconds, so it cannot be only on lost disks.
+        if await presence(lease) is not Presence.EXISTS or not (await lease.stat()).size:
             return
         await lease.edit(end)
     with contextlib.suppress(TenfoldError):  # Taking caps back comes first.
