@@ -18,7 +18,9 @@ deleting it and writing another. Now every new file stays out if a left-out one 
 A first version also held back a whole folder whose record was lost, and every new file on FAT beside a log that had grown. So a file that is older than the
 left-out one is exempt, and on a disk with no time of birth only a vanished name counts. There, a write in place and a replacement look alike.
 
-A copy of a left-out file stays out too. Comparing whole files at their first scan missed one that was still being written, so its first 16 KiB are compared until it is sent. That is done after each scan, which may be the first to see the original. A file that is older than its left-out twin is no copy. One that is changed there before a scan sees it is the member's new file. `tests/sync/test_limits.py` has the tests.
+A copy of a left-out file stays out too. Comparing whole files at their first scan missed one that was still being written, so its first 16 KiB are compared until it is sent. That is done after each scan, which may be the first to see the original. A file that is older than its left-out twin is no copy. One that is changed there before a scan sees it is the member's new file.
+
+A tester of these rules found that the folder's own conflict copy was kept out beside a left-out backup. It is now exempt. `tests/sync/test_limits.py` has the tests.
 
 **Cost:** Such a file may need `--release`. The first 16 KiB of each left-out file are read at a start, and when it changes.
 

@@ -144,3 +144,9 @@ def test_a_plain_copy_of_a_left_out_file_stays_out(a, on_grid):
     assert SECRET not in on_grid().values()
     run("sync", "--release", a / ".env.old"), a.once()
     assert on_grid() == {LIST: b".env", ".env.old": SECRET}
+
+
+def test_a_conflict_copy_is_sent_although_it_has_a_left_out_backup(a, root, on_grid):
+    a.write({LIST: b"*.bak", "doc": b"old", "doc.bak": b"older"}), a.once(), (root / "doc").put(b"theirs")
+    a.shell("sed -i s/old/mine/ doc && cp doc doc.bak"), a.once()
+    assert {b"mine", b"theirs"} <= {*on_grid().values()} and a.status()["conflicts"]

@@ -30,7 +30,15 @@ from tenfold.client.directory.entry import Kind
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.disk.system import keeps_births, may_exist, mount_of, mounted_since, write_durably
 from tenfold.frontends.sync.leaving_out.displaced import Hideout
-from tenfold.frontends.sync.leaving_out.ignoring import IGNORE_FILE, OWN_FOLDER, Lists, Rules, is_list, read_lists
+from tenfold.frontends.sync.leaving_out.ignoring import (
+    CONFLICT,
+    IGNORE_FILE,
+    OWN_FOLDER,
+    Lists,
+    Rules,
+    is_list,
+    read_lists,
+)
 from tenfold.frontends.sync.leaving_out.likeness import Likeness, copies_among, marks_of
 from tenfold.frontends.sync.leaving_out.withdrawn import EarlierList, Withdrawn, merged
 from tenfold.frontends.sync.memory.record import UnwritableError
@@ -313,7 +321,8 @@ class Exclusions:
             names = (path,) if is_shared else (path, before, known)
             rule = next((self._noted[at].rule for at in names if at in self._noted), "")
             rule = rule or ("" if is_shared else stray) or self._rule_until_now(path, before, is_directory, was_there)
-            if not (rule or was or before in self._synced or is_directory or self._withdrawn.rule_for(path, False)):
+            was_let_in = was or before in self._synced or CONFLICT.search(path)
+            if not (rule or was_let_in or is_directory or self._withdrawn.rule_for(path, False)):
                 self._unsent[path] = identity
                 if self._likeness and is_new and (former := self._likeness.may_have_been(path, identity)):
                     rule = f"{MAY_BE} {former!r}"
