@@ -150,3 +150,13 @@ def test_a_conflict_copy_is_sent_although_it_has_a_left_out_backup(a, root, on_g
     a.write({LIST: b"*.bak", "doc": b"old", "doc.bak": b"older"}), a.once(), (root / "doc").put(b"theirs")
     a.shell("sed -i s/old/mine/ doc && cp doc doc.bak"), a.once()
     assert {b"mine", b"theirs"} <= {*on_grid().values()} and a.status()["conflicts"]
+
+
+def test_files_stay_while_their_later_saves_are_kept_out_elsewhere(a, on_grid):
+    files = {LIST: b"log", "drafts/one": b"old 1", "drafts/two": b"old 2", "final/other": b"other"}
+    a.write(files | {"log": b"log"}), a.once()
+    a.shell("rm log && mv drafts/* final && sed -i s/old/new/ final/one final/two")
+    a.once(code=1), a.write({"drafts/later": b"later"}), a.once(code=1), a.once(code=1)
+    assert on_grid() == files | {"drafts/later": b"later"}
+    run("sync", "--release", a / "final"), a.once()
+    assert on_grid() == a.files()

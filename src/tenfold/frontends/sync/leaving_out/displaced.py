@@ -106,7 +106,7 @@ class Displaced:
         self._not_found, held = sought - places.keys(), {gone[one] for one in places}
         places = {one: at for one, at in places.items() if not is_within(parent_of(gone[one]), held)}
         for one, place in sorted(places.items()):
-            if place in self.found:  # It may be any of several.
+            if place in self.found or place in self._covered:  # It may be any of several.
                 place = child_of(place, gone[one])
             is_twin = place in self._synced and place in nodes and nodes[place].skip == TWINS
             at = f"{place} (its other form)" if is_twin else place  # The planner sees no move to a synced path.
@@ -156,14 +156,14 @@ class Displaced:
             likeliest = namesakes.get(name_of(gone[one])), latest
             if saved := next((at for at in likeliest if at and later[at] >= since[one]), ""):
                 yield one, saved
-            elif beside := self._kept_beside(gone[one], since[one]):
-                yield one, beside
+            elif kept := self._kept_since(since[one]):
+                yield one, kept
             elif closed:
                 yield one, child_of(closed, gone[one])
 
-    def _kept_beside(self, path: str, since_ns: float) -> str:
+    def _kept_since(self, since_ns: float) -> str:
         """It may have been saved under a new name, which is kept out in case it is something else."""
-        nodes = ((at, self._nodes.get(at)) for at in self.kept_out if parent_of(at) == parent_of(path))
+        nodes = ((at, self._nodes.get(at)) for at in self.kept_out)
         return min((at for at, one in nodes if one and one.identity and birth_of(one.identity) >= since_ns), default="")
 
     def _successor(self, hideout: Hideout) -> str:
