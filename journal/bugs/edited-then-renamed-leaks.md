@@ -20,7 +20,9 @@ left-out one is exempt, and on a disk with no time of birth only a vanished name
 
 A copy of a left-out file stays out too. Comparing whole files at their first scan missed one that was still being written, so its first 16 KiB are compared until it is sent. That is done after each scan, which may be the first to see the original. A file that is older than its left-out twin is no copy. One that is changed there before a scan sees it is the member's new file.
 
-A tester of these rules found that the folder's own conflict copy was kept out beside a left-out backup. It is now exempt. And a synced file that had been moved and saved went to the trash while its new version was kept out in another directory. Now any such file holds the deletion up. `tests/sync/test_limits.py` has the tests.
+A tester of these rules found that the folder's own conflict copy was kept out beside a left-out backup. It is now exempt. And a synced file that had been moved and saved went to the trash while its new version was kept out in another directory. Now any such file holds the deletion up. A copy was also still sent if its original changed before the next scan, so it is compared with the original's last marks too.
+
+A copy out of a left-out directory is still sent. Finding it would take reading all of `node_modules` or `build`, and would hold back each result that is copied out of there on purpose. `tests/sync/test_limits.py` has the tests.
 
 **Cost:** Such a file may need `--release`. The first 16 KiB of each left-out file are read at a start, and when it changes.
 

@@ -138,12 +138,20 @@ def test_an_unrelated_file_is_not_taken_for_a_left_out_one_that_was_deleted(a, o
     assert "blog.md" in on_grid()
 
 
-def test_a_plain_copy_of_a_left_out_file_stays_out(a, on_grid):
+@pytest.mark.parametrize("then", ["true", "echo NEW=1 >> .env", "echo NEW=1 > .env"])
+def test_a_plain_copy_of_a_left_out_file_stays_out(a, on_grid, then):
     a.write({LIST: b".env", ".env": SECRET}), a.once()
-    a.shell("cp .env .env.old"), a.once(code=None)
+    a.shell(f"cp .env .env.old && {then}"), a.once(code=None)
     assert SECRET not in on_grid().values()
     run("sync", "--release", a / ".env.old"), a.once()
     assert on_grid() == {LIST: b".env", ".env.old": SECRET}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files in a left-out directory are never read")
+def test_a_copy_of_a_left_out_directory_stays_out(a, on_grid):
+    a.write({LIST: b"secrets/", "secrets/key": SECRET}), a.once()
+    a.shell("cp -r secrets secrets.bak"), a.once(code=None)
+    assert SECRET not in on_grid().values()
 
 
 def test_a_conflict_copy_is_sent_although_it_has_a_left_out_backup(a, root, on_grid):

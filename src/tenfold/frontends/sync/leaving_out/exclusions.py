@@ -15,6 +15,7 @@ has a temporary name, such as `*.tmp`, which is never noted while it is listed, 
 The lines that others have taken out still hold, on both sides (`withdrawn.py`).
 """
 
+import itertools
 import os
 import stat
 import time
@@ -39,7 +40,7 @@ from tenfold.frontends.sync.leaving_out.ignoring import (
     is_list,
     read_lists,
 )
-from tenfold.frontends.sync.leaving_out.likeness import Likeness, copies_among, marks_of
+from tenfold.frontends.sync.leaving_out.likeness import Likeness, Original, copies_among, marks_of
 from tenfold.frontends.sync.leaving_out.withdrawn import EarlierList, Withdrawn, merged
 from tenfold.frontends.sync.memory.record import UnwritableError
 from tenfold.frontends.sync.trees import (
@@ -173,6 +174,8 @@ class Exclusions:
         """The paths whose things this scan has found under another."""
         self._unsent: dict[str, str] = {}
         """The identities of the files that this scan has let in, and that are not synced yet."""
+        self._changed: list[Original] = []
+        """The left-out files that this scan has found changed, as they were."""
         self._released: set[str] = set()
         self.given_up: set[str] = set()
         """The synced paths that were released while they were missing. The member has meant to delete them."""
@@ -344,8 +347,9 @@ class Exclusions:
     def keep_out_copies(self, nodes: Mapping[str, Local]) -> set[str]:
         """Once a scan has noted all that is left out. Returns the paths that it must look at again."""
         new, self._unsent = {at: one for at, one in self._unsent.items() if at in nodes and at not in self._noted}, {}
-        files = ((path, one.identity) for path, one in self._noted.items() if not one.is_directory)
-        copies = dict(copies_among(self._top, new, files))
+        files = (Original(path, one.identity) for path, one in self._noted.items() if not one.is_directory)
+        changed, self._changed = [one for one in self._changed if one.path in self._noted], []
+        copies = dict(copies_among(self._top, new, itertools.chain(files, changed)))
         moved = {was.local.identity for was in list(self._synced.values())} if copies else set()
         for path in (found := {path for path in copies if new[path] not in moved}):
             self.keep_out(path, new[path], nodes, f"{COPY_OF} {copies[path]!r}", is_directory=False)
@@ -355,7 +359,10 @@ class Exclusions:
         if path in self._noted and self._marked.get(path) == (identity, changed_ns):
             return self._noted[path].marks
         self._marked[path] = identity, changed_ns
-        return marks_of(str(self._top / path))
+        marks, old = marks_of(str(self._top / path)), self._noted.get(path)
+        if old and old.marks not in ((), marks):
+            self._changed.append(Original(path, old.identity, old.marks))
+        return marks
 
     def _rule_until_now(self, path: str, before: str, is_directory: bool, was_there: bool) -> str:
         if path in self._synced or before in self._synced or (before == path and not self._former):

@@ -22,6 +22,7 @@ from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property, lru_cache
 from pathlib import Path
+from typing import NamedTuple
 
 from tenfold.frontends.sync.disk.content import open_file, stamp_of
 from tenfold.frontends.sync.disk.system import identity_at, may_exist
@@ -30,6 +31,14 @@ from tenfold.frontends.sync.trees import birth_of, child_of, footing_of, is_gits
 MOST_MARKS, MARKED_BYTES = 16, 16 << 10
 _COMMENTS = b"#", b"/", b"*", b"%", b";"
 _Trait = tuple[str, object, bool]
+
+
+class Original(NamedTuple):
+    """A left-out file. With `marks`, it is as it was before a change."""
+
+    path: str
+    identity: str
+    marks: tuple[int, ...] = ()
 
 
 def marks_of(place: str) -> tuple[int, ...]:
@@ -149,15 +158,17 @@ class Likeness:
         return trait[0] == "time" and any(birth_of(other) == trait[1] for other in self._others)
 
 
-def copies_among(top: Path, new: Mapping[str, str], left_out: Iterable[tuple[str, str]]) -> Iterator[tuple[str, str]]:
-    """Each new file that may be a copy, with its original. Both come as paths with identities. A copy is no older."""
-    by_start: dict[bytes, list[tuple[float, str]]] = {}
-    for path, identity in left_out if new else ():
-        if identity and (start := _start_of(os.path.join(top, path))):
-            by_start.setdefault(start, []).append((birth_of(identity), path))
-    for path, identity in new.items() if by_start else ():
-        if identity and not is_gits(path) and (originals := by_start.get(_start_of(os.path.join(top, path)))):
-            born, original = min(originals)
+def copies_among(top: Path, new: Mapping[str, str], originals: Iterable[Original]) -> Iterator[tuple[str, str]]:
+    """Of the `new` paths with their identities, each that may be a copy, and of what. A copy is no older."""
+    by_sign: dict[object, list[tuple[float, str]]] = {}
+    for path, identity, marks in originals if new else ():
+        if identity and (sign := marks or _start_of(os.path.join(top, path))):
+            by_sign.setdefault(sign, []).append((birth_of(identity), path))
+    has_marks = any(isinstance(sign, tuple) for sign in by_sign)
+    for path, identity in new.items() if by_sign else ():
+        signs = _start_of(place := os.path.join(top, path)), has_marks and marks_of(place)
+        if identity and not is_gits(path) and (found := [one for sign in signs for one in by_sign.get(sign, ())]):
+            born, original = min(found)
             yield from [(path, original)] * (born <= birth_of(identity))
 
 
