@@ -119,7 +119,7 @@ async def restore_everything(history):
             return
         path = history.rng.choice(wanted)
         error = await history.home.run(f"restore {path}")
-        if shared := re.search(r"since '(\w+)' is now another directory, and a shared one", str(error)):
+        if shared := re.search(r"since '(\w+)' is now another directory, and may be shared", str(error)):
             path = "/".join((names := path.split("/"))[: names.index(shared[1]) + 1])
         if (shared or isinstance(error, FileExistsError)) and path in live:
             await history.home.run(f"mv {path} {path}x{next(history.numbers)}")

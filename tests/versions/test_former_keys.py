@@ -205,6 +205,22 @@ async def test_a_save_from_another_private_directory_is_restored_under_the_names
     assert await grid.file(cap).read() == b"pay"
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+@on_device()
+async def test_so_is_one_that_has_come_out_of_a_removed_directory_unless_that_was_shared(world, grid, is_shared):
+    root = await tree(grid, "d/e/pay")
+    cap, then = await (path := root / "d/e/pay").cap(), await moment(grid)
+    await save(path, b"later")
+    younger = grid.file((await path.entry()).cap)
+    if is_shared:
+        await (root / "d").cap()
+    await (root / "d").remove(recursive=True)
+    await (root / "d/e").mkdir(parents=True)
+    await path.restore()
+    await path.restore_to(then)
+    assert await (younger if is_shared else grid.file(cap)).read() == (b"later" if is_shared else b"d/e/pay")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cap has no entry, and nothing marks the file")
 @on_device()
 async def test_nor_does_a_restore_by_cap_fill_a_file_that_an_older_release_has_moved_over(world, grid, monkeypatch):

@@ -149,7 +149,7 @@ class Applying:
             await self._set_aside(other, holder)
         if item := old.match:
             if item.removed_us:
-                await Restoring(self._session, item).put_back(holder, name)
+                await Restoring(self._session, item).put_back(holder, name, leaves_share=old.leaves_share)
             else:
                 source = Directory(self._session, item.holder)
                 if old.enters_share:

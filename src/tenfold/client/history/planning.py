@@ -335,7 +335,7 @@ class Plan:
                 self.take(old, here)
             if old.only:
                 if old.match and old.match.entry.may_be_known:
-                    raise RefusedError(f"nothing was changed: {old.path} is now another directory, and a shared one")
+                    raise RefusedError(f"nothing was changed: {old.path} is now another directory, and may be shared")
                 old.entry = old.match.entry if old.match else old.entry.but(owned=True)
             old.is_placed = bool(old.match and old.match is here)
 

@@ -35,6 +35,8 @@ class Place(NamedTuple):
     """When it, or a directory above it, was removed."""
     removed_with: Edge | None = None
     """Where that one is stored."""
+    may_be_known: bool = False
+    """Others may have the key of one of those that were removed."""
 
     @classmethod
     def of(cls, directory: WriteCap) -> "Place":
@@ -82,9 +84,10 @@ class Item(NamedTuple):
         if not (isinstance(cap, WriteCap) and cap.directory):
             return None
         removed_with = self.edge if self.label else self.place.removed_with
+        may_be_known = self.place.may_be_known or bool(self.removed_us and self.entry.may_be_known)
         if self.how is How.CLOSED:
-            return Place(None, cap, names, self.removed_us, removed_with)
-        return Place(cap, trash_cap(cap), names, self.removed_us, removed_with)
+            return Place(None, cap, names, self.removed_us, removed_with, may_be_known)
+        return Place(cap, trash_cap(cap), names, self.removed_us, removed_with, may_be_known)
 
 
 class NoTraceError(BygoneError):
