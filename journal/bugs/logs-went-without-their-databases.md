@@ -8,6 +8,8 @@
 
 **Fix.** A log goes only once its database has. Replacing a log takes its database's lease too. A database that is open no longer stops the rest of a copy.
 
+A first version moved the logs as a part of their database's move. Another tester showed that a missing name, or a kill and a repeat, then left them behind. Now each waits for it, and stays only if a database does.
+
 **Not changed.** A database that is copied to a free name meets any log that is there, as on a local disk. That log may be its own, copied just before.
 
 **Tests.** `members/test_collisions.py::test_a_log_is_moved_only_after_its_database`, and `versions/test_databases.py::test_so_are_its_logs_by_a_copy`.

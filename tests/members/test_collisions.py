@@ -75,6 +75,15 @@ def test_a_log_is_moved_only_after_its_database(cli, root, options):
     assert contents(place, "db-wal", "db") == [texts["db-wal"], texts["db"]]
 
 
+@pytest.mark.parametrize("place", ["db", "y/db"], ids=["at first", "after a kill"])
+def test_a_missing_name_keeps_no_log_from_its_database(cli, root, place):
+    (root / "y").mkdir()
+    for name in place, "db-wal":
+        (root / name).create(b"SQLite format 3\0")
+    cli("mv", *(f"{root.cap()}/{name}" for name in ("db", "db-journal", "db-wal", "y")), code=2)
+    assert [entry.name for entry in (root / "y").entries()] == ["db", "db-wal"]
+
+
 def test_a_copy_does_not_change_its_source_through_a_hard_link(cli, root):
     for name in ("from/deep/b", "from/a"):
         (root / name).parent.mkdir(parents=True, exist_ok=True)

@@ -221,7 +221,7 @@ class Copy:
                         ends = identity if identity in sources else None
                 self._unread[item.identity] += 1
                 steps.append(Step(job, item, self._count(item.size), ends))
-        return _with_logs_following(steps)
+        return _with_logs_following(steps) if self._target else steps
 
     async def _copy_files(self, steps: list[Step]) -> None:
         """A source that is also a target is replaced only once it has been copied."""
