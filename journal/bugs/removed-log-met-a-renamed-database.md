@@ -6,8 +6,8 @@
 
 **Cause.** A log stays in the trash if its database has changed since, and a rename to a free name changes no time.
 
-**Fix.** A database that has ever been renamed or moved gets the log only if the directory's history shows it under that name before the log was removed.
+**Fix.** A database that has ever been renamed or moved gets the log only if the directory's history shows that it was the last to have the name before the log was removed. Where history does not go back so far, it gets the log unless the trash has another database of that name.
 
-**Cost.** Without history such a log stays in the trash, with a warning. It can be restored by its name.
+A first version asked whether it had ever had the name, and took no history for no. Another tester broke both.
 
 **Test.** `versions/test_databases.py::test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_it_went`.

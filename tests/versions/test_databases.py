@@ -152,3 +152,30 @@ async def test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_
     with suppress(TenfoldError):  # The earlier database's name is in use.
         await root.restore(everything=True)
     assert ("db-wal" in await texts(root)) == is_its_own
+
+
+@on_device()
+async def test_nor_does_it_help_to_have_had_the_name_before_the_logs_own_database(world, grid):
+    root = await tree(grid)
+    await (root / "db").create(SQLITE)
+    await (root / "db").rename(root / "backup")
+    for name in "db", "db-wal":
+        await (root / name).create(SQLITE + name.encode(), mtime_ns=1)
+    await asyncio.sleep(10)
+    for name in "db", "db-wal":
+        await (root / name).remove()
+    await (root / "backup").rename(root / "db")
+    with suppress(TenfoldError):
+        await root.restore(everything=True)
+    assert await texts(root) == {"db": SQLITE}
+
+
+@on_device()
+async def test_without_history_a_log_comes_back_if_the_trash_has_no_other_database_of_its_name(world, grid):
+    root = await tree(grid, "first", "db-wal")
+    await (root / "first").put(SQLITE)
+    await (root / "first").rename(root / "db")
+    await (root / "db-wal").remove()
+    await root.forget_history()
+    await root.restore(everything=True)
+    assert {*await texts(root)} == {"db", "db-wal"}

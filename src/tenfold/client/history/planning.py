@@ -406,7 +406,8 @@ class Plan:
         items = [item for item in items if spot_of(item) not in self.matched] if lost() else []
         for item in compress(items, await each(items, is_copy)):
             for parent, old in lost():
-                if await self._names.has_named(parent.entry.write_cap, old.entry.name, item.entry.write_cap):
+                held = await self._names.held_by(parent.entry.write_cap, old.entry.name)
+                if any(item.entry.cap in row.caps for _, row in held):
                     self.take(old, item)
                     break
             else:
@@ -423,7 +424,7 @@ class Plan:
                 spots.add(spot_of(item))
         for parent, item in list(self.added()) if spots else ():
             if not spots.isdisjoint(map(spot_of, self.walk.under(item) or [item])):
-                self._spare(parent, item, "it has been unshared since, so it stays where it is")
+                self._spare(parent, item, "it seems to have been unshared since, so it stays where it is")
 
     def _leads_out(self, link: Old) -> bool:
         if link.only or link.entry.counted or not isinstance(link.entry.cap, WriteCap):
