@@ -11,6 +11,7 @@ import pytest
 import tenfold
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.trash.fingerprints import stamps_under
 from tenfold.client.directory.trash.member_trash import MemberTrash
 from tenfold.errors import RefusedError
 from tenfold.protocol.file.keeping import DAY_S, next_history
@@ -358,3 +359,14 @@ async def test_a_link_that_lay_in_its_own_target_is_restored(world, grid, link, 
     await ((root / link).rename(root / "top") if is_moved else (root / link).remove(recursive=True))
     await root.restore_to(then)
     assert await (root / link).find() and not await root.restore_to(then)
+
+
+@on_device()
+async def test_a_file_that_is_deleted_already_has_the_stamp_that_older_releases_give_it(world, grid):
+    root = await tree(grid, "junk/a")
+    await (await (root / "junk/a").open()).delete()
+    assert not any(stamp.size for stamp in await stamps_under(grid, await (root / "junk").entry()))
+    await (root / "junk").remove(recursive=True)
+    await root.trash()
+    await later(world, 31)
+    assert (await root.trash(), await root.entries()) == ([], [])

@@ -93,8 +93,11 @@ async def has_new_work(session: Session, entry: Entry, since_us: int, seen: Seen
     """
     if not entry.counted or await _is_in_use_elsewhere(session, [entry]):
         return False
-    stamps = await stamps_under(session, entry, seen)
+    stamps = await stamps_under(session, entry, seen := {} if seen is None else seen)
     if entry.fingerprint and not legacy_marks.is_stamped(entry):
+        if fingerprint_of(stamps) != entry.fingerprint:  # A deletion by cap is no new work.
+            as_removed = await each(stamps.items(), partial(_before_deletion, session, seen), _AT_ONCE)
+            stamps = dict(zip(as_removed, stamps.values(), strict=True))
         own, linked = divmod(fingerprint_of(stamps) ^ entry.fingerprint, 1 << _HALF_BITS)
     else:
         later = {stamp.is_linked for stamp in stamps if stamp.saved_ns // 1000 > since_us + LATE_US}
@@ -110,8 +113,7 @@ async def fingerprint_if_unchanged(session: Session, entry: Entry, since_us: int
     """That of the very versions in which no new work was found."""
     seen: Seen = {}
     fingerprint = fingerprint_of(await stamps_under(session, entry, seen))
-    is_gone = (found := seen.get(entry.cap)) is None or (isinstance(found, Stat) and not found.sequence)
-    has_ended = is_gone or (entry.register and not await Register(session, entry).tokens())
+    has_ended = seen.get(entry.cap) is None or (entry.register and not await Register(session, entry).tokens())
     return None if not has_ended and await has_new_work(session, entry, since_us, seen) else fingerprint
 
 
@@ -143,6 +145,17 @@ def _saved(stamp: Stamp, stat: Stat) -> Stamp:
     return stamp._replace(size=stat.size, saved_ns=stat.modified_ns) if stat.size else stamp
 
 
+async def _before_deletion(session: Session, seen: Seen, one: tuple[Stamp, Entry]) -> Stamp:
+    stamp, entry = one
+    if entry.counted and entry.kind is Kind.FILE and seen.get(entry.cap) is None:
+        try:
+            await session.file(entry.write_cap).stat()
+        except NotFoundError as error:
+            size, saved_us = error.last if isinstance(error, DeletedError) else (0, 0)
+            return stamp._replace(size=size, saved_ns=min(saved_us * 1000, (1 << 63) - 1)) if size else stamp
+    return stamp
+
+
 async def _is_in_use_elsewhere(session: Session, names: list[Entry]) -> bool:
     return bool(names[0].register and await Register(session, names[0]).confirmed() - {name.token for name in names})
 
@@ -169,8 +182,5 @@ async def _read(session: Session, entry: Entry) -> Stat | list[Entry] | None:
         return (await Table(session, entry.write_cap).listing()).entries
     except UnvouchedError:
         raise
-    except DeletedError as error:  # Its deletion is no new work, so it keeps its stamp.
-        size, saved_us = error.last
-        return Stat(size, 0, "", modified_ns=min(saved_us * 1000, (1 << 63) - 1)) if size else None
     except NotFoundError:
         return None
