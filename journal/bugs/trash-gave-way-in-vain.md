@@ -25,3 +25,6 @@ A first attempt used the whole count only as a veto, at every try. A recorded ru
 Two guesses were wrong. Sixty saves around the exact size that the trash could free, whole and piped, on 10 and 13 servers, lost nothing. And where four servers are full, giving way let the save pass, so the device need not prefer their refusal.
 
 **Tests.** `versions/test_removed_files.py::test_no_trash_gives_way_to_a_rewrite_that_a_full_history_refuses`, and `simulation/test_giving_way.py::test_nothing_gives_way_to_a_save_that_full_disks_would_refuse`.
+
+**Still open.** Files that history guards give way into it one by one, and its holders may refuse the last after taking the first. Those are then in history instead of the trash, and the save is refused.
+An attempt compared their sizes with what `usage` says is left of the allowance. It refused a save that fits today, since that count includes the versions that would give way. No message tells how much is guarded.

@@ -96,6 +96,17 @@ async def test_no_trash_gives_way_to_a_rewrite_that_a_full_history_refuses(world
     assert [one.path for one in await root.trash()] == ["draft"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its holders know whether history takes a file")
+@on_device()
+async def test_nor_to_a_save_that_needs_more_of_yesterdays_files_than_history_takes(world, grid):
+    root, _, _ = await two_days_old(world, grid, "abce")
+    for name in "abce":
+        await (root / name).remove()
+    with pytest.raises(RefusedError):
+        await (root / "new").create(world.random.randbytes(4 * SIZE))
+    assert len(await root.trash()) == 4
+
+
 async def fill_quota(path):
     """To the last few bytes. No trash gives way."""
     file = await path.create(b"")
