@@ -99,12 +99,14 @@ async def test_no_trash_gives_way_to_a_rewrite_that_a_full_history_refuses(world
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its holders know whether history takes a file")
 @on_device()
 async def test_nor_to_a_save_that_needs_more_of_yesterdays_files_than_history_takes(world, grid):
-    root, _, _ = await two_days_old(world, grid, "abce")
-    for name in "abce":
+    root, _, _ = await two_days_old(world, grid, "a")
+    await (root / "b").create(world.random.randbytes(600_000))
+    await later(world, 2, reviewed=False)
+    for name in "ab":
         await (root / name).remove()
     with pytest.raises(RefusedError):
         await (root / "new").create(world.random.randbytes(4 * SIZE))
-    assert len(await root.trash()) == 4
+    assert len(await root.trash()) == 2
 
 
 async def fill_quota(path):
