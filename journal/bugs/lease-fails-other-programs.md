@@ -6,7 +6,7 @@
 
 **Cause:** The folder takes a lease for a moment to learn whether a file is open, and an `open` with `O_NONBLOCK` does not wait for that.
 
-**Fix:** For a file that was written in the last moments, a running folder goes by inotify's last notice, and takes no lease to scan or send it. That was when leases and programs met.
+**Fix:** For a file that was written in the last moments, a running folder goes by inotify's last notice, and takes no lease to scan or send it. That was when leases and programs met. A tester found that a second program's close then made a mapped file pass for settled, so that later writes were missed. A notice now never settles a file.
 
 A lease remains for a file that has been quiet, for `--once`, and around replacing a file. Nothing else tells of a memory map, of another user's program, or of one that opened the file before the start: inotify merges equal notices, so opens cannot be counted. Without the lease those files would be replaced under their writers.
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tenfold.frontends.sync.disk import notifiers, watching
+from tenfold.frontends.sync.disk import notifiers, scanning, watching
 from tenfold.frontends.sync.disk.notifiers import Inotify, WholeTree
 from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.disk.watching import Watcher
@@ -155,3 +155,13 @@ async def test_a_file_that_a_program_is_at_work_on_gets_no_lease(tmp_path, monke
         assert tree.is_being_written(str(place)) is False and not asked
         (tmp_path / "new").write_bytes(b""), (tmp_path / "new").rename(place)
         await until(lambda: str(place) in asked)
+
+
+async def test_the_notice_of_one_programs_close_settles_no_file_that_another_has_open(tmp_path, monkeypatch):
+    monkeypatch.setattr(notifiers, "CLOSED_S", math.inf), monkeypatch.setattr(scanning, "SETTLED_NS", -1)
+    with (place := tmp_path / "array").open("wb"):
+        async with watched(tmp_path) as (tree, watcher):
+            place.open("r+b").close()
+            await until(lambda: watcher.is_being_written(str(place)) is False)
+            tree.scan(["array"])
+            assert not tree.nodes["array"].settled

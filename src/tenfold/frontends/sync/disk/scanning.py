@@ -165,7 +165,7 @@ class LocalTree:
     def is_being_written(self, place: str) -> bool | None:
         """Asking takes a lease, which fails an `open` with `O_NONBLOCK`. So notices tell of a file that is in use.
 
-        They may miss a second writer. That is good enough to send a file, but not to replace one.
+        They may miss a second writer. That is good enough to send a file, but not to replace one or call it settled.
         """
         told = self._watcher.is_being_written(place)
         return self._is_being_written(place) if told is None else told
@@ -389,12 +389,13 @@ class LocalTree:
             return Local(kind, identity=identity, skip=OTHER_DISK if mounted else "")
         check_size(found.st_size)
         self.files_read += 1
-        is_open = self.is_being_written(place)
+        told = self._watcher.is_being_written(place)
+        is_open = self._is_being_written(place) if told is None else told
         age_ns = min(abs(time.time_ns() - at) for at in (found.st_mtime_ns, found.st_ctime_ns))
         self.open_files.discard(path)
         if is_open or (is_open is None and age_ns <= SETTLED_NS):
             self.open_files.add(path)
-        settled = not is_open and age_ns > (MAPPED_NS if is_open is None else SETTLED_NS)
+        settled = told is None and not is_open and age_ns > (MAPPED_NS if is_open is None else SETTLED_NS)
         digest, executable = digest_of(place, found.st_size), bool(found.st_mode & stat.S_IXUSR)
         is_new = not ((was := self._synced.get(path)) and was.local.content == digest)
         if is_new and path not in self.allowed_codes and holds_recovery_code(place, found.st_size):
