@@ -109,6 +109,12 @@ def test_a_file_that_an_editor_holds_open_leaves_only_once_its_last_write_is_sav
     assert on_grid() == TREE | {"photos/2026/a.jpg": b"a day's work"}
 
 
+def test_a_file_in_it_that_was_kept_out_is_still_named(a):
+    a.write(TREE | {".tenfoldignore": b"log", "log": b"log"}), a.once()
+    a.shell("rm log"), a.write({"photos/chapter": b"a day's work"}), a.once(), a.once("--skip", "photos")
+    assert "photos/chapter" in a.status()["kept_out"].get("photos", "")
+
+
 def test_it_keeps_its_path_when_a_copy_replaces_the_directory_above(a, on_grid):
     a.write(TREE), a.once(), a.once("--skip", "photos/2026")
     a.shell("cp -a photos ../copy && rm -r photos && mv ../copy photos"), a.once()

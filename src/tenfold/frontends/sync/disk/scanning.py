@@ -232,9 +232,9 @@ class LocalTree:
                 with suppress(FileNotFoundError), os.scandir(place) as entries:
                     for entry in entries:
                         path, is_directory = child_of(directory, fold(entry.name)), entry.is_dir(follow_symlinks=False)
-                        if self.rules.leaves_out(path, is_directory) or databases.is_companion(entry.path):
+                        if self.rules.rule_for(path, is_directory) or databases.is_companion(entry.path):
                             continue
-                        if is_directory:
+                        if is_directory and not self.rules.leaves_out(path, is_directory):
                             waiting.append((path, entry.path))
                         else:
                             yield path
