@@ -12,4 +12,4 @@
 
 **Test:** `tests/sync/test_skipping.py` and `test_nesting.py`; `tests/app/test_true_words.py`.
 
-**A later find.** An independent tester took off a directory that had a kept-out file. That passed for an ignored one, and all was called saved. Now only what a list names goes unmentioned there. `tests/sync/test_skipping.py`, `test_a_file_in_it_that_was_kept_out_is_still_named`, has the test.
+**A later find.** An independent tester took off a directory that had a kept-out file. That passed for an ignored one, and all was called saved. Now only what a list names goes unmentioned there, and *Quit* warns of kept-out files. `tests/sync/test_skipping.py`, `test_a_file_in_it_that_was_kept_out_is_still_named`, has the test.

@@ -188,6 +188,13 @@ def test_quitting_says_what_is_unsaved(ann):
     pause(ann), ann.click("Quit Tenfold"), ann.sees("Not all that is in")
 
 
+def test_so_it_does_if_a_file_is_kept_out(ann):
+    (ann.top / ".tenfoldignore").write_bytes(b"key"), (ann.top / "key").write_bytes(b"secret")
+    ann.sees("1 file"), shutil.copy(ann.top / "key", ann.top / "copy"), ann.sees("“copy” is still left out")
+    wait_for(lambda: "synced except" in ann.cli("sync", "--status", ann.top).text, PATIENCE_S)
+    ann.click("Quit Tenfold"), ann.sees("Not all that is in")
+
+
 def test_a_name_is_not_taken_for_a_code(ann):
     ann.click("Files"), ann.upload({"export-utf16le-2027.csv": b"x"}), ann.has("export-utf16le-2027.csv", b"x")
 

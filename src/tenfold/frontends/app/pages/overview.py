@@ -47,7 +47,8 @@ async def switch_login(visit: Visit) -> web.Response:
 @pages("GET", "quit")
 async def ask_to_quit(visit: Visit) -> web.Response:
     effect = "Nothing is synced until you start it again. Your files stay where they are."
-    if unsaved := [one.top for one in visit.device.folders.values() if one.status().state is not State.SYNCED]:
+    statuses = {one.top: one.status() for one in visit.device.folders.values()}
+    if unsaved := [top for top, status in statuses.items() if status.state is not State.SYNCED or status.kept_out]:
         effect = f"Not all that is in {unsaved[0]} is known to be saved to Tenfold yet. {effect}"
     if visit.device.changes:
         effect = f"An upload or another change is still under way, and would be left unfinished. {effect}"
