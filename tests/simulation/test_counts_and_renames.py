@@ -467,6 +467,7 @@ ELSEWHERE = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=
         ["shop old"],
         ["shop/logs shop/old", "shop/old shop/older"],
         ["shop/logs/ledger shop/logs/old", "shop/logs shop/old", "shop old"],
+        ["shop/logs/ledger ledger.1", "shop old"],
         pytest.param(["shop/logs old"], marks=ELSEWHERE),
     ],
 )

@@ -42,7 +42,7 @@ def noting_name(entry: Entry) -> Entry:
 def departing(rows: Rows, entry: Entry) -> Entry:
     """Leaves the entry's signatures behind, and returns it without. One that leaves a trash keeps them."""
     if entry.first_edits:
-        salt, earlier = _departed(rows.draft)
+        salt, earlier = _departed(rows.draft.sections.get(Tag.DEPARTED, b""), rows.draft.spool.key)
         edits = [*dict.fromkeys([*(_salted(salt, edit) for edit in entry.first_edits), *earlier])][:_MAX_DEPARTED]
         rows.draft.sections[Tag.DEPARTED] = masked(salt, rows.draft.spool.key) + b"".join(edits)
     return entry if TRASH_LABEL.match(entry.name) else entry.but(former_names=(), first_edits=())
@@ -53,11 +53,10 @@ def copy_departed(section: bytes, directory: Cap, copy: Draft) -> None:
     copy.sections[Tag.DEPARTED] = section and masked(salt, copy.spool.key) + section[SALT_BYTES:]
 
 
-def _departed(draft: Draft) -> tuple[bytes, list[bytes]]:
+def _departed(section: bytes, read_key: bytes) -> tuple[bytes, list[bytes]]:
     """Servers read headers, so the signatures have a salt, as the counts do."""
-    section = draft.sections.get(Tag.DEPARTED, b"")
     edits = [section[at : at + _HASH_BYTES] for at in range(SALT_BYTES, len(section), _HASH_BYTES)]
-    return masked(section[:SALT_BYTES], draft.spool.key), edits
+    return masked(section[:SALT_BYTES], read_key), edits
 
 
 def _salted(salt: bytes, edit: bytes) -> bytes:
@@ -97,19 +96,15 @@ class OpenedName:
         async def sign(rows: Rows) -> None:
             if not (row := await rows.get(now_named)) or caps.isdisjoint(row.caps):
                 raise _moved(name)
-            salt, departed = _departed(rows.draft)
-            if self.may_be_reused and edit not in row.first_edits and _salted(salt, edit) in departed:
-                raise ConflictError(
-                    f"{program}:1 was sent to a {name!r} that has since been moved to another directory; if this is a"
-                    " new file, number its edits under another name"
-                )
+            if self.may_be_reused and edit not in row.first_edits:
+                self._rule_out_departed(rows.draft.sections.get(Tag.DEPARTED, b""), rows.draft.spool.key, program)
             edits = tuple(dict.fromkeys((edit, *row.first_edits)))[:MAX_NAMES]
             await rows.set(row.name, row.but(ctime_ns=max(row.ctime_ns + 1, now_ns), first_edits=edits))
 
         name = now_named = self.entry.name
-        edit, now_ns = _hashed(f"{name}/{program}"), self.holder.session.peers.host.wall_us() * 1000
+        edit, now_ns = self._signature(program), self.holder.session.peers.host.wall_us() * 1000
         if self.may_be_reused:
-            elsewhere = await self._rows_in_former_directories(is_fenced=is_fenced)
+            elsewhere = await self._rows_in_former_directories(program, is_fenced=is_fenced)
             entries = (await self.holder.table.listing()).entries
             await self._rule_out_renamed(_predecessors(self.entry, entries, elsewhere), program)
             names = [entry.name for entry in entries if not caps.isdisjoint(entry.caps)]
@@ -117,13 +112,25 @@ class OpenedName:
         with suppress(*[ConflictError, DeletedError] * (not (is_fenced or self.may_be_reused))):
             await self.holder.edit(sign)
 
+    def _signature(self, program: str) -> bytes:
+        return _hashed(f"{self.entry.name}/{program}")
+
+    def _rule_out_departed(self, section: bytes, read_key: bytes, program: str) -> None:
+        salt, departed = _departed(section, read_key)
+        if _salted(salt, self._signature(program)) in departed:
+            raise ConflictError(
+                f"{program}:1 was sent to a {self.entry.name!r} that has since been moved to another directory; if"
+                " this is a new file, number its edits under another name"
+            )
+
     async def _rule_out_renamed(self, entries: list[Entry], program: str) -> None:
         """Raises if a file that was moved away from this name has counted the program's edits."""
 
         def check(former: Entry, counts: bytes) -> None:
             if Record.parse(counts, former.write_cap.read_cap().read_key).take(program)[1]:
+                place = "in a renamed directory" if former.name == self.entry.name else repr(former.name)
                 raise ConflictError(
-                    f"{program}:1 was applied to the {self.entry.name!r} that is now {former.name!r}; if an editor is"
+                    f"{program}:1 was applied to the {self.entry.name!r} that is now {place}; if an editor is"
                     " saving it, try again, and if this is a new file, number its edits under another name"
                 )
 
@@ -132,7 +139,7 @@ class OpenedName:
                 with suppress(DeletedError):
                     await fence(self.holder.session, former, partial(check, former))
 
-    async def _rows_in_former_directories(self, *, is_fenced: bool) -> list[Entry]:
+    async def _rows_in_former_directories(self, program: str, *, is_fenced: bool) -> list[Entry]:
         """In those that have had its directory's path. A fenced file must not have lost that path itself."""
         others: list[Entry] = []
         for parent, entry in pairwise(self.above):
@@ -140,12 +147,16 @@ class OpenedName:
             if is_fenced and not any(row.name == entry.name and row.names_same(entry) for row in rows):
                 raise _moved(entry.name)
             others = _predecessors(entry, rows, await self._rows_in(others))
-        return await self._rows_in(others)
+        return await self._rows_in(others, program)
 
-    async def _rows_in(self, directories: list[Entry]) -> list[Entry]:
+    async def _rows_in(self, directories: list[Entry], program: str = "") -> list[Entry]:
+        """Raises if a file that the `program` has signed has left one of them."""
         session, rows = self.holder.session, []
         for directory in directories:
             if isinstance(directory.cap, WriteCap):
                 with suppress(NotFoundError if directory.state is State.NEW else DeletedError):
-                    rows += (await Table(session, directory.cap).listing()).entries
+                    rows += (await (table := Table(session, directory.cap)).listing()).entries
+                    if program:
+                        section = (await table.file.own_header()).section(Tag.DEPARTED)
+                        self._rule_out_departed(section, directory.cap.read_cap().read_key, program)
         return rows
