@@ -198,6 +198,12 @@ def test_of_a_shares_deleted_files_only_those_stay_that_the_grid_has_lost(a, roo
     assert a.files().keys() == {"notes", "ledgers/final"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file that the folder knew has ended")
+def test_a_file_that_gets_a_new_key_and_then_goes_to_the_trash_is_no_last_copy(a, shared):
+    (shared / "2026").unshare(), (shared / "2026/old").remove(), a.once(code=None)
+    assert "ledgers/2026/old" not in a.files()
+
+
 def test_a_final_removal_under_the_members_own_alias_is_followed(a, live, tmp_path):
     live.cli("alias", "create", alias := f"own{zlib.crc32(bytes(tmp_path))}")
     a.cap = f"{alias}:"

@@ -126,6 +126,13 @@ def test_a_deletion_that_was_cut_off_before_its_name_went_is_finished(a, root):
     assert not (a / "a.txt").exists() and not (own / "a.txt").find()
 
 
+def test_in_a_share_it_is_finished_once_the_last_copy_is_deleted(a, root, synced):
+    (root / "a.txt").open().delete()
+    assert "may be the last" in a.once(code=1) and a.files() == TREE
+    (a / "a.txt").unlink(), a.once()
+    assert not (a / "a.txt").exists() and not (root / "a.txt").find()
+
+
 @pytest.mark.parametrize("mishap", ["missing", "unmounted", "emptied", "half copied", "database lost"])
 def test_a_folder_that_loses_its_files_deletes_nothing(a, on_grid, synced, mishap):
     away = a.top.rename(a.top.with_name("away"))
