@@ -135,6 +135,16 @@ def test_catching_up_forgets_none_of_a_members_earlier_keys(coop, later):
     assert len(before.former_seeds) == 2
 
 
+def test_two_copies_retirements_do_not_leave_nine_servers(coop):
+    coop("admit", "mill", "--address", "127.0.0.1:31", "--disk", "1 TB")
+    for folder, name in (shutil.copytree("cooperative", "lost"), "s0"), ("cooperative", "s1"):
+        coop("retire", name, "--gone", "--dir", folder)
+    assert "admit another" in coop("catch-up", "lost/roster", code=2)
+    coop("admit", "barn", "--address", "127.0.0.1:32", "--disk", "1 TB")
+    coop("catch-up", "lost/roster")
+    assert [one.name for one in opened().roster.servers if one.retired] == ["s0", "s1"]
+
+
 def test_the_present_passphrase_is_not_taken_for_a_new_one(coop, monkeypatch):
     Path("words").write_text("crème brûlée at noon")
     monkeypatch.setenv(key_file.PASSPHRASE_FILE, "words")

@@ -204,8 +204,7 @@ class Cooperative:
         by_key = self.roster.by_key | {server.key: server for server in changed}
         servers = tuple(by_key.values())
         _check_distinct(servers)
-        if sum(not server.retired for server in servers) < TOTAL_SHARES:
-            raise BadInputError(f"that would leave fewer than {TOTAL_SHARES} servers; admit another one first")
+        _check_enough(servers)
         self._issue(servers, shut_out=revoked)
 
     def recall(self, name: str) -> None:
@@ -382,6 +381,7 @@ class Cooperative:
         is_listed = QUOTA_LIST in own.features + grid.features
         own, grid, *between = (_with_quotas(book) if is_listed else book.roster for book in books)
         both = merged(own, grid, device_keys, os.urandom(KEY_BYTES), between)
+        _check_enough(both.servers)
         twice = {one.key for one in both.servers if _has_new_key(own, one, parted) and _has_new_key(grid, one, parted)}
         servers = (self._invited_anew(one, both.serial) if one.key in twice else one for one in both.servers)
         both = replace(both, servers=tuple(servers), sections=both.sections | former)
@@ -542,6 +542,11 @@ def _check_keeper(roster: Roster, signer: Signer) -> None:
         raise RefusedError(
             f"roster {roster.serial} is another keeper's, so this folder's key can sign nothing after it"
         )
+
+
+def _check_enough(servers: Sequence[ServerEntry]) -> None:
+    if sum(not server.retired for server in servers) < TOTAL_SHARES:
+        raise BadInputError(f"that would leave fewer than {TOTAL_SHARES} servers; admit another one first")
 
 
 def _check_distinct(servers: Sequence[ServerEntry]) -> None:
