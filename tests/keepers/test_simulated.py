@@ -396,3 +396,26 @@ async def test_a_stranger_cannot_have_a_server_unfold_patches(world, monkeypatch
     news = News(first_serial(1), changes=Changes(bytes(8), None, 0, (Edition(bytes(MAX_REBUILT_BYTES)).whole,)))
     assert await ask(stranger, replace(world.roster.servers[0], keys=ServerKeys(1)), news)
     assert not unfold.call_count
+
+
+async def take_over_with_three_open(world):
+    """The others are closed, and a thief's roster has ended their introductions."""
+    device, stolen_at_s = await prepare(world)
+    closed = {server.key for server in world.servers[3:]}
+    with mock.patch("tenfold.admin.estate.introducers_of", lambda server: [server] * (server.key in closed)):
+        await take_over(world, world.roster, stolen_at_s + 1, cut_off=world.servers[3:])
+    await spread(world)
+    return device
+
+
+@simulated(packets=True, converges=False)
+async def test_a_successor_who_reaches_only_three_open_servers_can_take_over(world):
+    await take_over_with_three_open(world)
+    assert all(server.roster[0].term == 1 for server in world.servers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three servers could all be lying about an enrolment")
+@simulated(packets=True, converges=False)
+async def test_such_a_successor_keeps_the_members(world):
+    device = await take_over_with_three_open(world)
+    assert not isinstance(await outcome(device.run(device.grid.create(b"text"))), TenfoldError)

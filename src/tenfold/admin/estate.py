@@ -61,7 +61,7 @@ class Heir:
 
     async def estate(self, stolen_at_s: int | None) -> Estate:
         own_keys, roster = await self.own_keys(trusting=stolen_at_s is None), self._book.roster
-        if len(self._answers) <= LIARS:
+        if len(self._answers) <= LIARS and not (stolen_at_s and self._answers and self._are_rest_closed()):
             raise UnavailableError(f"only {len(self._answers)} servers answered; nothing was changed")
         reports = await self._reports()
         return Estate(
@@ -117,6 +117,11 @@ class Heir:
     def _one_is_honest(self, servers: Collection[bytes]) -> bool:
         """Three may lie in every council, and so many more than three in a large grid."""
         return any(sum(key in servers for key in keys) > LIARS for keys in councils_of(self._book.roster))
+
+    def _are_rest_closed(self) -> bool:
+        """A thief's roster can end their introductions, and they then come back only once others have the new one."""
+        rest = (one for one in self._book.roster.placement.servers if one.key not in self._answers)
+        return all(introducers_of(self._book.find(one.key) or one) for one in rest)
 
     def _open(self) -> list[ServerEntry]:
         """A large message to a closed server may need a relay, which a stranger does not get."""

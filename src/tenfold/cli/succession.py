@@ -220,7 +220,8 @@ def _check_whole(estate: Estate, proposal: Proposal) -> None:
         silent = [one.name for one in base.placement.servers if one.key not in estate.registrars]
         raise UnavailableError(
             "nothing was changed: members could be shut out, since too many servers did not answer with their own"
-            f" keys: {some(silent)}. Try again when they are up, or add --force"
+            f" keys: {some(silent)}. Try again when they are up, or add --force. If some are closed and a thief has"
+            " changed their keys, have their ports forwarded first"
         )
     if missed := estate.missed_under(base):
         ended = [one.name for one in missed if any(one.key in roster.ends for roster in estate.undone)]
@@ -250,8 +251,8 @@ def _say_estate(cooperative: Cooperative, base: Roster, estate: Estate) -> None:
         print(f"These servers were admitted since, and are shut out: {dropped}.")
     if silent := [one.name for one in base.placement.servers if one.keys.own and one.key not in estate.own_keys]:
         print(
-            "These did not answer to their own keys. Any that is running has lost that key, and needs"
-            f" 'tenfold coop rekey NAME --server': {some(silent)}."
+            f"These did not answer to their own keys: {some(silent)}. Any that is running, and is not back in"
+            " 'tenfold status' in a few minutes, has lost that key, and needs 'tenfold coop rekey NAME --server'."
         )
     if unlisted := [one.name for one in base.servers if roster.by_key[one.key].keys.own != one.keys.own]:
         print(f"These servers' own keys were not in the roster, and are taken on their word: {some(unlisted)}.")
