@@ -251,8 +251,8 @@ def _say_estate(cooperative: Cooperative, base: Roster, estate: Estate) -> None:
         print(f"These servers were admitted since, and are shut out: {dropped}.")
     if silent := [one.name for one in base.placement.servers if one.keys.own and one.key not in estate.own_keys]:
         print(
-            f"These did not answer to their own keys: {some(silent)}. Any that is running, and is not back in"
-            " 'tenfold status' in a few minutes, has lost that key, and needs 'tenfold coop rekey NAME --server'."
+            "These did not answer to their own keys. Any that is running, and is not back in 'tenfold status' in a few"
+            f" minutes, has lost that key, and needs 'tenfold coop rekey NAME --server': {some(silent)}."
         )
     if unlisted := [one.name for one in base.servers if roster.by_key[one.key].keys.own != one.keys.own]:
         print(f"These servers' own keys were not in the roster, and are taken on their word: {some(unlisted)}.")
