@@ -8,8 +8,11 @@
 
 **Fix.** The new id follows from the name, so `revoke` bars both, and `reinstate` lifts both.
 
+**Found by a tester of the fix.** After a `reinstate` by 0.6.0, which lifts one id, `code --anew` printed a code that was revoked. It now refuses, and `reinstate` lifts the other. `catch-up` names the member for either id.
+
 **Cost.** Revoking a former keeper's member takes 68 bytes of the roster, not 34.
 
 **What is left.** By the code, `quota` and `rekey` from such a backup still go to the old id. The member's device refuses that `rekey`'s code as another member's, and `coop rekey NAME --id ID` then works.
+If the other copy reinstates the new id, the backup's `list` still says "revoked", of the old one, although `catch-up` has said so.
 
-**Test.** `tests/keepers/test_namesakes.py::test_a_member_whom_another_copy_has_invited_anew_is_revoked_too`
+**Tests.** `tests/keepers/test_namesakes.py::test_a_member_whom_another_copy_has_invited_anew_is_revoked_too`, and the next

@@ -115,8 +115,21 @@ def test_a_member_whom_another_copy_has_invited_anew_is_revoked_too(coop):
     ids = {opened(folder).member("Sam").key for folder in ("cooperative", "lost")}
     coop("revoke", "Sam")
     assert len(ids) == 2 and ids == opened().roster.barred
+    shutil.copy("cooperative/roster", "lost/roster")
+    coop("reinstate", "Sam", "--dir", "lost")
+    assert "reinstated Sam" in coop("catch-up", "lost/roster")
     coop("reinstate", "Sam")
     assert not opened().roster.barred
+
+
+def test_no_code_is_printed_for_a_new_id_that_is_still_revoked(coop):
+    with Cooperative.open(Path("cooperative")) as keeper:
+        keeper._keep_members([Member("Sam", old := signer(0).key, 10**9)])
+        keeper.revoke("Sam")
+        keeper._issue(revoked=tuple(keeper.roster.barred - {old}))  # As release 0.6.0 reinstates him.
+    assert "reinstate" in coop("code", "Sam", "--anew", code=2)
+    coop("reinstate", "Sam")
+    coop("code", "Sam", "--anew")
 
 
 @pytest.mark.parametrize("later", ["cooperative", "lost"])

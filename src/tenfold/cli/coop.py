@@ -458,7 +458,8 @@ def _catch_up(arguments: argparse.Namespace) -> None:
         own, quotas = cooperative.roster, {one: cooperative.quota_of(one) for one in cooperative.members.all}
         grid, raw = read_roster(arguments.roster, own.cooperative)
         rekeyed = cooperative.catch_up(grid, raw, own_quotas=arguments.own_quotas)
-    names, roster = {member.key: member.name for member in cooperative.members.all}, cooperative.roster
+    names = {key: member.name for member in cooperative.members.all for key in cooperative.possible_ids(member)}
+    roster = cooperative.roster
     for member, quota_bytes in quotas.items():
         if quota_bytes != (new_bytes := cooperative.quota_of(member)):
             print(f"The quota of {member.name} is the servers': {show_size(new_bytes)}.")

@@ -265,9 +265,16 @@ class Cooperative:
         ids = {one: Signer(self._seed(Role.MEMBER, one.name)).key for one in members}
         return {one: key for one, key in ids.items() if key != one.key and one.key not in self.roster.barred}
 
+    def possible_ids(self, member: Member) -> list[bytes]:
+        """Another copy of the folder may have invited them anew, which changes only its own list of members."""
+        anew = Signer(self._seed(Role.MEMBER, member.name)).key
+        return [member.key] if self.members.find(anew.hex()) else [member.key, anew]
+
     def invite_anew(self, names: Sequence[str]) -> bool:
         """Gives those whom a former keeper invited new ids, which own no files. Whether it revoked any old one."""
         ids = self.new_ids([*map(self.member, names)])
+        for one, key in ids.items():
+            self.check_not_revoked(replace(one, key=key))
         admitted = [one.name for one in ids if one.inherited or self._rekeyed_at(self.roster, one.key)]
         if admitted and len(names) > 1:
             raise BadInputError(
@@ -328,14 +335,13 @@ class Cooperative:
     def revoke(self, *names: str) -> None:
         """All in one roster, or none. It signs for those who are revoked already too: this folder may be outdated."""
         if names:
-            self._issue(shut_out=[key for name in names for key in self._possible_ids(self.member(name))])
+            self._issue(shut_out=[key for name in names for key in self.possible_ids(self.member(name))])
 
     def reinstate(self, name: str) -> None:
         """Undoes a member's revocation."""
-        member = self.member(name)
-        if member.key not in self.roster.barred:
+        ids = self.possible_ids(member := self.member(name))
+        if self.roster.barred.isdisjoint(ids):
             raise BadInputError(f"{member.name!r} is not revoked")
-        ids = self._possible_ids(member)
         self._issue(revoked=tuple(key for key in self.roster.revoked if key not in ids))
 
     def check_not_revoked(self, member: Member | None) -> None:
@@ -389,11 +395,6 @@ class Cooperative:
             both = replace(both, sections=both.sections | {_USUAL_QUOTA: usual})
         self._sign(balanced(_naming(both, self.book.quotas)))
         return [*rekeyed, *twice]
-
-    def _possible_ids(self, member: Member) -> list[bytes]:
-        """Another copy of the folder may have invited them anew, which changes only its own list of members."""
-        anew = Signer(self._seed(Role.MEMBER, member.name)).key
-        return [member.key] if self.members.find(anew.hex()) else [member.key, anew]
 
     def _inherited_path(self, digest: bytes) -> Path:
         return self.path / f"{INHERITED_FILE}-{digest[:8].hex()}"
