@@ -193,6 +193,32 @@ async def test_nor_a_leaver_whose_successor_keeps_another_share_of_the_saved_ver
     await until_left(leaver, 300)
 
 
+@on_device(group_bits=0)
+async def test_nor_a_leaver_that_a_failed_whole_save_has_reached(world, grid):
+    file = await grid.create(b"first")
+    await file.replace(b"second")
+    await asyncio.sleep(1)
+    leaver, _, *others = world.holders(file)
+    for server in others:
+        server.kill()
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(file.replace(b"failed"), 0.5)
+    await asyncio.sleep(30)
+    for server in others:
+        server.start()
+    await settled()
+    assert [len((await server.state(file.cap.index)).copies) for server in (leaver, others[0])] == [2, 1]
+    await world.add_servers(1)
+    await leave(leaver)
+    await asyncio.sleep(120)  # The version is owed only from the second sweep on.
+    await until_left(leaver, 120)
+    leaver.bury()
+    await file.replace(b"third")
+    await settled()
+    assert await contents(file) == [b"first", b"second", b"third"]
+    assert [await shelved(server, file) for server in world.holders(file)] == [2] * 10
+
+
 @on_device()
 async def test_nor_a_holder_that_has_missed_the_save_before_it(world, grid):
     file, late = await grid.create(b"first"), world.servers[0]

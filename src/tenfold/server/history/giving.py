@@ -1,10 +1,11 @@
 """A former holder's part in handing earlier versions over. `protocol/file/handing.py` has the rule."""
 
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Awaitable, Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from itertools import takewhile
 
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.kept import Lists
 from tenfold.peers.timing import LATE_S
@@ -43,6 +44,10 @@ _HOLDUPS = {
 }
 
 
+IsCovered = Callable[[Header], Awaitable[bool]]
+"""The proof for a current version, by `repair/surplus.py`."""
+
+
 class _MovedError(Exception):
     """The slot has moved again. Its last holder may be freeing its share on the strength of the one here."""
 
@@ -69,21 +74,23 @@ class Giver:
         held = {copy.share for copy, _ in self._holds.unshelved(index)}
         return held | {card.share} if (card := self._archive.card(index)) else held
 
-    async def hand_over(self, index: bytes, share: int, view: View) -> Holdup | None:
+    async def hand_over(self, index: bytes, share: int, view: View, is_covered: IsCovered) -> Holdup | None:
         """Frees what it can of a file's earlier versions. Returns what the others wait for, if anybody needs them."""
         try:
-            return await self._hand_over(index, share, view)
+            return await self._hand_over(index, share, view, is_covered)
         except Refusal:
             return Holdup.UNREADABLE
         except _MovedError:
             return Holdup.COPYING
 
-    async def _hand_over(self, index: bytes, share: int, view: View) -> Holdup | None:
+    async def _hand_over(self, index: bytes, share: int, view: View, is_covered: IsCovered) -> Holdup | None:
         if not (own := await self._versions(index, share)):
             return None
         holder, erased_below = view.servers[share], 0
         verdicts = await self._ask(holder, index, share, list(own)[:MAX_LISTED])
         fates = {} if isinstance(verdicts, Holdup) else await self._fates(index, view, verdicts)
+        if not isinstance(verdicts, Holdup) and (saved := await self._saved_and_kept(index, fates, verdicts)):
+            fates[saved.id] = Fate.FREED if await is_covered(saved) else Fate.OWED
         if any(fates.get(version) is not Fate.FREED for version in own):
             erased_below = await self._erased_below(index, [holder] if verdicts is Holdup.COPYING else view.servers)
         freed = {version for version in own if fates.get(version) is Fate.FREED or own[version] < erased_below}
@@ -97,6 +104,14 @@ class Giver:
         if verdicts.get(owed[0]) is Custody.EARLY and (self._membership.departing or self._has_other_slot(index)):
             await self._peers.ask(holder, Mend(index, share, awaited=False), LATE_S)  # A stand-in would put it off.
         return _HOLDUPS[verdicts[owed[0]]] if owed[0] in verdicts else Holdup.COPYING
+
+    async def _saved_and_kept(
+        self, index: bytes, fates: Mapping[bytes, Fate], verdicts: Mapping[bytes, Custody]
+    ) -> Header | None:
+        """The newest saved version, if only a failed save has made it an earlier one here."""
+        state = await self._store.peek(index)
+        saved = next((header for header in state.headers() if header.version == state.floor()), None)
+        return saved if saved and verdicts.get(saved.id) is Custody.CURRENT and fates[saved.id] is Fate.OWED else None
 
     async def erase(self, peer: Connection, request: MendKept) -> Done | KeptLacking:
         """Frees what a saved header on the sender has erased."""

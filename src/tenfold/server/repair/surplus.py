@@ -249,8 +249,12 @@ class Surplus:
             theirs.update((one.file, one.theirs.get(holder, b"")) for one in differences)
 
         async def free(index: bytes, summary: bytes) -> None:
+            async def is_covered(header: Header) -> bool:
+                inquiry = Inquiry(self._peers, index)
+                return await self._is_covered(inquiry, view, Copy(header, mark[1], 0), inquiry.is_acknowledged)
+
             await asyncio.sleep(0)
-            if holdup := await self._giver.hand_over(index, mark[1], view):
+            if holdup := await self._giver.hand_over(index, mark[1], view, is_covered):
                 holdups[index] = holdup
                 return
             covered = await self._free(mark, view, index, summary)
