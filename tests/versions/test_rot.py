@@ -9,6 +9,7 @@ import pytest
 from tenfold.client.history import listing
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.server.history.lists import KeptList
 from tenfold.store import slips
 from tenfold.store.archive import Card
 from tests.simulation.disk import SECTOR_BYTES
@@ -124,3 +125,18 @@ async def test_listed_or_not_its_time_gives_no_other_version(world, grid):
         with pytest.raises(UnavailableError):
             await (await file.revision(at=time)).told().read()
         await asyncio.sleep(12)
+
+
+@on_device()
+async def test_a_version_that_takes_over_from_a_lost_one_is_checked_again(world, grid):
+    file, _ = await edited(world, grid)
+    await settled()
+    kept = await (server := world.servers[0]).run(KeptList.read(server.server.shares, file.cap.index))
+    lost = kept.entries[1]
+    for place in lost.header, *(await server.run(kept.undo(lost))).places():
+        data = server.drive.files[f"kept-{place.pack:011}"].data
+        data[place.offset : place.offset + place.size] = bytes(place.size)
+    await scrub([server])
+    assert (await server.run(KeptList.read(server.server.shares, file.cap.index))).whole() == kept.entries[2:]
+    await settled()
+    assert await shelved(server, file) == 3
