@@ -9,7 +9,15 @@ from tenfold.client.api.health import repair
 from tenfold.errors import UnavailableError
 from tenfold.format.history import WHOLE, History
 from tenfold.format.sections import Tag
-from tenfold.protocol.wire.history_messages import GetKept, GetKeptHeaders, KeptHeaders, KeptVersions, Listed
+from tenfold.protocol.wire.history_messages import (
+    GetKept,
+    GetKeptHeaders,
+    KeptHeaders,
+    KeptLacking,
+    KeptVersions,
+    Listed,
+    MendKept,
+)
 from tenfold.protocol.wire.messages import Fetch, Look, Write
 from tenfold.protocol.wire.status_messages import GetStatus, HeldUp, Holdup
 from tenfold.server.history.holds import SETTLE_S
@@ -394,3 +402,17 @@ async def test_a_version_on_three_holders_gets_ten_shares_again(world, grid):
     assert [await shelved(server, file) for server in world.servers] == [3] * 10
     await later(world, 10, reviewed=False)
     assert len(await file.history()) == 1
+
+
+@on_device(converges=False)
+async def test_a_liar_that_reports_progress_does_not_keep_repair_waiting(world, grid):
+    async def lie(peer, request):
+        await asyncio.sleep(1)
+        return KeptLacking(next(counts))
+
+    file, _ = await edited(world, grid)
+    counts, began_at = iter(range(4000, 0, -1)), grid.peers.host.now()
+    world.servers[0].server.handle(MendKept, lie)
+    with pytest.raises(UnavailableError, match="missing on 1 of"):
+        await repair(grid.peers, file.cap.index)
+    assert grid.peers.host.now() - began_at < 40

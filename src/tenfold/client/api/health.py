@@ -25,6 +25,7 @@ from tenfold.peers.possession import WHOLE_CHUNKS, Busy, gaps
 from tenfold.peers.survey import Survey
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
+from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.membership.view import NO_SLOT
@@ -38,6 +39,7 @@ STALL_S = 25.0
 _MEND_TIMEOUT_S = 15.0
 _PAUSE_S = 0.3
 _SLOWEST_BYTES_S = 500_000
+_SLOWEST_VERSION_S = 1.0
 
 
 class Holding(msgspec.Struct, frozen=True):
@@ -292,17 +294,18 @@ async def _mend_history(inspection: _Inspection) -> None:
     if not (header and header.history and header.history.kept != NO_NAME):
         return
     stall_s = STALL_S + header.size / _SLOWEST_BYTES_S
-    stuck: set[bytes] = set()
+    limit_s = stall_s + await _history_s(peers, header)  # A liar could report progress for ever.
+    stuck, deadline = set[bytes](), now() + limit_s
 
     async def is_mended(key: bytes) -> bool:
-        lacking, falls, progressed_at, verify = MAX_LISTED, 0, now(), True
-        while now() < progressed_at + stall_s:
+        lacking, progressed_at, verify = MAX_LISTED, now(), True
+        while now() < min(progressed_at + stall_s, deadline):
             reply = await peers.ask(key, MendKept(header.index, verify), _MEND_TIMEOUT_S)
             if isinstance(reply, Done):
                 return True
             if isinstance(reply, KeptLacking) and reply.versions:
-                if reply.versions < lacking and falls < MAX_LISTED:
-                    falls, progressed_at = falls + 1, now()
+                if reply.versions < lacking:
+                    progressed_at = now()
                     stuck.discard(key)
                 lacking = reply.versions
             if isinstance(reply, Refused) and reply.reason == Reason.INCOMPLETE:
@@ -320,6 +323,15 @@ async def _mend_history(inspection: _Inspection) -> None:
             f"the current version is repaired, but earlier ones are still missing on {len(failed)} of the file's"
             f" servers, which {why}"
         )
+
+
+async def _history_s(peers: Peers, header: Header) -> float:
+    """How long a slow holder takes to fetch the versions that four list. Those that are only held have no size."""
+    lists = Lists(peers, header.index)
+    await lists.gather(header)
+    listed = (offer.by_server.values() for offer in lists.offers.values() if offer.is_vouched)
+    sizes = (NEEDED_SHARES * sorted(one.size for one in offered)[-LIARS - 1] or header.size for offered in listed)
+    return sum(_SLOWEST_VERSION_S + size / _SLOWEST_BYTES_S for size in sizes)
 
 
 def _whole_since(health: Health, sequence: int) -> set[Source]:
