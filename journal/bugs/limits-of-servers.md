@@ -30,4 +30,3 @@ One run each, on real servers.
 |---|---|---|
 | Unready servers with liars, and a version lost as disks were emptied (K90) | The audit with `--faults lies --seed 90611` | Neither came back. Another rule broke once: [a second reader saw less than the first](a-liar-took-back-a-racing-edit.md) |
 | Bytes that stayed charged, and former holders' deleted megabytes (K90) | The outside record with churn, seed 13, twice | No violation. It does not measure former holders' disks |
-| `repair` took 44 s (K80) | The audit with `--faults any --closed 3 --devices 8 --seed 842602` | It held, but its one `repair` had no known outcome, so it shows nothing. No fix was tried |

@@ -1,6 +1,7 @@
 """Earlier versions through power cuts, lost disks, rot, liars and moves."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -24,6 +25,7 @@ from tenfold.server.history.holds import SETTLE_S
 from tenfold.server.history.lists import KeptList
 from tenfold.server.history.rebuilding import BATCH_VERSIONS, VERSIONS_AT_ONCE
 from tenfold.server.history.undo import WINDOW_LEVEL, Tip, Undo
+from tenfold.server.limits.budget import Budget
 from tests.simulation.by_hand import Hand
 from tests.simulation.disk import SimDisk
 from tests.simulation.test_meddling_servers import always
@@ -416,3 +418,17 @@ async def test_a_liar_that_reports_progress_does_not_keep_repair_waiting(world, 
     with pytest.raises(UnavailableError, match="missing on 1 of"):
         await repair(grid.peers, file.cap.index)
     assert grid.peers.host.now() - began_at < 40
+
+
+@on_device(converges=False)
+async def test_a_repair_of_many_versions_ends_in_time_on_servers_that_members_keep_busy(world, grid):
+    file = await grid.create(b"")
+    for _ in range(40):
+        await file.replace(world.random.randbytes(500_000))
+    world.patches.enter_context(mock.patch.multiple(Budget, has_members=True, per_s=0.01))
+    world.servers[0].wipe()
+    world.servers[0].start()
+    await asyncio.sleep(3)
+    async with asyncio.timeout(20):
+        await repair(grid.peers, file.cap.index)
+    assert await shelved(world.servers[0], file) == 40

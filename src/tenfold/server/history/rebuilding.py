@@ -348,16 +348,19 @@ class Rebuilder:
         def rank() -> int:
             return min(by_danger, danger.SAVABLE - 1) if shortfall.is_demanded else by_danger
 
+        def chore() -> Chore:
+            return Chore.ASKED if shortfall.is_demanded else Chore.HISTORY
+
         async def hashes(nodes: Sequence[Node]) -> dict[Node, bytes]:
             async with asking:  # The version before it wants the same ones at the same time.
                 if not all(map(fetcher.find, nodes)):
-                    await self._budget.turn(Chore.HISTORY, 1, rank())
+                    await self._budget.turn(chore(), 1, rank())
                 return await fetcher.hashes(nodes)
 
         async def records(first: int, count: int) -> bytes:
             size = NEEDED_SHARES * count * RECORD_BYTES
             try:
-                async with inward.transfer(size, rank(), began_at(), _TURN_S, Chore.HISTORY):
+                async with inward.transfer(size, rank(), began_at(), _TURN_S, chore()):
                     if inward.take_timing():
                         time_soon(self._peers, inward, host.random.choice(fetcher.listed)[0])
                     shares = await fetcher.records(first, count)
