@@ -5,6 +5,8 @@ import sys
 
 import pytest
 
+from tenfold.frontends.sync.disk import databases
+
 PROGRAM = """
 import duckdb, os, sys
 database = duckdb.connect(sys.argv[1])
@@ -38,6 +40,18 @@ def test_one_whose_program_has_died_keeps_its_log_and_its_commits(a, b, on_grid,
 def test_a_log_that_an_earlier_release_has_sent_is_not_fetched(a, b, root):
     query(a / "d.db", "INSERT INTO t VALUES (1)", "dies"), (root / "d.db.wal").create((a / "d.db.wal").read_bytes())
     assert "commits wait" in b.once(code=1) and not (b / "d.db.wal").exists()
+
+
+async def test_one_that_was_synced_before_the_upgrade_goes_when_its_database_is_closed(a, b, on_grid, monkeypatch):
+    query(a / "d.db", "INSERT INTO t VALUES (1)", "dies")
+    with monkeypatch.context() as earlier:
+        earlier.delitem(databases._SIDE_FILES, ".wal"), earlier.delitem(databases._LOGS, ".wal")
+        await a.once_in_process(), await b.once_in_process()
+    a.once(code=None), b.once(code=None), query(a / "d.db", "INSERT INTO t VALUES (2)")
+    for device in a, b:
+        device.once(code=None), device.once()
+    assert on_grid().keys() == b.files().keys() == {"d.db", "other"}
+    assert query(b / "d.db", "FROM t") == "[(0,), (1,), (2,)]"
 
 
 def test_any_other_file_of_such_a_name_is_synced(a, b):

@@ -111,7 +111,7 @@ class Checks:
 
     async def left_out(self, path: str, entry: Entry) -> bool:
         """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
-        if not (database := databases.database_of(path)):
+        if not (database := databases.database_of(path)) or databases.stays_synced(path, self._folder.record.synced):
             return False
         await self._remote.check_shared(path, entry)
         start = await databases.start_on_grid(self._grid, entry)

@@ -8,6 +8,7 @@ On the grid a folder changes only the databases that belong to folders. See `fro
 """
 
 import os
+from collections.abc import Container
 from contextlib import suppress
 
 from tenfold.client.api.file import File
@@ -79,6 +80,11 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
     if name.endswith("-journal") and start == bytes(len(MAGIC)):
         return True  # In the mode PERSIST, SQLite zeroes the header, and leaves the pages.
     return _is_blank(database_start) and _is_blank(start)
+
+
+def stays_synced(path: str, synced: Container[str]) -> bool:
+    """Earlier releases synced DuckDB's log as any file. That goes on until it is deleted, or it would never go."""
+    return path.endswith(".wal") and path in synced
 
 
 def may_be_database(start: bytes | None) -> bool:

@@ -327,7 +327,7 @@ class LocalTree:
             if (mode := stat.S_IFMT(found.st_mode)) not in _KINDS:
                 return Local(kind, skip=LEFT_OUT)  # A socket, pipe or device has no content.
             kind = _KINDS[mode]
-            if kind is Kind.FILE and databases.is_companion(place):
+            if kind is Kind.FILE and not databases.stays_synced(path, self._synced) and databases.is_companion(place):
                 return Local(kind, skip=LEFT_OUT)
             if kind is Kind.DIRECTORY and self._is_private(place, found):
                 self.exclusions.keep_out(path, identity := identity_of(place, found), self.nodes, PRIVATE)
