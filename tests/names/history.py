@@ -175,9 +175,9 @@ class History:
         async def unshare(grid):
             await grid.aliases.add("home", self._top)
             try:
-                await GridPath(grid, "home").unshare()
+                await GridPath(grid, "home").unshare(force=True)
             except OutcomeUnknownError:  # It has met an unsharing that was being called off, or expiry has restored.
-                await GridPath(grid, "home").unshare()
+                await GridPath(grid, "home").unshare(force=True)
             self._top = await grid.aliases.get("home")
 
         before, known = await self._survey(), [*self._known]
