@@ -10,4 +10,7 @@
 
 **Left.** If the very first turn has given way, nothing leads to the start of the chain.
 
+**An attempt** had holders keep a file's first empty version besides the 1,024 (`journal/patches/keep-the-first-turn.patch`). The expected failure passed, and `model/thinning.py` with that rule found nothing.
+On real processes with three holders of 0.6.0, after 1,200 saves, seven holders had the first turn. After a holder was emptied and the file repaired, it was no longer listed. Why is not known, so the change was left out.
+
 **Test.** `versions/test_by_name.py::test_a_final_removal_also_erases_the_files_whose_turns_have_given_way`, whose second case is expected to fail.

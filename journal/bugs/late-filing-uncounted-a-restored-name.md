@@ -11,3 +11,5 @@
 The first guesses were a cancelled removal and three servers on old disks, which the same record had. Neither mattered.
 
 **Test.** `members/test_removed_links.py::test_a_session_that_files_a_row_late_does_not_uncount_its_restored_name`.
+
+That run was looking for the 120 to 200 kB that had stayed charged in others. It did not recur, nor in about 2,000 histories in memory with races and kills.
