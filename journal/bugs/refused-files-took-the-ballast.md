@@ -5,10 +5,14 @@ That test had passed by luck. Without K31's fix, the deletion ended with an unkn
 
 **Cause.** Repair told a full server of each file that it had refused, and it recorded a doubt and a case for each. After about twenty, the catalog had taken all the ballast, and the store waited for room for good.
 
-**Fix.** A server with no room takes no hearsay of a file that it has nothing of. All 12 runs then pass, half of them with content, and at least two fifths of the ballast are left.
+**Fix.** A server with no room takes no hearsay of a file that it has nothing of, if the version is saved or seven hold it. All 12 runs then pass, half of them with content, and at least two fifths of the ballast are left.
 
 **A wrong guess.** The refusal said "no room for the base", so deletions were first sent without one. That cured nothing.
 
-**Cost.** A full holder does not count among the seven that must know an unfinished first version before a read shows it.
+On real processes, 300 new files left 98 kB or more of 131, and `rm` exited with 0. Before, they left none, and it exited with 5.
 
-**Test:** `test_files_that_full_disks_have_refused_take_none_of_the_room_for_deletions` in `tests/simulation/test_full_disks.py`.
+**A bug in the first fix.** It took no such hearsay at all. An independent tester filled four disks, and a new trash that only six could take was then unreadable.
+
+**Left.** Many first versions that only four to six can take may still use the ballast up.
+
+**Tests:** `test_files_that_full_disks_have_refused_take_none_of_the_room_for_deletions` and the one before it, in `tests/simulation/test_full_disks.py`.

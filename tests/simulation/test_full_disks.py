@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from tenfold.errors import RefusedError
+from tenfold.format.caps import WriteCap
 from tenfold.store.errors import DiskFullError
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -15,6 +16,20 @@ from tests.simulation.world import simulated
 
 def without_reserve(server):
     return mock.patch.object(server.server.store, "put_meta", side_effect=DiskFullError("the disk is full"))
+
+
+@simulated(converges=False)
+async def test_full_disks_make_seven_that_know_a_first_version_which_only_six_could_take(world):
+    device = world.device()
+    await device.create(b"first")
+    await asyncio.sleep(70)
+    for server in world.servers[:4]:
+        server.drive.fill()
+    await asyncio.sleep(5)
+    cap, content, reader = WriteCap(world.random.randbytes(32)), world.random.randbytes(500_000), world.device()
+    await outcome(device.run(device.grid.create(content, cap=cap)))
+    await asyncio.sleep(30)
+    assert await reader.run(reader.grid.file(cap.read_cap()).read()) == content
 
 
 @pytest.mark.parametrize("content", [b"", b"x"])

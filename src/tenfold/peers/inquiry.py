@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tenfold.errors import OverloadedError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
-from tenfold.format.statements import Claim, Header, Notice
+from tenfold.format.statements import NO_VERSION, Claim, Header, Notice
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.patience import Patience
 from tenfold.peers.round import TOO_MANY_SHED, is_shed
@@ -116,10 +116,16 @@ class Inquiry(Survey):
         claim = self.peers.verified(highest.claim) if isinstance(highest, Report) and highest.claim else None
         return (header, claim) if isinstance(claim, Claim) else None
 
-    def widely_held(self) -> list[Header]:
-        """The versions of which four witnesses have their shares, the likeliest winner of any twins first."""
+    def widely_held(self, *, only_needed: bool) -> list[Header]:
+        """The versions of which four witnesses have their shares, the likeliest winner of any twins first.
+
+        With `only_needed`, none that readers can be shown without one more holder's knowing it.
+        """
         held = Counter(header for key in self.counted for header in set(self.answers[key].own_copies()))
         widely = [one for one in held if held[one] >= reading.READ_QUORUM]
+        if only_needed:
+            saved = max((answer.floor for answer in self.answers.values()), default=NO_VERSION)
+            widely = [one for one in widely if held[one] < reading.WRITE_QUORUM and one.version > saved]
         candidates = recovery.candidates(self.heard) if widely[1:] else []
         return sorted(widely, key=lambda one: (one in candidates, one.version), reverse=True)
 

@@ -54,12 +54,7 @@ def open_case(seat: Seat, header: Header) -> None:
 
 
 def with_hearsay(seat: Seat, headers: Iterable[Header], state: FileState) -> FileState:
-    """Know of versions that fellow holders have. Each gets a case, since they may yet lose it.
-
-    A full disk begins no new file in this way, or those would take the room that deletions need.
-    """
-    if not (state.headers() or seat.local.store.free_bytes):
-        return state
+    """Know of versions that fellow holders have. Each gets a case, since they may yet lose it."""
     for header in headers if seat.slot != NO_SLOT and not state.final_deletion() else ():
         if header.version > state.floor() and (doubting := accept.with_doubt(state, header)) is not state:
             open_case(seat, header)
