@@ -18,7 +18,7 @@ which then denied all knowledge of a file in three answers of ten. The other six
 **Cause.** A read trusted four such holders at once whenever seven acknowledgements were out of reach. Any race between two devices can bring that about, so K27's liar needed no other fault.
 
 **Fix.** A read that hears seven trusts four only after 3 s. Until then it takes only a notice or seven acknowledgements, which outvote three liars, and a live writer or rival gives it those.
-That is what the audit had always demanded. The rest of K27 needs a writer that stalls: [the argument](../attempts-at-the-limits.md#k27).
+That is what the audit had always demanded. The rest of K27 needs a writer or a reader that stalls: [the argument](../attempts-at-the-limits.md#k27).
 
 **Cost.** A read that meets such a race waits for the next save. If both devices have stopped, reads take 3 s until the holders have recorded that the version stays, some 10 s later.
 Five tests asserted the answer at once, which is the fault. They now assert the wait, with the same second of slack.

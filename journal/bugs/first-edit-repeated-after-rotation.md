@@ -24,6 +24,7 @@ An independent tester found three gaps in this fix. A row lost its notes on its 
 
 **Whole directories.** A new directory had no trace of the one whose name it took. So a renamed directory's row keeps its names too, and the edit follows its path through each directory that has had a name on it.
 A first attempt that meets the fence is refused unless its path still leads to it. An edit numbered 1 by name now reads every directory on its path, and saves none but its own.
+It also fences its namesake in each rotated directory: an independent tester measured 0.8 s with 20 of those on loopback, and 3.3 s with 60. The signatures in their headers count too.
 
 **Left.** A directory that is moved into another leaves no trace. That is an expected failure. It would take a signature in every directory on the path, so every such edit would save the root,
 and moving a directory would have to collect those of its whole tree. Moves by 0.6.0 leave no trace either, nor do moves to another directory if the first attempt came by cap.

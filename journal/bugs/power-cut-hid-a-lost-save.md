@@ -18,6 +18,9 @@
 
 Another traced the syncs, and found the copy's before the notice's own, so that it covered only the share.
 
+A third gave four key folders syncs of 8 s, and 5 of 13 saves failed. The wait now counts from the oldest notice, so such servers show as hung, but 3 of 9 still failed: they are never absent for long enough to be replaced.
+Counting them as down for good was not built. On a grid of ten it would stop saves that now only take longer.
+
 **Four tests that it turned red.** The sync shifts every simulated schedule, and the fix was undone once for that. None of the four was its fault.
 
 | Test | Why |
@@ -27,7 +30,7 @@ Another traced the syncs, and found the copy's before the notice's own, so that 
 | `test_room_on_disks.py` | An expected failure passed. Its bug shows on four of five seeds, so it now runs all five, and passes only if each does |
 | `test_long_appends.py` | An expected failure's waste passed its bound of 2.3. Seeds 0 to 3 gave 2.40, 1.90, 2.17 and 2.18 with the sync, and 2.16, 1.90, 2.40 and 2.40 without |
 
-**Cost.** A save waits for one more sync on each holder, three in place of two. It is on the key folder's disk, so a slow one there now slows saves, and a card wears faster.
+**Cost.** A save waits for one more sync on each holder, three in place of two. It is on the key folder's disk, so four slow ones there now slow saves, or fail them at about 8 s a sync, and a card wears faster.
 
 **Left.** A machine whose two folders go back together is byte for byte one that missed the save, and counts as a liar. The row's other two cases, a liar beside seven lost disks and four replaced holders beside four that lost both folders,
 have more than three such. See [the limits](../limits-of-seven-and-four.md).

@@ -138,3 +138,30 @@ async def test_four_holders_whose_key_folders_hang_are_replaced(world):
     await outcome(file.append(b"A"))
     await asyncio.sleep(30)
     await file.append(b"B")
+
+
+@simulated(converges=False)
+async def test_a_notice_that_waits_for_two_slow_syncs_of_the_key_folder_counts_as_hung(world):
+    files, slow = [await world.device().create(b"_") for _ in range(2)], world.servers[0]
+    await asyncio.sleep(40)
+    slow.key_drive.sync_s = 8
+    for file in files:
+        await file.append(b"A")
+        await asyncio.sleep(1)
+    await asyncio.sleep(11)
+    assert slow.server.membership.guard.hung_s > 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they never count as hung for long enough")
+@simulated(servers=15, group_bits=0, converges=False)
+async def test_four_holders_whose_key_folders_are_very_slow_are_replaced(world):
+    file, holders = await stored(world)
+    for server in holders[:4]:
+        server.key_drive.sync_s = 8
+    waits_s = []
+    for _ in range(12):
+        began_s = world.clock()
+        await outcome(file.append(b"A"))
+        waits_s.append(world.clock() - began_s)
+        await asyncio.sleep(3)
+    assert max(waits_s[6:]) < 3
