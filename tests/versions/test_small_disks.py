@@ -8,12 +8,13 @@ import pytest
 
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.status_messages import Holdup
+from tenfold.server.limits.reserve import reserved_bytes
 from tenfold.store import volume
 from tenfold.store.archive import Card
 from tenfold.store.errors import DiskFullError
 from tests.simulation.disk import SimDisk
 from tests.store.machine import simulate
-from tests.versions.helpers import contents, later, on_device, settled
+from tests.versions.helpers import contents, kept_bytes, later, on_device, settled
 
 DISK_BYTES = 12 << 20
 
@@ -64,6 +65,45 @@ async def test_and_it_is_erased_with_the_others(world, grid):
     await file.forget_history()
     await asyncio.sleep(10)
     assert not small.server.store.holds(file.cap.index)
+
+
+@on_device(converges=False)
+async def test_making_room_does_not_rewrite_the_shelf_again_and_again(world, grid):
+    async def rewrite(times):
+        for _ in range(times):
+            await world.random.choice(files).replace(world.random.randbytes(world.random.choice([3_000, 90_000])))
+            await asyncio.sleep(1)
+
+    for server in world.servers[:1] + world.servers[7:]:
+        server.kill()
+    (small := world.servers[0]).drive.capacity_bytes = 16 << 20
+    small.start()
+    files, shelf = [await grid.create(b"") for _ in range(40)], small.server.store.archive.shelf
+    while small.server.store.free_bytes > 1.3 * reserved_bytes(small.server.store):
+        await rewrite(10)
+    size = shelf.size
+    with mock.patch.object(shelf, "append", wraps=shelf.append) as append:
+        await rewrite(120)
+    assert shelf.size > size * 3 // 4
+    assert sum(len(call.args[1]) for call in append.call_args_list) < 8 * size
+
+
+@on_device(converges=False)
+async def test_repairs_that_need_room_at_once_do_not_each_have_as_much_give_way(world, grid):
+    async def make_room():
+        await asyncio.gather(*(small.server.history.keeper._space.adopted(b"") for _ in range(16)))
+
+    (small := world.servers[0]).kill()
+    small.drive.capacity_bytes = 32 << 20
+    small.start()
+    for _ in range(40):
+        await (file := await grid.create(b"0")).replace(world.random.randbytes(200_000))
+        await file.replace(b"1")
+    await settled()
+    store, before = small.server.store, kept_bytes(small)
+    small.drive.capacity_bytes -= (store.free_bytes - reserved_bytes(store) + before // 8) * 5 // 4
+    await small.run(make_room())
+    assert before // 2 < kept_bytes(small) <= before and store.free_bytes >= reserved_bytes(store)
 
 
 def stored_bytes(server):

@@ -64,6 +64,14 @@ class Account(msgspec.Struct, gc=False):
     guarded_bytes: int = 0
 
 
+class _Work(NamedTuple):
+    """A change of a file. Its new blobs may be in the packs that were being filled as it began, or in later ones."""
+
+    filling: set[int]
+    last: int
+    ended: asyncio.Event
+
+
 class _Frame(msgspec.Struct, array_like=True):
     cards: bytes
     live: dict[int, int] | None = None
@@ -104,8 +112,7 @@ class Archive:
         self._changed: dict[bytes, bytes] = {}
         self._recounted: set[int] = set()
         self._writing = asyncio.Lock()
-        self._at_work: dict[bytes, tuple[int, asyncio.Event]] = {}
-        """The files that are being changed, each with the first pack that its new blobs may be in."""
+        self._at_work: dict[bytes, _Work] = {}
         self._census: tuple[bytes, Counter[int]] | None = None
 
     @property
@@ -142,12 +149,16 @@ class Archive:
     async def changing(self, index: bytes) -> AsyncIterator[None]:
         """Hold it from reading a file's list until its new card is `put`."""
         while index in self._at_work:
-            await self._at_work[index][1].wait()
-        self._at_work[index] = self.shelf.filling, asyncio.Event()
+            await self._at_work[index].ended.wait()
+        self._at_work[index] = _Work(self.shelf.filling, self.shelf.last, asyncio.Event())
         try:
             yield
         finally:
-            self._at_work.pop(index)[1].set()
+            self._at_work.pop(index).ended.set()
+
+    def is_in_use(self, pack: int) -> bool:
+        """Whether a change that is under way may have blobs in it that are not counted yet."""
+        return any(pack > work.last or pack in work.filling for work in self._at_work.values())
 
     def is_changing(self, index: bytes) -> bool:
         return index in self._at_work
@@ -226,7 +237,7 @@ class Archive:
                         card = card if self.shelf.has(card.place) else Card(card.file, 0)
                         self._set(card, cards[start : start + _CARD.size])
                 break
-        self.shelf.filling = max(self.shelf.filling, max(self.live, default=0) + 1)
+        self.shelf.last = max([self.shelf.last, *self.live])
 
     async def _read_table(self, generation: int) -> tuple[list[bytes], Counter[int], int]:
         """Its cards in order, the live bytes of each pack, and its length, as of its last whole `sync`."""
@@ -252,10 +263,10 @@ class Archive:
         """
         shelf = self.shelf
         async with self._writing:
-            if shelf.filling in shelf.sizes and self.live[shelf.filling] <= 0:
-                shelf.filling += 1
-            in_use = min([shelf.filling, *(pack for pack, _ in self._at_work.values())])
-            dead = [pack for pack in shelf.sizes if pack < in_use and self.live[pack] <= 0]
+            dead = [pack for pack in shelf.sizes if self.live[pack] <= 0]
+            for pack in dead:
+                shelf.end_filling(pack)
+            dead = [pack for pack in dead if not self.is_in_use(pack)]
             changed, self._changed, recounted, self._recounted = self._changed, {}, self._recounted, set()
             for pack in dead:
                 shelf.discard_unwritten(pack)

@@ -4,6 +4,9 @@ They are apart from the store's own packs, so that no row, checkpoint or start g
 needed for a save. So a write that finds no room fails, and takes the ballast only if that frees more.
 
 Rot in records costs those records. Whatever leads to records is a *text*, and is stored with spares.
+
+A file's *list* is written anew whenever one of its blobs moves, so lists have packs of their own. Among the other blobs
+the dead ones would have those moved again, and cleaning would feed on its own garbage.
 """
 
 import re
@@ -59,7 +62,10 @@ class Shelf:
         self._volume = volume
         self.sizes = {int(match[1]): volume.size(match[0]) for match in map(_NAME.fullmatch, names) if match}
         self.size = sum(self.sizes.values())
-        self.filling = max(self.sizes, default=0) + 1
+        self.last = max(self.sizes, default=0)
+        """The highest number that a pack has had."""
+        self._filling: dict[bool, int] = {}
+        """By whether it is for lists."""
         self._is_begun = False
         self._buffers: dict[int, bytearray] = {}
         """The end of each pack that is not all written."""
@@ -69,19 +75,27 @@ class Shelf:
     def buffered_bytes(self) -> int:
         return sum(map(len, self._buffers.values()))
 
-    def _end(self) -> tuple[int, int]:
+    @property
+    def filling(self) -> set[int]:
+        return set(self._filling.values())
+
+    def end_filling(self, pack: int) -> None:
+        self._filling = {is_list: other for is_list, other in self._filling.items() if other != pack}
+
+    def _end(self, is_list: bool) -> tuple[int, int]:
         """The pack and the offset of the next blob."""
         if not self._is_begun:
-            self.filling, self._is_begun = self.filling + gap_after(self.filling - 1, self._volume.disk), True
-        if self.sizes.get(self.filling, 0) >= min(max(MIN_PACK_BYTES, self.size // _PACK_PARTS), MAX_PACK_BYTES):
-            self.filling += 1
-        return self.filling, self.sizes.get(self.filling, 0)
+            self.last, self._is_begun = self.last + gap_after(self.last, self._volume.disk), True
+        full_bytes = min(max(MIN_PACK_BYTES, self.size // _PACK_PARTS), MAX_PACK_BYTES)
+        if is_list not in self._filling or self.sizes.get(self._filling[is_list], 0) >= full_bytes:
+            self._filling[is_list] = self.last = self.last + 1
+        return self._filling[is_list], self.sizes.get(self._filling[is_list], 0)
 
-    def append_text(self, index: bytes, data: bytes) -> Place:
-        return self.append(index, slips.encode(data, _seed(index, *self._end())))
+    def append_text(self, index: bytes, data: bytes, *, is_list: bool = False) -> Place:
+        return self.append(index, slips.encode(data, _seed(index, *self._end(is_list))), is_list=is_list)
 
-    def append(self, index: bytes, data: bytes) -> Place:
-        place = Place(*self._end(), _FRAME.size + len(data))
+    def append(self, index: bytes, data: bytes, *, is_list: bool = False) -> Place:
+        place = Place(*self._end(is_list), _FRAME.size + len(data))
         self._buffers.setdefault(place.pack, bytearray()).extend(_frame(index, data) + data)
         self.sizes[place.pack] = place.offset + place.size
         self.size += place.size

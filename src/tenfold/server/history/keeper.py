@@ -94,6 +94,7 @@ class Keeper:
             if self._store.free_bytes < had_bytes * 7 // 8:  # The next file may need what these have held.
                 with suppress(DiskFullError):
                     await self.holds.sync()
+                had_bytes = self._store.free_bytes
             await asyncio.sleep(0)
         is_review = self._host.now() >= self._reviewed_at + REVIEW_S
         if self._has_history and (is_review or not self.timekeeper.has_begun):

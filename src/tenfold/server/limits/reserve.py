@@ -32,7 +32,7 @@ async def prepare(store: Store, state: FileState, header: Header, share: int, sp
 
     Returns the file's state as it is then.
     """
-    wanted_bytes = reserved_bytes(store) + MAX_RUN_CHUNKS * RECORD_BYTES
+    wanted_bytes = reserved_bytes(store) + 2 * MAX_RUN_CHUNKS * RECORD_BYTES  # Another part may come first.
     if store.free_bytes >= wanted_bytes or header.deleted:
         return state
     held = state.held(share)
