@@ -53,6 +53,11 @@ A trial refused rewrites for young files' first versions, as for those of a day 
 
 It was undone.
 
+A second trial spared what each file's last save had replaced, for an hour, and refused a rewrite only if *other* files' such versions would go. So one file could be saved at any rate.
+The uploads and the first versions then all stayed. But `test_nothing_gives_way_to_a_first_version_that_cannot_stay` and `test_a_burst_of_rewrites_is_refused_before_yesterdays_versions_give_way` each had a save refused that the manual says goes on. It was undone.
+
+A copy in the trash is no way out for the app: files that take over half the quota leave less than half for their copies.
+
 ## Why holders cannot hold saves by renaming to the allowance (K72)
 
 A second trial let the midnights' versions give way by when they had ended, so that a name's needless older ones would go first. History kept to its allowance, and all four cases of `test_busy_renames.py` with a rename lost every version from before the burst. It was undone.
@@ -61,3 +66,6 @@ No rule on holders alone can do better. Take a renamed-over file whose version e
 If the second had the first's name, the first is needless and the save must pass. If not, the first may be all that is left of its name, and the save must be refused. Names are sealed, so holders see the same in both cases.
 
 A device could tell them, by signing a release for an older heir once it has seen a newer one listed that is a day old. That takes a new flag and further saves for a rename, and was not built. A name that is not saved again would still keep its excess.
+
+A third trial needed no flag. After a rename that would pass the allowance, the device erased the heirs before the newest that was a day old. `test_busy_renames.py` passed, but the daily saves still took 872 kB of 500.
+Each such rename also asked every server for the member's usage, and an estimate that was too high would have erased versions for good. It was undone.
