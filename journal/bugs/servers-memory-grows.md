@@ -31,7 +31,7 @@ What grew was the requests that waited for room, with their data. A server takes
 
 Ten real servers with 150 MB then took up to 40 operations a second, on 32 cores with a load near 100. In the first 90 s at their reserve, 42 of some 760 operations failed before the fixes, and 1 of some 1,450 after. Servers ended at up to 138 and 126 MB, in one run each.
 
-**Left.** Saves still waited up to 22 s there. They wait for a whole pass of settling and cleaning, with all its syncs. The runs were too short to reach 260 MB, and before the fixes too the servers were idle within 30 s of the load's end. So that these causes explain those two figures is inferred.
+**Left.** Saves still waited up to 22 s there. They wait for a whole pass of settling and cleaning, with all its syncs. It has no expected failure: in the simulator, with 250 held versions and 30 ms for each job of the disk, a save waited only 3 s. The runs were too short to reach 260 MB, and before the fixes too the servers were idle within 30 s of the load's end. So that these causes explain those two figures is inferred.
 
 **Tried in vain:** freeing up to 8 MiB more than a save asks for. On real servers it changed nothing that showed.
 

@@ -10,6 +10,7 @@ from tenfold.protocol.file.keeping import DAY_S
 from tenfold.protocol.wire.history_messages import GetKept, KeptVersions, Listed
 from tenfold.server.history.keeper import REVIEW_S
 from tests.simulation.test_meddling_servers import always
+from tests.simulation.test_server_limits import known
 from tests.versions.helpers import contents, kept_bytes, later, moment, on_device, settled
 from tests.versions.test_full_lists import give_way
 from tests.versions.test_keeping import publish
@@ -298,24 +299,40 @@ async def test_until_then_it_is_the_first_to_give_way(world, grid):
     assert await contents(file) == texts
 
 
-@on_device()
-async def test_a_wrong_clocks_later_edit_is_given_only_for_times_after_it(world, grid):
+async def around_a_later_edit(world, grid, skew_s):
+    """What the times before and after a wrong clock's second append give, at each of three later moments."""
+
     async def restart_when_settled():
         await settled()
         await outage(world, grid, world.servers)
 
-    file = await grid.create(b"0")
-    await save_with_skew(world, lambda: file.append(b"1"), -DAY_S)
+    file, found = await grid.create(b"0"), []
+    await save_with_skew(world, lambda: file.append(b"1"), skew_s)
     await settled()
     before = await moment(grid)
-    await save_with_skew(world, lambda: file.append(b"2"), -DAY_S)
+    await save_with_skew(world, lambda: file.append(b"2"), skew_s)
     assert b"2" not in (await read_at(file, before))[0]
     await asyncio.sleep(2)
     after = await moment(grid)
     await asyncio.sleep(2)
     for step in restart_when_settled, partial(file.replace, b"3"), restart_when_settled:
         await step()
-        assert ((await read_at(file, before))[0], await read_at(file, after)) == (b"0", (b"012", ""))
+        found.append(((await read_at(file, before))[0], await read_at(file, after)))
+    return found
+
+
+@pytest.mark.parametrize(
+    "skew_s", [-DAY_S, pytest.param(DAY_S, marks=known("holders cannot tell a fast writer from their own slow clocks"))]
+)
+@on_device()
+async def test_a_wrong_clocks_later_edit_is_given_only_for_times_after_it(world, grid, skew_s):
+    assert await around_a_later_edit(world, grid, skew_s) == [(b"0", (b"012", ""))] * 3
+
+
+@on_device()
+async def test_a_fast_clocks_is_never_given_too_early_nor_left_out_without_a_warning(world, grid):
+    for before, (after, doubt) in await around_a_later_edit(world, grid, DAY_S):
+        assert b"2" not in before and (after == b"012" or doubt)
 
 
 @on_device()
