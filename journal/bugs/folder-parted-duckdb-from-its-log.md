@@ -6,8 +6,8 @@
 
 **Cause:** Only SQLite's logs were known. The `.wal` was synced as any file, and the database was replaced beside it.
 
-**Fix:** A file that is named and starts as DuckDB's log is a side file, as `-wal` is. It stays on its device, its database is neither sent nor replaced while it is there, and the status says so. A log that is in the record goes on being synced until it is deleted. A first version left that out too, and an independent tester found that it then never left the grid.
+**Fix:** A file that is named and starts as DuckDB's log is a side file, as `-wal` is. It stays on its device, its database is neither sent nor replaced while it is there, and the status says so. Of a log that is in the record, only the deletion is synced. Independent testers broke two other versions: left out, it never left the grid, and synced as any file, it travelled without its database.
 
-**Cost:** Commits are saved only once a program closes the database or checkpoints it. A log that an earlier release has sent holds its database up until that is done in a folder that has synced it, or the log is removed.
+**Cost:** Commits are saved only once a program closes the database or checkpoints it. A log that an earlier release has sent holds its database up until that is done in a folder that has synced it, or the log is removed. The log then goes one round before the database is sent, and others meanwhile see its last checkpoint.
 
 **Test:** `tests/sync/test_duckdb.py`.

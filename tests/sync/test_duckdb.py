@@ -42,11 +42,27 @@ def test_a_log_that_an_earlier_release_has_sent_is_not_fetched(a, b, root):
     assert "commits wait" in b.once(code=1) and not (b / "d.db.wal").exists()
 
 
-async def test_one_that_was_synced_before_the_upgrade_goes_when_its_database_is_closed(a, b, on_grid, monkeypatch):
+@pytest.fixture
+async def upgraded(a, b, synced, monkeypatch):
+    """An earlier release has synced a log."""
     query(a / "d.db", "INSERT INTO t VALUES (1)", "dies")
     with monkeypatch.context() as earlier:
         earlier.delitem(databases._SIDE_FILES, ".wal"), earlier.delitem(databases._LOGS, ".wal")
         await a.once_in_process(), await b.once_in_process()
+
+
+@pytest.mark.parametrize("by", ["this release", "an earlier one"])
+def test_a_later_log_does_not_travel_without_its_database(a, b, root, upgraded, by):
+    query(a / "d.db", "INSERT INTO t VALUES (2); CHECKPOINT; INSERT INTO t VALUES (3)", "dies")
+    if by == "this release":
+        a.once(code=1)
+    else:
+        (root / "d.db").put((a / "d.db").read_bytes()), (root / "d.db.wal").put((a / "d.db.wal").read_bytes())
+    b.once(code=None)
+    assert query(b / "d.db", "FROM t") == "[(0,), (1,)]"
+
+
+def test_one_that_was_synced_before_the_upgrade_goes_when_its_database_is_closed(a, b, on_grid, upgraded):
     a.once(code=None), b.once(code=None), query(a / "d.db", "INSERT INTO t VALUES (2)")
     for device in a, b:
         device.once(code=None), device.once()

@@ -47,6 +47,12 @@ class Checks:
         if any(node.identity.endswith(MOUNTED) for node in map(self._local.nodes.get, (path, *above(path))) if node):
             raise PathError("a mount inside the folder only sends its changes; sync it as a folder of its own")
 
+    def no_side_file(self, step: Step) -> None:
+        """Of a log that an earlier release has synced, only the deletion travels. Its database is not sent with it."""
+        would_travel = step.do in (Do.SEND, Do.ADD_REMOTE, Do.FETCH) and step.path.endswith(".wal")
+        if would_travel and databases.is_companion(self._local.on_disk(step.path)):
+            raise ChangedError(databases.IN_LOG)
+
     def wanted(self, path: str) -> None:
         """While a file is being sent: it has not gone, or been left out, since the step began."""
         if not (node := self._local.nodes.get(path)) or node.skip:
@@ -111,7 +117,7 @@ class Checks:
 
     async def left_out(self, path: str, entry: Entry) -> bool:
         """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
-        if not (database := databases.database_of(path)) or databases.stays_synced(path, self._folder.record.synced):
+        if not (database := databases.database_of(path)):
             return False
         await self._remote.check_shared(path, entry)
         start = await databases.start_on_grid(self._grid, entry)

@@ -136,6 +136,7 @@ class Steps:
     async def run(self, step: Step) -> None:
         await self.throttle.admit(step)
         self._folder.check_present()
+        self._check.no_side_file(step)
         if step.do in _FROM_FOLDER:
             await _make_durable(*map(self._local.on_disk, paths_of(step)))
         for path in paths_of(step) if step.do in _IN_FOLDER else ():

@@ -83,7 +83,7 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
 
 
 def stays_synced(path: str, synced: Container[str]) -> bool:
-    """Earlier releases synced DuckDB's log as any file. That goes on until it is deleted, or it would never go."""
+    """Earlier releases synced DuckDB's log as any file. It stays in the record, so that its deletion is sent."""
     return path.endswith(".wal") and path in synced
 
 
