@@ -27,7 +27,7 @@ Counting them as down for good was not built. On a grid of ten it would stop sav
 |---|---|
 | `test_small_disks.py` | [A bug of full disks](refused-files-took-the-ballast.md), which 7 of 12 seeds met without the sync too. Fixed |
 | `test_schedules.py`, seed 132 | A server with 30 doubts asked about all of them every 2 s. One frame in 100 broke the session, which sent the open questions again: 202 in 5 s. It now rests twice as long, and that schedule then peaked at 70 |
-| `test_room_on_disks.py` | An expected failure passed. Its bug shows on four of five seeds, so it now runs all five, and passes only if each does |
+| `test_room_on_disks.py` | An expected failure passed. Its bug showed on four of five seeds, and on two after later changes, so it now runs all five, and passes only if each does |
 | `test_long_appends.py` | An expected failure's waste passed its bound of 2.3. Seeds 0 to 3 gave 2.40, 1.90, 2.17 and 2.18 with the sync, and 2.16, 1.90, 2.40 and 2.40 without |
 
 **Cost.** A save waits for one more sync on each holder, three in place of two. It is on the key folder's disk, so four slow ones there now slow saves, or fail them at about 8 s a sync, and a card wears faster.

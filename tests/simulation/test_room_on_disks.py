@@ -194,7 +194,7 @@ async def test_a_name_can_be_removed_after_edits_of_many_files_on_four_filled_di
 @pytest.mark.xfail(strict=True, raises=TenfoldError, reason="servers cannot tell a directory's edits apart")
 @simulated(seeds=range(5), converges=False)
 async def test_so_it_can_after_more_rounds_of_edits(world):
-    """In about one schedule of five, some room happens to be left."""
+    """In some schedules, enough room happens to be left."""
     await remove_after_edits_on_four_filled_disks(world, 3)
 
 
@@ -211,3 +211,20 @@ async def test_a_shorter_version_may_fill_only_holes_that_removals_left(world):
             pass
     await text.replace(rng.randbytes(960_000))
     assert isinstance(await outcome(image.replace(rng.randbytes(2 << 20))), RefusedError)
+
+
+@pytest.mark.xfail(strict=True, raises=TenfoldError, reason="a new trash is a new file, which full disks refuse")
+@simulated(seeds=range(3), converges=False)
+async def test_what_is_removed_while_four_disks_are_filled_can_be_restored(world):
+    device = world.device()
+    path = device.grid.path((await device.run(device.grid.create(directory=True))).cap) / "note"
+    await device.run(path.create(b"note"))
+    await asyncio.sleep(70)
+    for server in world.servers[:4]:
+        server.drive.fill()
+    await asyncio.sleep(20)
+    for _ in range(10):  # Until the room that they had counted on is used.
+        await outcome(device.run(device.grid.create(bytes(50_000))))
+    assert not isinstance(await outcome(device.run(path.remove())), TenfoldError)
+    await asyncio.sleep(20)
+    await device.run(path.restore())
