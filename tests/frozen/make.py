@@ -158,7 +158,7 @@ def rekey(servers):
     servers.cli("join", servers.cli("coop", "invite", "Jun", *cooperative).text, *other)
     new_key = servers.cli("coop", "rekey", MEMBER, *cooperative).text
     servers.cli("publish", roster, *other)
-    servers.cli("rekey", new_key)
+    servers.cli("rekey", new_key, "--no-unshare")
     return before
 
 

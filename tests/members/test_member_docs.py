@@ -24,15 +24,16 @@ def blocks(page, language):
     return "".join(found)
 
 
-def test_the_guide_prints_what_it_shows(shared_grid, tmp_path):
-    keeper = shutil.copytree(shared_grid.folder / "cooperative", tmp_path / "keeper")  # Its roster is not published.
+def test_the_guide_prints_what_it_shows(make_grid, tmp_path):
+    keeper = (grid := make_grid()).folder / "cooperative"
     for verb, name in (("invite", "invitation.txt"), ("rekey", "new-key.txt")):
         (tmp_path / name).write_bytes(tenfold("coop", verb, "Robin", "--dir", keeper).stdout)
     sections = re.findall(r"^```console\n(.*?)^```", (DOCS / "members.md").read_text(), re.DOTALL | re.MULTILINE)
     can_mount = os.access("/dev/fuse", os.W_OK)
     lines = "".join(section for section in sections if can_mount or "tenfold mount" not in section).splitlines()
     script = "\n".join(line[2:] for line in lines if line.startswith("$ "))
-    script = script.replace("--unshare", "--no-unshare")  # That would need the roster to be published.
+    publish = f"tenfold publish {keeper}/roster --home {grid.home} > /dev/null"  # The keeper's step.
+    script = script.replace("tenfold rekey new-key.txt", f"{publish}\ntenfold rekey new-key.txt")
     # It gets a loopback address of this process's own, so that the usual port is free.
     script = script.replace("webdav home:", "webdav home: --listen 127.0.0.1:7381").replace("127.0.0.1", own_loopback())
     environment = new_user(tmp_path)
