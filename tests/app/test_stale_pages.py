@@ -128,12 +128,13 @@ def test_an_upload_says_whether_the_old_content_is_kept(ann):
     with connect_blocking(ann.home) as grid:
         grid.path("home:old").link(grid.path(grid.create(b"old", history=False).cap))
         grid.path("home:new").create(b"new")
+        grid.path("home:bare").link(grid.path(grid.create(history=False).cap))
     ann.click("Files")
     asked = []
     ann.page.on("dialog", lambda dialog: (asked.append(dialog.message), dialog.dismiss()))
     with ann.page.expect_navigation():
-        ann.upload({"old": b"", "new": b""})
-    assert ["lost for good" in question for question in asked] == [True, False]
+        ann.upload({"bare": b"", "old": b"", "new": b""})
+    assert ["lost for good" in question for question in asked] == [True, False, False]
 
 
 def preview_going_back(ann, then):

@@ -97,7 +97,8 @@ async def ask_to_replace(visit: Visit) -> web.Response:
         return web.json_response(None)
     await place.open()  # It refuses all but a file.
     assert entry.cap
-    if (await visit.grid.file(entry.cap).own_header()).history:
+    header = await (file := visit.grid.file(entry.cap)).own_header()
+    if header.history or file.lacks_history(header):
         effect = (
             "What it has now goes under Versions, if there is room. Earlier versions may take half as much room as"
             " their owner has, and beyond that are erased, even at once. To be sure of keeping it, download it first."
