@@ -16,11 +16,17 @@ If the content has rotted or the copy is refused, the save goes on without it, a
 |---|---|
 | A file with a lost chunk could not be edited or replaced, since the copy went on trying to fetch it | The first sign of rot ends the copy |
 | A mount's long or locked append passed for an overwrite, and `tail -f` stopped at the new chunks | The draft is judged by the old bytes that it changes, whichever call made it |
-| On full disks a one-byte edit never ended, and emptying the file was refused | Small edits copy nothing, and a refused copy is left out. The endless transfer was not seen again, and its cause is unknown |
+| On full disks a one-byte edit never ended, and emptying the file was refused | Small edits copy nothing, and a refused copy is left out. The endless transfer was most likely the last fault below |
 | `cp -r` gave an old directory no history, although other commands did | No command does. What is removed from one goes to the trash all the same |
+
+**Found by an independent tester of the second form,** and mended:
+
+- A device with less free disk than the old file could not overwrite it. The copy is now left out there too.
+- With room for two copies but not three, the save after the copy was refused, since the version that had been read was still pinned. The save now waits 40 s and tries once more, and a mount gives its pin up. Another device that has the file open can still cause that refusal.
+- In mending that it showed that an edit which was applied again, behind its own copy, never heard that the copy had failed, and began another.
 
 **What is left.** Small edits in place, for which the copy would cost far more than the edit, and `File.edit`, which the grid's own files use. Devices of 0.6.0 still overwrite for good. A tree cannot be restored until its directories have had `history --on`.
 
-**Cost.** The first whole save downloads and uploads the file once more, however little it changes. On full disks each tries that again: 5 s for 120 MB on loopback.
+**Cost.** The first whole save downloads and uploads the file once more, however little it changes. On full disks each tries that again: 5 s for 120 MB on loopback. The tester measured 100 s for emptying a file of 100 MB on a line of 60 Mbit/s, and appends were held for 33 s.
 
 **Tests.** `tests/versions/test_first_overwrite.py`, and for what is left `tests/keepers/test_open_limits.py`

@@ -1,16 +1,20 @@
 """A file from before history gets it unasked, before a save replaces all or most of it."""
 
 import asyncio
+import errno
+from unittest import mock
 
 import pytest
 
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.client.directory.lease import Lease, lease_cap
 from tenfold.errors import ConflictError, UnavailableError
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
 from tenfold.frontends.change_logs import provide_log
 from tenfold.frontends.mount.view import View, current
 from tenfold.protocol.wire.features import HISTORY
-from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.messages import PIN_S, Fetch, Write
 from tests.simulation.world import simulated
 from tests.versions.helpers import contents, moment, settled, tree
 from tests.versions.test_keeping import publish
@@ -169,4 +173,48 @@ async def test_a_rotten_file_can_be_replaced_and_keeps_history_from_then_on(worl
     for share, server in enumerate(world.holders(made)):
         record = await server.run(server.server.store.read(made.cap.index, made.latest.header.id, share, 200, 1))
         server.rot(bytes(record[100:140]))
+    await play(world, script)
+
+
+@simulated()
+async def test_a_device_without_room_for_the_copy_still_overwrites(world):
+    async def script(grid):
+        await upgrade(world, grid, file := await grid.create(OLD))
+        with mock.patch("tenfold.client.api.file.copy_content", side_effect=OSError(errno.ENOSPC, "full")):
+            await file.replace(b"new")
+        assert await file.read() == b"new"
+
+    await play(world, script)
+
+
+@simulated()
+async def test_an_overwrite_waits_for_the_room_of_the_copy_that_was_read_for_it(world):
+    def refusing(handler, until_s):
+        async def handle(peer, request):
+            if Header.parse(request.header).size == len(b"new") and world.clock() < until_s:
+                raise Refusal(Reason.DISK_FULL)
+            return await handler(peer, request)
+
+        return handle
+
+    async def script(grid):
+        await upgrade(world, grid, file := await grid.create(OLD))
+        for handlers in (server.server.connections.handlers for server in world.servers):
+            handlers[Write] = refusing(handlers[Write], world.clock() + PIN_S)
+        await file.replace(b"new")
+        assert await file.read() == b"new"
+
+    await play(world, script)
+
+
+@simulated()
+async def test_a_copy_that_fails_fails_its_edit_and_is_not_begun_again(world):
+    async def script(grid):
+        await upgrade(world, grid, file := await grid.create(OLD))
+        await file.append(b"!")  # That leaves a standing claim, on which a failed edit is applied once more.
+        failures = [OSError(errno.EIO, "broken")] * 2
+        with mock.patch.object(file, "keep_content", side_effect=failures) as keep, pytest.raises(OSError):
+            await file.replace(b"new")
+        assert keep.call_count == 1 and await file.read() == OLD + b"!"
+
     await play(world, script)

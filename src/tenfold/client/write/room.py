@@ -11,9 +11,14 @@ from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
 from tenfold.errors import OutcomeUnknownError, RefusedError
+from tenfold.format.refusal import Reason
+from tenfold.protocol.wire.messages import PIN_S
 
 Save = Callable[[Edit], Awaitable[tuple[object, Stat]]]
 MakeRoom = Callable[[RefusedError], Awaitable[bool]]
+
+_OLD_COPY_S = PIN_S + 10
+"""So long after a file was sealed again, servers may still have the copy that was read for it."""
 
 
 class _Behind(Exception):
@@ -23,13 +28,14 @@ class _Behind(Exception):
 class NeedsFirst(Exception):
     """An edit raises this to be applied again after some other save of its file. It fails if that does."""
 
-    def __init__(self, work: Callable[[], Awaitable[None]]) -> None:
+    def __init__(self, work: Callable[[], Awaitable[bool]]) -> None:
         self.work = work
+        self.has_saved = False
         self.failure: Exception | None = None
 
     async def meet(self) -> bool:
         try:
-            await self.work()
+            self.has_saved = await self.work()
         except Exception as failure:
             self.failure = failure
         return True
@@ -57,10 +63,12 @@ class Room:
             try:
                 return await apply(draft)
             except NeedsFirst as need:
+                needs.append(need)
                 self._begin(need.meet)  # At once, or the next edit of its batch would overtake it.
                 raise
 
         turn = self._turn = self._turn + 1
+        needs: list[NeedsFirst] = []  # An edit may be applied again before it fails, and is then only behind.
         apply, itself, edit.apply = edit.apply, edit.itself, in_order
         if not itself:
             await self._wait(turn)
@@ -68,13 +76,21 @@ class Room:
             self._sent.add(edit)
             try:
                 saved = await self._save(edit)
-            except _Behind:
+            except (_Behind, NeedsFirst):
                 await self._wait(turn)
-            except NeedsFirst as need:
-                await self._wait(turn)
-                if need.failure:
-                    raise need.failure from None
+                for need in needs:
+                    if need.failure:
+                        raise need.failure from None
             except (RefusedError, OutcomeUnknownError) as error:
+                is_full = isinstance(error, RefusedError) and error.reason == Reason.DISK_FULL
+                if is_full and any(need.has_saved for need in needs):
+                    needs.clear()
+                    self._begin(lambda: asyncio.sleep(_OLD_COPY_S, True))
+                    await self._wait(turn)
+                    if self._saved_turn > turn:
+                        raise
+                    edit.done = asyncio.Future()
+                    continue
                 refusal = error if isinstance(error, RefusedError) else error.__cause__ if edit.creates else None
                 if not (isinstance(refusal, RefusedError) and refusal.short_bytes):
                     raise
