@@ -120,6 +120,7 @@ async def test_a_name_comes_back_as_it_was(command):
     assert (await tree.names(), await tree.trash()) == (START, [])
     unseen = {"ctime_ns": 0, "serial": 0, "private_serial": 0}
     assert (await tree.entries())[name].but(**unseen) == before[name].but(**unseen)
+    assert (await tree.entries())[name].may_have_left_share == before[name].may_have_left_share
     await tree.assert_nothing_leaks()
 
 
