@@ -13,3 +13,4 @@ The first guesses were a cancelled removal and three servers on old disks, which
 **Test.** `members/test_removed_links.py::test_a_session_that_files_a_row_late_does_not_uncount_its_restored_name`.
 
 That run was looking for the 120 to 200 kB that had stayed charged in others. It did not recur, nor in about 2,000 histories in memory with races and kills.
+Three further seeds had no violation. Seed 94675 with churn had one: a cancelled `rm --final` had taken the name, the next session freed the file, and the checker blamed that session's restore. No trash gave way in vain, and nothing stayed charged.

@@ -6,8 +6,8 @@
 
 **Cause.** A log stays in the trash if its database has changed since, and a rename to a free name changes no time.
 
-**Fix.** A database that has ever been renamed or moved gets the log only if the directory's history shows that it was the last to have the name before the log was removed. Where history does not go back so far, it gets the log unless the trash has another database of that name.
+**Fix.** A database that has ever been renamed or moved gets the log only if the directory's history shows that it was the last to have the name when the log was last saved or named. Where history does not go back so far, it gets the log unless the trash has another database of that name.
 
-A first version asked whether it had ever had the name, and took no history for no. Another tester broke both.
+A first version asked whether it had ever had the name, and took no history for no. Another tester broke both, and a third broke the next, which went by the time of the removal.
 
-**Test.** `versions/test_databases.py::test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_it_went`.
+**Test.** `versions/test_databases.py::test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_its_last_save`.

@@ -139,16 +139,17 @@ async def test_but_not_with_that_of_an_earlier_database_of_its_name(world, grid,
 @pytest.mark.parametrize("backup", ["backup", "d/db"])
 @pytest.mark.parametrize("is_its_own", [False, True])
 @on_device()
-async def test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_it_went(
+async def test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_its_last_save(
     world, grid, backup, is_its_own
 ):
     root = await tree(grid, "db", "db-wal", backup)
     for name in backup, "db":
         await (root / name).put(SQLITE + name.encode())
     await (root / "db").remove()
-    steps = [(root / "db-wal").remove, partial((root / backup).rename, root / "db")]
+    steps = [partial((root / "db-wal").put, b"commits"), partial((root / backup).rename, root / "db")]
     for step in reversed(steps) if is_its_own else steps:
         await step()
+    await (root / "db-wal").remove()
     with suppress(TenfoldError):  # The earlier database's name is in use.
         await root.restore(everything=True)
     assert ("db-wal" in await texts(root)) == is_its_own
