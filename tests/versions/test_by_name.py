@@ -365,3 +365,14 @@ async def test_a_link_that_is_made_again_leads_to_the_copy_of_what_has_left(worl
     await (top / "2026").rename(top.parent / "private")
     await top.restore_to(then)
     assert len({entry.cap for entry in await top.entries()}) == 1 and await top.restore_to(then) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy that 0.6.0's unshare has made")
+@on_device()
+async def test_a_new_file_whose_history_is_forgotten_goes_to_the_trash_although_an_old_one_is_gone(world, grid):
+    root = await tree(grid, "old")
+    then = await moment(grid)
+    await (root / "old").remove(final=True)
+    await (await (root / "new").create(b"first")).replace(b"second")
+    await (root / "new").forget_history()
+    assert lines(await root.restore_to(then)) == ["skip old", "trash new"]

@@ -180,3 +180,18 @@ async def test_without_history_a_log_comes_back_if_the_trash_has_no_other_databa
     await root.forget_history()
     await root.restore(everything=True)
     assert {*await texts(root)} == {"db", "db-wal"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rename changes no time")
+@on_device()
+async def test_without_history_no_log_comes_back_beside_a_database_that_has_swapped_names_with_its_own(world, grid):
+    root = await tree(grid)
+    for name in "backup", "db", "db-wal":
+        await (root / name).create(SQLITE + name.encode(), mtime_ns=1)
+    await asyncio.sleep(10)
+    await (root / "db-wal").remove()
+    for name, target in ("db", "broken"), ("backup", "db"):
+        await (root / name).rename(root / target)
+    await root.forget_history()
+    await root.restore(everything=True)
+    assert "db-wal" not in await texts(root)

@@ -383,3 +383,16 @@ async def test_a_file_that_is_deleted_already_has_the_stamp_that_older_releases_
     await root.trash()
     await later(world, 31)
     assert (await root.trash(), await root.entries()) == ([], [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fingerprint does not say which files it saw")
+@on_device()
+async def test_a_tree_expires_with_files_that_were_deleted_before_and_after_its_removal(world, grid):
+    root = await tree(grid, "junk/a", "junk/b")
+    one, other = [await (root / "junk" / name).open() for name in "ab"]
+    await one.delete()
+    await (root / "junk").remove(recursive=True)
+    await other.delete()
+    await root.trash()
+    await later(world, 31)
+    assert (await root.trash(), await root.entries()) == ([], [])
