@@ -170,3 +170,31 @@ def test_neither_a_bare_row_nor_an_id_is_taken_for_one_whose_mail_is_another(coo
         coop("invite", f"Jun Ito <{name}@example.org>")
     assert "say which" in coop("revoke", *table("name,mail\nJun Ito,jun@example.org\nJun Ito,"), code=2)
     coop("rekey", "Jun Ito <jun@example.org>", "--id", opened().member("ito@example.org").key.hex(), code=2)
+
+
+@pytest.fixture
+def new_id(coop):
+    """Sam's, from a copy of the folder that has invited him anew."""
+    with Cooperative.open(Path("cooperative")) as keeper:
+        keeper._keep_members([Member("Sam", signer(0).key, 10**9)])
+    coop("code", "Sam", "--anew", "--dir", shutil.copytree("cooperative", "lost"))
+    return opened("lost").member("Sam").key
+
+
+lacks_the_id = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the other copy's list has that id")
+
+
+@lacks_the_id
+def test_a_member_whom_another_copy_has_invited_anew_is_rekeyed(coop, new_id):
+    with Cooperative.open(Path("cooperative")) as keeper:
+        keeper.rekey("Sam")
+    assert new_id in opened().roster.device_keys
+
+
+@lacks_the_id
+def test_such_a_member_is_not_listed_as_revoked_once_that_copy_has_reinstated_them(coop, new_id):
+    coop("revoke", "Sam")
+    shutil.copy("cooperative/roster", "lost/roster")
+    coop("reinstate", "Sam", "--dir", "lost")
+    coop("catch-up", "lost/roster")
+    assert not revoked()

@@ -169,3 +169,15 @@ def test_without_a_terminal_or_a_choice_no_device_gets_a_key_to_save_with(make_g
     assert load_device(zoe.home).keys == keys
     assert b"--unshare" in tenfold("join", recovery, "--rekey", code, "--home", tmp_path / "new", code=2).stderr
     assert not (tmp_path / "new" / KEYS_FILE).exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row says where its file has been")
+def test_a_second_run_gives_no_all_clear_for_a_folder_that_has_visited_an_open_tree(make_grid):
+    zoe = Member(grid := make_grid(), "zoe")
+    zoe("alias", "add", "team", grid.cli("mkdir").text)
+    zoe("mkdir", "home:mine")
+    zoe("rekey", code := new_key(grid), "--unshare", code=4)
+    zoe("mv", "home:mine", "team:mine")
+    zoe("mv", "team:mine", "home:mine")
+    zoe("alias", "remove", "team")
+    assert zoe("rekey", code, "--unshare", code=None).returncode

@@ -218,3 +218,26 @@ async def test_a_copy_that_fails_fails_its_edit_and_is_not_begun_again(world):
         assert keep.call_count == 1 and await file.read() == OLD + b"!"
 
     await play(world, script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grid's own files are saved by the same call")
+@simulated()
+async def test_what_a_programs_edit_replaces_is_kept(world):
+    async def script(grid):
+        await upgrade(world, grid, file := await grid.create(OLD))
+        await file.edit(lambda draft: draft.truncate(0))
+        assert (await file.own_header()).history
+
+    await play(world, script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no change of a name seals its directory again")
+@simulated()
+async def test_a_directory_gets_history_before_a_name_in_it_changes(world):
+    async def script(grid):
+        root = await tree(grid, "a")
+        await upgrade(world, grid, await (root / "a").open())
+        await (root / "a").rename(root / "b")
+        assert (await grid.file(root.root).own_header()).history
+
+    await play(world, script)

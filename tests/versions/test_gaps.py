@@ -98,6 +98,12 @@ async def test_a_file_without_history_does_not_pass_for_unchanged_by_its_time_of
     await file.edit(overwrite)
     assert [change.action for change in await grid.path(file.cap).restore_to(before)] == ["inexact"]
 
+    file = await grid.create(b"text", history=False)
+    before = await moment(grid)
+    await file.replace(b"noise", mtime_ns=5000)
+    assert [change.action for change in await grid.path(file.cap).restore_to(before)] == ["revert", "inexact"]
+    assert await file.read() == b"text"
+
 
 @pytest.mark.parametrize("delay_s", [0, 2])
 @on_device()
