@@ -27,6 +27,7 @@ def synced(a, b):
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_one_whose_program_has_died_keeps_its_log_and_its_commits(a, b, on_grid, is_deleted):
     query(a / "d.db", "INSERT INTO t VALUES (1)", "dies")
+    assert a.status()["state"] == "behind"
     assert "commits wait" in a.once(code=1) and on_grid().keys() == {"d.db", "other"}
     (b / "d.db").unlink() if is_deleted else query(b / "d.db", "INSERT INTO t VALUES (2)")
     b.once(), a.once(code=1)
@@ -63,7 +64,9 @@ def test_a_later_log_does_not_travel_without_its_database(a, b, root, upgraded, 
 
 
 def test_one_that_was_synced_before_the_upgrade_goes_when_its_database_is_closed(a, b, on_grid, upgraded):
-    a.once(code=None), b.once(code=None), query(a / "d.db", "INSERT INTO t VALUES (2)")
+    a.once(), b.once()
+    assert b.status()["state"] == "synced"
+    query(a / "d.db", "INSERT INTO t VALUES (2)")
     for device in a, b:
         device.once(code=None), device.once()
     assert on_grid().keys() == b.files().keys() == {"d.db", "other"}

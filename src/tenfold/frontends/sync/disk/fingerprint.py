@@ -36,8 +36,10 @@ def _parts(top: str, left_out: Container[str]) -> Iterator[int]:
                 yield of_one(path)
             elif stat.S_ISLNK(found.st_mode):
                 yield of_one(path, content=os.fsencode(os.readlink(place)))
-            elif stat.S_ISREG(found.st_mode) and not databases.is_companion(place):
-                yield of_one(path, stamp_of(found)) + databases.has_commits_in_log(place)
+            elif stat.S_ISREG(found.st_mode) and (name.endswith(".wal") or not databases.is_companion(place)):
+                # A `.wal` that the status has not left out is new, or synced (`databases.stays_synced`).
+                logs = databases.WALS if printable(f"{path}.wal") in left_out else ["-wal"]
+                yield of_one(path, stamp_of(found)) + any(databases.is_live_log(place + ending) for ending in logs)
 
 
 def of_one(path: str, stamp: str = "", content: bytes = b"") -> int:
