@@ -86,14 +86,17 @@ def test_sharing_lists_all_that_a_cap_still_reaches(shared_grid, computer, bo):
     expect(ann.page.locator(".name")).to_have_text(["My files / note", "My files / team", "work"])
 
 
-def test_going_back_undoes_what_a_paused_folder_has_not_sent(ann):
+@pytest.mark.parametrize("has_chmod", [False, True])
+def test_going_back_undoes_what_a_paused_folder_has_not_sent(ann, has_chmod):
     put(ann, files := dict.fromkeys(["first", "second", "third"], b"good"))
     [ann.has(*file) for file in files.items()], ann.sees("All is saved", "h1")
     then = a_moment()
     pause(ann), (ann.top / "second").write_bytes(b"scrambled"), (ann.top / "third").unlink()
     ann.page.goto(f"{ann.address}rewind?at=home:&when={then}")
     ann.sees("have not been sent"), ann.click("Put it back"), ann.sees("have been put back")
-    (ann.top / "first").write_bytes(b"later work"), (ann.top / "second").chmod(0o600), ann.click("Status", "Resume")
+    if has_chmod:
+        (ann.top / "second").chmod(0o600)
+    (ann.top / "first").write_bytes(b"later work"), ann.click("Status", "Resume")
     wait_for(lambda: ann.cli("get", "home:first").stdout == b"later work", PATIENCE_S)
     ann.has("second", b"good"), ann.has("third", b"good")
     assert [path.read_bytes() for path in ann.top.glob("second (conflict*")] == [b"scrambled"]

@@ -87,7 +87,8 @@ async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, sha
     assert passes and a.files() == ALL
 
 
-async def test_work_in_a_removed_share_outlasts_the_expiry_of_its_owners_trash(a, live, shared, on_grid):
+@pytest.mark.parametrize("is_running", [False, True])
+async def test_work_in_a_removed_share_outlasts_the_expiry_of_its_owners_trash(a, live, shared, on_grid, is_running):
     a.start(), a.wait_until_synced(len(ALL)), shared.remove(recursive=True)
     wait_for(lambda: "ledgers" in a.status()["problems"])
     work = {"sums": b"mine", "new": b"new"}
@@ -95,9 +96,14 @@ async def test_work_in_a_removed_share_outlasts_the_expiry_of_its_owners_trash(a
     async with tenfold.connect(live.home) as grid:
         walk = await Walk(grid).through([Place.of(shared.parent.entry().cap)])
         await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=walk)
-    a.kill()
-    assert DELETED in a.once(code=3)
-    a.shell("mv ledgers mine"), a.once()
+    if is_running:  # It may have to wait for the sweep, which asks about one file every ten seconds.
+        wait_for(lambda: a.status()["problems"].get("ledgers") == DELETED, timeout_s=180)
+        a.shell("mv ledgers mine")
+        wait_for(lambda: (status := a.status())["state"] == "synced" and status["files"] == 4 and len(on_grid()) == 4)
+    else:
+        a.kill()
+        assert DELETED in a.once(code=3)
+        a.shell("mv ledgers mine"), a.once()
     assert on_grid() == {"notes": b"notes"} | {f"mine/{path}": content for path, content in (THEIRS | work).items()}
 
 
@@ -175,8 +181,7 @@ async def test_they_stay_if_the_plan_saw_only_the_first_of_them_go(a, live, shar
 async def test_they_stay_if_the_freeing_spares_most_of_the_share(a, live, shared, untold):
     a.write(late := {f"ledgers/{name}": b"late" for name in "xyz"}), a.once()
     await free_untold(live, shared.cap(), "dropped", spared="xyz")
-    a.once(code=None)
-    assert a.files() == ALL | late
+    assert "may be the last" in a.once(code=1) and a.files() == ALL | late
 
 
 async def test_a_last_copy_can_be_deleted_or_saved_again(a, live, shared, untold):
