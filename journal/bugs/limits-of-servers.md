@@ -29,4 +29,4 @@ One run each, on real servers.
 | Row | Check | Result |
 |---|---|---|
 | Unready servers with liars, and a version lost as disks were emptied (K90) | The audit with `--faults lies --seed 90611` | Neither came back. Another rule broke once: [a second reader saw less than the first](a-liar-took-back-a-racing-edit.md) |
-| Bytes that stayed charged, and former holders' deleted megabytes (K90) | The outside record with churn, seed 13, twice | No violation. It does not measure former holders' disks |
+| Bytes that stayed charged, and former holders' deleted megabytes (K90) | The outside record with churn, seed 13, three times | No violation. It does not measure former holders' disks |

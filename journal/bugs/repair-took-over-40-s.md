@@ -8,7 +8,7 @@
 |---|---|
 | Treat it as work that a save waits for | In the simulator 28 s became 1 s. But a server with a limit of 125 kB/s fetched at 5 MB/s |
 | Exempt it from credit, and keep the limit | The audit's slowest repair took 28 s. Members could then be crowded out without bound |
-| **A chore of its own, with the minimum of uploads** | Chosen. In the simulator 28 s became 4 s, and the limit holds |
+| **A chore of its own, with the minimum of uploads** | Chosen. In the simulator 28 s became 4 s, and the limit holds. In one more run of the audit the slowest took 23 s |
 
 **Cost.** While a member waits for such a repair, it takes up to 350 requests a second from others.
 
