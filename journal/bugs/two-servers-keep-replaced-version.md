@@ -13,4 +13,4 @@ Schedule 770000784 of release 0.4.0 has the same shape: a write reached two hold
 
 **Test.** `test_two_that_got_a_save_long_before_the_rest_free_what_it_replaced` in `tests/simulation/test_staying.py`.
 
-**Case.** `fixed/protocol/two-servers-keep-replaced-version` now fails by design, since all ten servers keep the replaced version as history. With `history=False` it passes: all ten use 11 MB after 20 s. The test above takes its place.
+**Case.** `fixed/protocol/two-servers-keep-replaced-version` now fails by design, since all ten servers keep the replaced version as history. With `history=False` it passed, with all ten at 11 MB after 20 s, until [such files got history too](old-files-kept-no-history.md). The test above takes its place.

@@ -241,3 +241,16 @@ async def test_a_directory_gets_history_before_a_name_in_it_changes(world):
         assert (await grid.file(root.root).own_header()).history
 
     await play(world, script)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing stored tells it from a file from before history")
+@simulated()
+async def test_a_file_that_was_made_without_history_on_purpose_gets_none(world):
+    async def script(grid):
+        await upgrade(world, grid, await grid.create())
+        file = await grid.create(OLD, history=False)
+        await file.replace(b"new")
+        await settled()
+        assert await contents(file) == [b"new"]
+
+    await play(world, script)
