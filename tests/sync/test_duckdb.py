@@ -76,3 +76,10 @@ def test_one_that_was_synced_before_the_upgrade_goes_when_its_database_is_closed
 def test_any_other_file_of_such_a_name_is_synced(a, b):
     a.write(files := {"other.wal": b"wallpaper", "empty.wal": b""}), a.once(), b.once()
     assert b.files().items() >= files.items()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log's deletion is sent a round before its database")
+def test_its_commits_stay_on_the_grid_until_the_database_has_them(a, b, upgraded):
+    query(a / "d.db", "INSERT INTO t VALUES (2)")
+    a.once(code=None), b.once(code=None)
+    assert "(1,)" in query(b / "d.db", "FROM t")
