@@ -1,6 +1,7 @@
 """A spool gives back what was put in, wherever a run falls among its files."""
 
 import asyncio
+import errno
 import gc
 import os
 import random
@@ -94,3 +95,18 @@ async def test_closing_frees_the_disk_even_if_cancelled_work_is_still_referred_t
     kept.close()
     await asyncio.wait(work)
     assert len(os.listdir("/proc/self/fd")) == before
+
+
+async def test_one_that_has_filled_the_disk_gives_the_room_back_although_its_failure_is_kept(monkeypatch, tmp_path):
+    def fill(file, offset, data):
+        files.append(file), write(file, offset, data)
+        raise OSError(errno.ENOSPC, "full")
+
+    files, write, kept = [], spool.DiskFile.write, new_spool(Host(), KEY, tmp_path)
+    monkeypatch.setattr(spool.DiskFile, "write", fill)
+    with pytest.raises(OSError, match="full"):
+        for first in range(0, 2048, 64):
+            await kept.add(first, bytes(64 * CHUNK_BYTES))
+        await kept.finish()
+    kept.close()
+    assert files[0].read(0, 1) == b""
