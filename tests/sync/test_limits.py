@@ -147,6 +147,12 @@ def test_a_plain_copy_of_a_left_out_file_stays_out(a, on_grid, then):
     assert on_grid() == {LIST: b".env", ".env.old": SECRET}
 
 
+def test_so_does_one_whose_original_has_changed_too_little_for_its_sample_to_show(a, on_grid):
+    a.write({LIST: b".env", ".env": SECRET + b"\n"}), a.once()
+    a.shell("cp .env .env.old && echo '# a comment' >> .env"), a.once(code=None)
+    assert ".env.old" not in on_grid()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files in a left-out directory are never read")
 def test_a_copy_of_a_left_out_directory_stays_out(a, on_grid):
     a.write({LIST: b"secrets/", "secrets/key": SECRET}), a.once()

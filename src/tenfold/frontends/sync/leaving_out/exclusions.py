@@ -360,7 +360,7 @@ class Exclusions:
             return self._noted[path].marks
         self._marked[path] = identity, changed_ns
         marks, old = marks_of(str(self._top / path)), self._noted.get(path)
-        if old and old.marks not in ((), marks):
+        if old and old.marks:  # Most edits of a long file leave its marks as they were.
             self._changed.append(Original(path, old.identity, old.marks))
         return marks
 

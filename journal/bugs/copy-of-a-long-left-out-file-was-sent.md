@@ -1,0 +1,11 @@
+# A copy of a longer left-out file was sent after its original had changed
+
+**Found by** an independent tester of the folder's fixes. `cp .env .env.old; echo K=v >> .env` sent the copy 14 times of 20 if `.env` had 60 lines, and never with 5.
+
+**Cause.** The original counted as changed only if its 16 sampled lines differed. Otherwise the copy was compared with its new start alone.
+
+**Fix.** Any change counts. The tester's script then sent none of 10.
+
+**Cost.** A new file with the same sampled lines is kept out and named, also in the first scan after a start.
+
+**Test.** `sync/test_limits.py::test_so_does_one_whose_original_has_changed_too_little_for_its_sample_to_show`.
