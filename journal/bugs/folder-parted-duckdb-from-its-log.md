@@ -11,3 +11,7 @@
 **Cost:** Commits are saved only once a program closes the database or checkpoints it. A log that an earlier release has sent holds its database up until that is done in a folder that has synced it, or the log is removed. The log then goes one round before the database is sent, and others meanwhile see its last checkpoint.
 
 **Test:** `tests/sync/test_duckdb.py`.
+
+**A further loss,** found by an independent tester of these fixes. A colleague's deletion of a log that 0.6.0 had synced was applied while a program here had replayed it, but not yet opened it to write.
+One more commit and a kill then left a database without the replayed row. The deletion now waits while DuckDB has the database locked. A first try looked only at SQLite's lock bytes, and changed nothing.
+`test_it_is_not_deleted_from_under_a_program_that_has_replayed_it` shows it.

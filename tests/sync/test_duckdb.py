@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import duckdb
 import pytest
 
 from tenfold.frontends.sync.disk import databases
@@ -83,3 +84,10 @@ def test_its_commits_stay_on_the_grid_until_the_database_has_them(a, b, upgraded
     query(a / "d.db", "INSERT INTO t VALUES (2)")
     a.once(code=None), b.once(code=None)
     assert "(1,)" in query(b / "d.db", "FROM t")
+
+
+def test_it_is_not_deleted_from_under_a_program_that_has_replayed_it(a, b, upgraded):
+    query(b / "d.db", "FROM t"), b.once(code=None)
+    with duckdb.connect(a / "d.db"):
+        a.once(code=None)
+        assert (a / "d.db.wal").exists()

@@ -49,9 +49,10 @@ class Checks:
 
     def no_side_file(self, step: Step) -> None:
         """Of a log that an earlier release has synced, only the deletion travels. Its database is not sent with it."""
-        would_travel = step.do in (Do.SEND, Do.ADD_REMOTE, Do.FETCH) and step.path.endswith(".wal")
-        if would_travel and databases.is_companion(self._local.on_disk(step.path)):
-            raise ChangedError(databases.IN_LOG)
+        if step.path.endswith(".wal") and databases.is_companion(place := self._local.on_disk(step.path)):
+            is_needed = step.do is Do.REMOVE_LOCAL and databases.is_log_in_use(place)
+            if is_needed or step.do in (Do.SEND, Do.ADD_REMOTE, Do.FETCH):
+                raise ChangedError(databases.IN_LOG)
 
     def wanted(self, path: str) -> None:
         """While a file is being sent: it has not gone, or been left out, since the step began."""

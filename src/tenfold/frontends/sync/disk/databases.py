@@ -168,6 +168,11 @@ def is_in_use(place: str) -> bool:
     return is_locked(place, _LOCK_BYTES, by_readers=True) or is_unfinished(place)
 
 
+def is_log_in_use(place: str) -> bool:
+    """Whether DuckDB has this log's database open. It locks the whole file, and opens the log only to write."""
+    return is_locked(database_of(place), range(1), by_readers=True)
+
+
 def is_any_locked(directory: str) -> bool:
     """SQLite finds its side files by their paths, so it cannot go on if a directory above them is renamed."""
     places = (os.path.join(at, name) for at, _, names in os.walk(directory) for name in names)
