@@ -195,3 +195,16 @@ async def test_without_history_no_log_comes_back_beside_a_database_that_has_swap
     await root.forget_history()
     await root.restore(everything=True)
     assert "db-wal" not in await texts(root)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its log passes for that of the name's last database")
+@on_device()
+async def test_a_log_comes_back_although_it_was_renamed_into_place_before_its_database(world, grid):
+    root = await tree(grid, "db", "new", "new-wal")
+    for name in "db", "new":
+        await (root / name).put(SQLITE + name.encode())
+    for old, new in ("db", "old"), ("new-wal", "db-wal"), ("new", "db"):
+        await (root / old).rename(root / new)
+    await (root / "db-wal").remove()
+    await root.restore(everything=True)
+    assert "db-wal" in await texts(root)
