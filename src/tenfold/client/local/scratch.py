@@ -38,6 +38,7 @@ class DiskFile:
         self.close = weakref.finalize(self, self._file.close)
         self.close.atexit = False
         self._pid = os.getpid()
+        self._is_discarded = False
 
     def _turn(self) -> AbstractContextManager[bool]:
         """A forked child shares the file and its position, and flushes its copies of buffers as it ends."""
@@ -54,8 +55,13 @@ class DiskFile:
         left = memoryview(data)
         with self._turn():
             self._file.seek(offset)
-            while left:
+            while left and not self._is_discarded:
                 left = left[self._file.write(left) :]
+
+    def discard(self) -> None:
+        """Frees its room now. What other threads are still about to write is dropped."""
+        self._is_discarded = True
+        self.truncate(0)
 
     def truncate(self, size: int) -> None:
         with self._turn():

@@ -129,7 +129,7 @@ class Spool:
     def close(self) -> None:
         if any(task.done() and not task.cancelled() and task.exception() for task in self._sealing):
             for file in self._files.values():  # The failure refers to them, and would keep a full disk full.
-                file.truncate(0)
+                file.discard()
         abandon(self._sealing)
         abandon(self._recent.values())
         self._files = {}
