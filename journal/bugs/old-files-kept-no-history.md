@@ -1,4 +1,4 @@
-# Overwriting a file from before history destroyed it
+# Overwriting a file from before history destroyed it (K101)
 
 **Found by** a review of the project's documents and journal.
 
@@ -27,8 +27,7 @@ If the content has rotted or the copy is refused, the save goes on without it, a
 
 **What is left.** Small edits in place, for which the copy would cost far more than the edit, and `File.edit`, which the grid's own files use. Devices of 0.6.0 still overwrite for good. A tree cannot be restored until its directories have had `history --on`.
 
-**A bug that it bred, still open.** A file that was made with `Grid.create(history=False)`, which the manual does not mention, looks like an old one and gets history too.
-So the case `fixed/protocol/two-servers-keep-replaced-version` fails. Telling them apart needs a mark in the header. The fix stays, since losing overwrites is worse than keeping them.
+It bred [history for files that were made without](declined-history-came-anyway.md), which is fixed.
 
 **Cost.** The first whole save downloads and uploads the file once more, however little it changes. On full disks each tries that again: 5 s for 120 MB on loopback. The tester measured 100 s for emptying a file of 100 MB on a line of 60 Mbit/s, and appends were held for 33 s.
 

@@ -5,6 +5,7 @@ from datetime import datetime, timedelta
 import pytest
 
 from tenfold.client.api.blocking import connect_blocking
+from tenfold.format.caps import WriteCap
 from tenfold.frontends.sync.choices import read_choices
 from tests.app.member import invite
 from tests.live_grid import wait_for
@@ -126,7 +127,7 @@ def test_an_upload_replaces_only_the_file_that_it_asked_about(ann):
 
 def test_an_upload_says_whether_the_old_content_is_kept(ann):
     with connect_blocking(ann.home) as grid:
-        grid.path("home:old").link(grid.path(grid.create(b"old", history=False).cap))
+        grid.path("home:old").link(grid.path(grid.create(b"old", cap=WriteCap(bytes(32)), history=False).cap))
         grid.path("home:new").create(b"new")
         grid.path("home:bare").link(grid.path(grid.create(history=False).cap))
     ann.click("Files")

@@ -243,7 +243,6 @@ async def test_a_directory_gets_history_before_a_name_in_it_changes(world):
     await play(world, script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing stored tells it from a file from before history")
 @simulated()
 async def test_a_file_that_was_made_without_history_on_purpose_gets_none(world):
     async def script(grid):
@@ -252,5 +251,31 @@ async def test_a_file_that_was_made_without_history_on_purpose_gets_none(world):
         await file.replace(b"new")
         await settled()
         assert await contents(file) == [b"new"]
+
+    await play(world, script)
+
+
+@pytest.mark.parametrize("kind", ["replace", "update", "write", "truncate", "commit", "mount"])
+@simulated(history=True)
+async def test_nor_does_any_overwrite_by_another_device_give_it_history(world, kind):
+    async def script(grid):
+        overwrite, new = OVERWRITES[kind]
+        await (file := await grid.open(cap)).stat()
+        await overwrite(await tree(grid), file)
+        await settled()
+        assert await contents(file) == [new]
+
+    cap = (await (maker := world.device()).run(maker.grid.create(OLD, history=False))).cap
+    await play(world, script)
+
+
+@simulated(history=True)
+async def test_such_a_file_gets_history_when_a_member_asks_for_it(world):
+    async def script(grid):
+        file = await grid.create(OLD, history=False)
+        assert await file.start_history()
+        await file.replace(b"new")
+        await settled()
+        assert await contents(file) == [OLD, b"new"]
 
     await play(world, script)

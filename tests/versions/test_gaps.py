@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.client.history.revision import UnlistedError, log
+from tenfold.format.caps import WriteCap
 from tenfold.protocol.file import keeping
 from tenfold.protocol.wire.history_messages import KeptHeaders
 from tests.versions.helpers import contents, later, moment, on_device, settled
@@ -98,7 +99,7 @@ async def test_a_file_without_history_does_not_pass_for_unchanged_by_its_time_of
     await file.edit(overwrite)
     assert [change.action for change in await grid.path(file.cap).restore_to(before)] == ["inexact"]
 
-    file = await grid.create(b"text", history=False)
+    file = await grid.create(b"text", cap=WriteCap(world.random.randbytes(32)), history=False)  # As an old file is.
     before = await moment(grid)
     await file.replace(b"noise", mtime_ns=5000)
     assert [change.action for change in await grid.path(file.cap).restore_to(before)] == ["revert", "inexact"]

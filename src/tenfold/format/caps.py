@@ -11,6 +11,7 @@ from tenfold.errors import BadInputError, ReadOnlyError, RefusedError
 from tenfold.format.crypto import KEY_BYTES, Signer, storage_index, tagged_hash
 
 _CHECK_BYTES = 3
+_MARK_BYTES = 8
 _MAX_TEXT = 1000
 ANY_FORMAT = r"tf(\d{1,3})[a-z]{2}-"
 """How a cap starts, in every later format too."""
@@ -91,6 +92,15 @@ class WriteCap(Cap):
     def history_key(self) -> bytes:
         """The key of the openers: see `chunks.py`."""
         return tagged_hash("history-key", self.body)
+
+    def without_history(self) -> "WriteCap":
+        """For a new file that is to get no history. The hash at its end tells it from a file from before history."""
+        start = self.body[:-_MARK_BYTES]
+        return WriteCap(start + tagged_hash("no-history", start)[:_MARK_BYTES], directory=self.directory)
+
+    @cached_property
+    def declines_history(self) -> bool:
+        return self == self.without_history()
 
     @cached_property
     def _read_cap(self) -> ReadCap:
