@@ -8,10 +8,17 @@
 
 **Fix:** A file that is named and starts as DuckDB's log is a side file, as `-wal` is. It stays on its device, its database is neither sent nor replaced while it is there, and the status says so. Of a log that is in the record, only the deletion is synced. Independent testers broke two other versions: left out, it never left the grid, and synced as any file, it travelled without its database.
 
-**Cost:** Commits are saved only once a program closes the database or checkpoints it. A log that an earlier release has sent holds its database up until that is done in a folder that has synced it, or the log is removed. The log then goes one round before the database is sent, and others meanwhile see its last checkpoint.
+**Cost:** Commits are saved only once a program closes the database or checkpoints it. A log that an earlier release has sent holds its database up until that is done in a folder that has synced it, or the log is removed.
 
 **Test:** `tests/sync/test_duckdb.py`.
 
 **A further loss,** found by an independent tester of these fixes. A colleague's deletion of a log that 0.6.0 had synced was applied while a program here had replayed it, but not yet opened it to write.
 One more commit and a kill then left a database without the replayed row. The deletion now waits while DuckDB has the database locked. A first try looked only at SQLite's lock bytes, and changed nothing.
 `test_it_is_not_deleted_from_under_a_program_that_has_replayed_it` shows it.
+
+**A wrong answer,** found by the same tester. On closing, such a log was deleted from the grid a whole pass before its database was sent, and colleagues went back to the last checkpoint.
+Both steps had started together. The database's failed on the log that was still there, and a single pass repeats no failed step. The same happened in the folders that fetched it.
+The database now waits for its log's removal. `test_its_commits_stay_on_the_grid_until_the_database_has_them` and the next test show it.
+
+Two files cannot change in one save, so others still see the last checkpoint while the database is being sent, or if that fails, as they did with 0.6.0. A third test is expected to fail for that.
+The other order would put the new database beside the old log, and a mount or a 0.6.0 folder would play those commits into it twice.

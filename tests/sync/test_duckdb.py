@@ -6,6 +6,8 @@ import sys
 import duckdb
 import pytest
 
+from tenfold.errors import UnavailableError
+from tenfold.frontends.sync.acting.steps import Steps
 from tenfold.frontends.sync.disk import databases
 
 PROGRAM = """
@@ -69,7 +71,7 @@ def test_one_that_was_synced_before_the_upgrade_goes_when_its_database_is_closed
     assert b.status()["state"] == "synced"
     query(a / "d.db", "INSERT INTO t VALUES (2)")
     for device in a, b:
-        device.once(code=None), device.once()
+        device.once()
     assert on_grid().keys() == b.files().keys() == {"d.db", "other"}
     assert query(b / "d.db", "FROM t") == "[(0,), (1,), (2,)]"
 
@@ -79,10 +81,27 @@ def test_any_other_file_of_such_a_name_is_synced(a, b):
     assert b.files().items() >= files.items()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log's deletion is sent a round before its database")
 def test_its_commits_stay_on_the_grid_until_the_database_has_them(a, b, upgraded):
     query(a / "d.db", "INSERT INTO t VALUES (2)")
-    a.once(code=None), b.once(code=None)
+    a.once(), b.once()
+    assert query(b / "d.db", "FROM t") == "[(0,), (1,), (2,)]"
+
+
+def test_so_they_do_if_its_program_opens_it_again_at_once(a, b, upgraded):
+    query(a / "d.db", "INSERT INTO t VALUES (2)")
+    with duckdb.connect(a / "d.db"):
+        a.once(), b.once()
+    assert query(b / "d.db", "FROM t") == "[(0,), (1,), (2,)]"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two files cannot change in one save")
+async def test_and_if_the_database_cannot_be_sent_once_its_log_has_gone(a, b, upgraded, monkeypatch):
+    async def fail(*_):
+        raise UnavailableError("the line is cut")
+
+    query(a / "d.db", "INSERT INTO t VALUES (2)")
+    monkeypatch.setattr(Steps, "_send", fail)
+    await a.once_in_process(), b.once(code=None)
     assert "(1,)" in query(b / "d.db", "FROM t")
 
 

@@ -12,7 +12,7 @@ from tenfold.base import system
 from tenfold.client.api.grid import Grid
 from tenfold.config.units import show_size
 from tenfold.errors import RefusedError
-from tenfold.frontends.sync.planning.planner import Do, Step
+from tenfold.frontends.sync.planning.planner import REMOVALS, Do, Step
 
 HEADER_BYTES = 10_000
 """A file is charged at most this much more than its size."""
@@ -54,7 +54,7 @@ class Quota:
                     self._asked_at = -math.inf
             raise
         self._own.discard(step.path)
-        if step.do in (Do.REMOVE_REMOTE, Do.REMOVE_LOCAL):
+        if step.do in REMOVALS:
             self.forget()
 
     def forget(self) -> None:

@@ -113,6 +113,7 @@ class Do(enum.Enum):
 
 
 TO_GRID = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE
+REMOVALS = Do.REMOVE_LOCAL, Do.REMOVE_REMOTE
 
 
 class Step(NamedTuple):
@@ -764,4 +765,4 @@ class _Planning:
 
     def _step(self, do: Do, path: str, to: str = "") -> Step:
         step = Step(do, path, self._local.get(path), self._remote.get(path), self._synced.get(path), to)
-        return _with_notice(step) if do in (Do.REMOVE_LOCAL, Do.REMOVE_REMOTE) else step
+        return _with_notice(step) if do in REMOVALS else step
