@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from functools import partial
+from itertools import count
 from unittest import mock
 
 import pytest
@@ -64,6 +65,21 @@ async def test_what_was_saved_removed_or_moved_within_the_tree_stands_in_no_caps
     await (top / "d/f").rename(top.parent / "f")
     await (top.parent / "f").unshare()
     assert await top.cap() == (await top.entry()).cap
+
+
+@on_device()
+async def test_nor_does_a_file_that_is_added_meanwhile_or_cost_any_history(world, grid):
+    async def add_and_look(session, place):
+        await (top / f"new {next(numbers)}").create(b"new")
+        return await look(session, place)
+
+    top, look, numbers = await tree(grid, "top/a") / "top", former_keys._kept_in, count()
+    then = await moment(grid)
+    with mock.patch.object(former_keys, "_kept_in", add_and_look):
+        await top.forget_history(moved=True)
+        assert await top.cap()
+    await top.restore_to(then)
+    assert await texts(top) == {"a": b"top/a"}
 
 
 @on_device()

@@ -113,7 +113,10 @@ async def _find(session: Session, top: Entry, *, for_writers: bool, links: bool)
             may_point = entry.pointers if entry.counted else entry.caps
             keepers |= dict.fromkeys(entry.caps * for_writers if entry.cap.directory else may_point, path)
     kept = await each(keepers.items(), partial(_kept_in, session), _AT_ONCE)
-    return await _outside(session, [one for found in kept for one in found], tree)
+    found, count = await _outside(session, [one for formers in kept for one in formers], tree), 0
+    while len(found) not in (0, count):  # A walk misses what is added or moved within the tree meanwhile.
+        found, count = await _outside(session, found, await _Tree.of(session, top, links=links)), len(found)
+    return found
 
 
 async def _kept_in(session: Session, place: tuple[Cap, str]) -> list[Former]:
