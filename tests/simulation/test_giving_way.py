@@ -6,7 +6,9 @@ from contextlib import suppress
 import pytest
 
 from tenfold.errors import OutcomeUnknownError, RefusedError
-from tests.operations.test_quotas import set_quota
+from tenfold.format.caps import WriteCap
+from tenfold.protocol.wire.messages import Write
+from tests.operations.test_quotas import MEMBER, set_quota
 from tests.simulation.world import simulated
 
 PART = 100_000
@@ -125,6 +127,42 @@ async def test_a_save_that_the_trash_has_given_way_to_is_not_refused_for_its_own
         await asyncio.sleep(1.2)
         slow.release()
     assert await saving
+
+
+async def save_that_six_take_first(world, *, is_counted_meanwhile):
+    """Those go by an outdated count. The trash is enough for the new file, but not for six tenths more."""
+
+    async def count():
+        await asyncio.gather(*(server.run(server.server.quota._audits._audit(MEMBER, 0, 0, b"")) for server in others))
+
+    device = world.device(timeout_s=60)
+    for _ in range(20):
+        await device.run(device.grid.create(world.random.randbytes(PART)))
+    device.grid.path(await filled(world, 7))  # The session learns where the trash is.
+    file = device.grid.file(WriteCap(world.random.randbytes(32)))
+    takers, others = world.holders(file)[:6], world.holders(file)[6:]
+    await count()
+    await asyncio.sleep(5)
+    for server in takers:
+        server.server.quota.admit = lambda *_: None
+    late = world.hold(Write, sources=[device], targets=others)
+    saving = device.run(file.create(world.random.randbytes(6 * PART), None, new_key=True))
+    await world.until(lambda: all(server.server.store.shares(file.cap.index) for server in takers))
+    if is_counted_meanwhile:
+        await count()
+    late.release()
+    assert await saving
+
+
+@simulated(servers=16, group_bits=5, converges=False)
+async def test_what_some_holders_have_taken_of_a_new_file_does_not_count_against_it(world):
+    await save_that_six_take_first(world, is_counted_meanwhile=False)
+
+
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="a count does not say which files are in it")
+@simulated(servers=16, group_bits=5, converges=False)
+async def test_nor_if_the_others_have_just_counted_for_another_save(world):
+    await save_that_six_take_first(world, is_counted_meanwhile=True)
 
 
 @simulated(converges=False)

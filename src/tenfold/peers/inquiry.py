@@ -7,16 +7,17 @@ from collections.abc import Callable, Iterable
 from msgspec.structs import replace
 
 from tenfold.errors import OverloadedError, UnavailableError
-from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.deed import Role
 from tenfold.format.statements import NO_VERSION, Claim, Header, Notice
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.patience import Patience
+from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.survey import Survey
 from tenfold.protocol.file import accept, deletion, fences, reading, recovery
 from tenfold.protocol.file.reading import Answer
-from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, FileState
 from tenfold.protocol.membership.keepers import term_of
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.features import may_have_0_6
@@ -152,6 +153,16 @@ class Inquiry(Survey):
         if not (is_newest or recovery.is_sound(heard, header)):
             fetcher.listed = fetcher.sources.copy()
         return fetcher
+
+
+async def unsaved_charges(peers: Peers, index: bytes) -> dict[bytes, int]:
+    """By holder, what it charges for a new file that is not saved yet. Others may have refused that."""
+    await (inquiry := Inquiry(peers, index)).take(inquiry.holders.servers)
+    return {
+        key: max(header.chunks for header, _ in answer.copies) * RECORD_BYTES + FILE_OVERHEAD_BYTES
+        for key, answer in inquiry.answers.items()
+        if answer.copies and answer.floor == NO_VERSION
+    }
 
 
 def _ended_by(end: Header, answer: Answer) -> Answer:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from tenfold.base.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.peers.inquiry import unsaved_charges
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.accounting import grid_total, over_quota_detail
 from tenfold.protocol.membership.roster import Roster
@@ -73,8 +74,8 @@ class Audits:
     def fair_part(self) -> float:
         return self._current_sample().fair_part
 
-    def check(self, member: bytes, growth: int, limit: int) -> None:
-        """`growth` and `limit` are in bytes of one share."""
+    def check(self, member: bytes, growth: int, limit: int, new: bytes = b"") -> None:
+        """`growth` and `limit` are in bytes of one share. `new` is the file's index, if this server lacks the file."""
         own, fair_part = self._usage(member), self.fair_part
         if own + growth <= limit * fair_part:
             return
@@ -87,7 +88,7 @@ class Audits:
         # If the member has grown as fast everywhere as here, the finding may be out of date sooner.
         trusted_s = TRUST_FAR_S if growth <= min(room, room * fair_part) else TRUST_NEAR_S
         if stale := self._peers.host.now() - finding.at > trusted_s:
-            self._start(member, asked, limit)
+            self._start(member, asked, limit, new if growth > room else b"")
         if growth > room:
             if stale:
                 raise Refusal(Reason.BUSY, "this server is checking the owner's quota again")
@@ -96,23 +97,24 @@ class Audits:
     async def close(self) -> None:
         await self._running.close()
 
-    def _start(self, member: bytes, growth: int, limit: int) -> None:
+    def _start(self, member: bytes, growth: int, limit: int, new: bytes = b"") -> None:
         if len(self._running) < MAX_AUDITS:
-            self._running.start(member, self._audit(member, growth, limit))
+            self._running.start(member, self._audit(member, growth, limit, new))
 
     async def estimate(self, member: bytes) -> float:
         """From the sample alone, and so too low on a large grid."""
-        return self._usage(member) / TOTAL_SHARES + (await self._sampled(member))[0]
+        return self._usage(member) / TOTAL_SHARES + (await self._sampled(member, {}))[0]
 
-    async def _sampled(self, member: bytes) -> tuple[float, float]:
+    async def _sampled(self, member: bytes, less: dict[bytes, int]) -> tuple[float, float]:
         """What the others surely have, and what they have if the sample is taken at its word."""
         sample = self._current_sample()
-        reports, scale = await self._reports(member, sample.keys), max(1.0, sample.scale / ALLOWANCE_FOR_CHANCE)
+        reports, scale = await self._reports(member, sample.keys, less), max(1.0, sample.scale / ALLOWANCE_FOR_CHANCE)
         return grid_total(reports, scale), sample.scale * sum(reports) / TOTAL_SHARES
 
-    async def _reports(self, member: bytes, keys: list[bytes]) -> list[int]:
+    async def _reports(self, member: bytes, keys: list[bytes], less: dict[bytes, int]) -> list[int]:
         replies = await asyncio.gather(*(self._peers.ask(key, GetUsage([member]), ASK_S) for key in keys))
-        return [sum(self._reported(reply)[:1]) if isinstance(reply, Usage) else 0 for reply in replies]
+        reports = (sum(self._reported(reply)[:1]) if isinstance(reply, Usage) else 0 for reply in replies)
+        return [max(0, report - less.get(key, 0)) for key, report in zip(keys, reports, strict=True)]
 
     def _can_afford(self, servers: int, *, is_refused: bool) -> bool:
         now = self._peers.host.now()
@@ -121,13 +123,15 @@ class Audits:
             self._paid_until = until
         return fits
 
-    async def _audit(self, member: bytes, growth: int, limit: int) -> None:
-        own, (used, likely) = self._usage(member), await self._sampled(member)
+    async def _audit(self, member: bytes, growth: int, limit: int, new: bytes) -> None:
+        """If a `new` file waits for this, what other holders have taken of it is part of the growth already."""
+        less = await unsaved_charges(self._peers, new) if new else {}
+        own, (used, likely) = self._usage(member), await self._sampled(member, less)
         others = [server.key for server in self._roster().placement.servers if server.key != self._peers.key]
         here, last, is_full = own / TOTAL_SHARES + growth, self._findings.get(member), False
         if len(others) > SAMPLE and here + used <= limit and here + likely >= NEAR * limit:
             if self._can_afford(len(others), is_refused=bool(last and last.is_counted_full)):
-                used = grid_total(await self._reports(member, others), 1)
+                used = grid_total(await self._reports(member, others, less), 1)
                 is_full = here + used > limit
             elif last and last.is_counted_full:
                 return

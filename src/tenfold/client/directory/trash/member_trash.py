@@ -13,7 +13,7 @@ from contextlib import aclosing, contextmanager, suppress
 from functools import partial
 from typing import Protocol
 
-from tenfold.client.api.usage import own_usage
+from tenfold.client.api.usage import used_besides
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
@@ -274,13 +274,14 @@ class MemberTrash:
     async def _shortage(self, refusal: RefusedError) -> int:
         """Of over ten servers, each may refuse by only those of the member's files that it holds.
 
-        So the whole count decides. After a first try, that would have the save's own bytes in it.
+        So the whole count decides, once for each save. It is taken without what other holders have accepted of that.
         """
         session = self._session
         has_begun = refusal.index == self._served
         if session.quota_lag_s and refusal.owner == session.peers.identity.admission.key and not has_begun:
             with suppress(UnavailableError):
-                return max(refusal.short_bytes, (await own_usage(session.peers)).used_bytes - refusal.fitting_bytes)
+                used_bytes = await used_besides(session.peers, refusal.index)
+                return max(refusal.short_bytes, used_bytes - refusal.fitting_bytes)
         return refusal.short_bytes
 
     # ---- Names that are counted, but not there ----
