@@ -6,13 +6,17 @@ Mostly that is to make room in the quota.
 import asyncio
 from collections.abc import Awaitable, Callable
 
+from tenfold.base.waiting import Signal, abandon
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
 from tenfold.errors import OutcomeUnknownError, RefusedError
 from tenfold.format.refusal import Reason
+from tenfold.protocol.file.accounting import share_bytes
+from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.wire.messages import PIN_S
+from tenfold.protocol.wire.status_messages import GetStatus, Status
 
 Save = Callable[[Edit], Awaitable[tuple[object, Stat]]]
 MakeRoom = Callable[[RefusedError], Awaitable[bool]]
@@ -141,3 +145,23 @@ class Room:
     def _wake_first(self) -> None:
         if self._waiting:
             self._waiting[min(self._waiting)].set()
+
+
+async def holders_lack_room(finder: Finder, size: int) -> bool:
+    """Whether so many say so that a new version of this size would be refused.
+
+    It would stay on the others, and until there is room no edit could be saved on it, however small.
+    """
+    peers, signal, lacking = finder.peers, Signal(), list[bool]()
+
+    async def ask(key: bytes) -> None:
+        status = await peers.ask(key, GetStatus(), peers.timeout_s / 2)
+        lacking.append(isinstance(status, Status) and status.disk_bytes - status.used_bytes <= share_bytes(size))
+        signal.check()
+
+    tasks = [asyncio.create_task(ask(key)) for key in peers.groups.holders(finder.index).servers]
+    try:
+        await signal.until(lambda: not sum(lacking) <= LIARS < len(tasks) - lacking.count(False), peers.timeout_s)
+    finally:
+        abandon(tasks)
+    return sum(lacking) > LIARS
