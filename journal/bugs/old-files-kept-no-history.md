@@ -17,7 +17,7 @@ If the content has rotted or the copy is refused, the save goes on without it, a
 | A file with a lost chunk could not be edited or replaced, since the copy went on trying to fetch it | The first sign of rot ends the copy |
 | A mount's long or locked append passed for an overwrite, and `tail -f` stopped at the new chunks | The draft is judged by the old bytes that it changes, whichever call made it |
 | On full disks a one-byte edit never ended, and emptying the file was refused | Small edits copy nothing, and a refused copy is left out. The endless transfer was most likely the last fault below |
-| `cp -r` gave an old directory no history, although other commands did | No command does. What is removed from one goes to the trash all the same |
+| `cp -r` gave an old directory no history, although other commands did | [Every command does](old-directories-kept-no-history.md) |
 
 **Found by an independent tester of the second form,** and mended:
 
@@ -25,7 +25,7 @@ If the content has rotted or the copy is refused, the save goes on without it, a
 - With room for two copies but not three, the save after the copy was refused, since the version that had been read was still pinned. The save now waits 40 s and tries once more, and a mount gives its pin up. Another device that has the file open can still cause that refusal.
 - In mending that it showed that an edit which was applied again, behind its own copy, never heard that the copy had failed, and began another.
 
-**What is left.** Small edits in place, for which the copy would cost far more than the edit, and `File.edit`, which the grid's own files use. Devices of 0.6.0 still overwrite for good. A tree cannot be restored until its directories have had `history --on`.
+**What is left.** Small edits in place, for which the copy would cost far more than the edit, and `File.edit`, which the grid's own files use. Devices of 0.6.0 still overwrite for good.
 
 It bred [history for files that were made without](declined-history-came-anyway.md), which is fixed.
 

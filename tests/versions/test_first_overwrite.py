@@ -8,13 +8,14 @@ import pytest
 
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.client.directory.lease import Lease, lease_cap
-from tenfold.errors import ConflictError, UnavailableError
+from tenfold.errors import ConflictError, RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.frontends.change_logs import provide_log
 from tenfold.frontends.mount.view import View, current
 from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.messages import PIN_S, Fetch, Write
+from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 from tests.versions.helpers import contents, moment, settled, tree
 from tests.versions.test_keeping import publish
@@ -30,6 +31,15 @@ async def upgrade(world, grid, file):
 
 async def play(world, script):
     await (device := world.device()).run(script(device.grid))
+
+
+async def fill_four_disks(world, device):
+    await asyncio.sleep(70)
+    for server in world.servers[:4]:
+        server.drive.fill()
+    await asyncio.sleep(20)
+    while not isinstance(await outcome(device.run(device.grid.create(bytes(50_000)))), RefusedError):
+        pass  # Until the room that they had counted on is used.
 
 
 async def rename_over(root, source):
@@ -187,6 +197,15 @@ async def test_a_device_without_room_for_the_copy_still_overwrites(world):
     await play(world, script)
 
 
+@simulated(converges=False)
+async def test_no_copy_is_left_on_six_holders_in_the_way_of_every_edit(world):
+    file = await (device := world.device()).run(device.grid.create(8 * OLD))
+    await device.run(upgrade(world, device.grid, file))
+    await fill_four_disks(world, device)
+    await device.run(file.truncate(3))
+    assert await device.run(file.read()) == OLD[:3]
+
+
 @simulated()
 async def test_an_overwrite_waits_for_the_room_of_the_copy_that_was_read_for_it(world):
     def refusing(handler, until_s):
@@ -227,18 +246,6 @@ async def test_what_a_programs_edit_replaces_is_kept(world):
         await upgrade(world, grid, file := await grid.create(OLD))
         await file.edit(lambda draft: draft.truncate(0))
         assert (await file.own_header()).history
-
-    await play(world, script)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no change of a name seals its directory again")
-@simulated()
-async def test_a_directory_gets_history_before_a_name_in_it_changes(world):
-    async def script(grid):
-        root = await tree(grid, "a")
-        await upgrade(world, grid, await (root / "a").open())
-        await (root / "a").rename(root / "b")
-        assert (await grid.file(root.root).own_header()).history
 
     await play(world, script)
 

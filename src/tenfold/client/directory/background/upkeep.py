@@ -88,7 +88,7 @@ class Upkeep:
             return await function(rows)
 
         try:
-            result, written, hidden = await self.table.edit(edit)
+            result, written, hidden = await self.table.edit(edit, keep_base=True)
         except legacy_renames.Unfinished as unsettled:
             with preparing():
                 await legacy_renames.finish(self, unsettled.entry)
