@@ -10,9 +10,13 @@
 
 **Found by a tester of the fix.** After a `reinstate` by 0.6.0, which lifts one id, `code --anew` printed a code that was revoked. It now refuses, and `reinstate` lifts the other. `catch-up` names the member for either id.
 
-**Cost.** Revoking a former keeper's member takes 68 bytes of the roster, not 34.
+**The same mistake elsewhere.** The backup's `rekey` went to the old id, so a lost device went on working. Its `list` called a member revoked who could save, and `reinstate` would have let the old id back in.
+Now `rekey` gives both ids a new key. A copy that signs a roster for `--anew` or `reinstate` also signs the quota of the id that it lists, and any copy that finds a quota for the new id of a revoked member lists that id.
 
-**What is left.** By the code, `quota` and `rekey` from such a backup still go to the old id. The member's device refuses that `rekey`'s code as another member's, and `coop rekey NAME --id ID` then works.
-If the other copy reinstates the new id, the backup's `list` still says "revoked", of the old one, although `catch-up` has said so.
+**Rejected.** Taking "only the old id is revoked" for proof: release 0.6.0's `revoke` looks the same, and `code` would let that member back in. Giving `quota` to both ids: it would spoil the proof, and halve the room for quotas.
 
-**Tests.** `tests/keepers/test_namesakes.py::test_a_member_whom_another_copy_has_invited_anew_is_revoked_too`, and the next
+**Cost.** Revoking a former keeper's member takes 68 bytes of the roster, not 34, and `rekey` twice as much too. One who is invited anew after a `rekey` signs as "NAME (unverified)", as all who have a device key do.
+
+**What is left.** For a member who never enrolled, `--anew` signs nothing, so the backup cannot know of it. Its `quota` goes to the old id. Its `rekey` shuts the devices out, but they refuse the code as another member's; `coop rekey NAME --id ID` then works.
+
+**Tests.** `tests/keepers/test_namesakes.py::test_a_member_whom_another_copy_has_invited_anew_is_revoked_too` and those after it, and on real processes `tests/keepers/test_cut_off.py::test_a_backup_finds_the_members_whom_the_lost_folder_has_invited_anew`

@@ -281,3 +281,35 @@ def test_a_former_keepers_code_leads_an_old_recovery_code_to_the_aliases(coop): 
     assert b"former keeper's code" in tenfold(*get, code=4).stderr
     tenfold("rekey", first, *get[-2:])
     assert tenfold(*get).text == "dear"
+
+
+def test_a_backup_finds_the_members_whom_the_lost_folder_has_invited_anew(coop):  # noqa: F811
+    def is_let_in(home):
+        return tenfold("put", "-", "home:note", "--home", home, stdin=b"hi", code=None).returncode != 4
+
+    names = "Sam", "Late", "Idle"
+    codes = {name: coop.run("invite", name).text for name in names}
+    sam = coop.join("sam", codes["Sam"])
+    coop.name_trustees()
+    coop.enrol(coop.grid.home, sam)
+    members = "--members", coop.keeper / "members.json"
+    coop.take_over(*coop.propose("new", coop.keeper / "roster", "--not-stolen", *members))
+    backup = shutil.copytree(lost := coop.keeper, coop.path / "backup")
+    codes = {name: coop.run("code", name, "--anew").text for name in names}
+    coop.publish()
+    homes = {name: coop.join(f"new-{name}", code) for name, code in codes.items()}
+    for folder, other, command in (backup, lost, "revoke"), (lost, backup, "reinstate"):
+        coop.run("catch-up", other / "roster", folder=folder)
+        coop.run(command, "Late", folder=folder)
+    coop.run("catch-up", lost / "roster", folder=backup)
+    assert "revoked" not in coop.run("list", folder=backup).text
+    coop.run("quota", "Sam", "2 GB", folder=backup)
+    code = coop.run("rekey", "Late", folder=backup).text
+    coop.run("rekey", "Idle", folder=backup)
+    coop.publish(folder=backup)
+    wait_for(lambda: not (is_let_in(homes["Late"]) or is_let_in(homes["Idle"])))
+    tenfold("rekey", code, "--no-unshare", "--home", homes["Late"])
+    assert is_let_in(homes["Late"]) and "2 GB" in tenfold("usage", "--home", homes["Sam"]).text
+    code = coop.run("code", "Idle", "--anew", folder=backup).text
+    coop.publish(folder=backup)
+    assert is_let_in(coop.join("idle", code, "--anew"))

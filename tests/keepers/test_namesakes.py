@@ -181,20 +181,13 @@ def new_id(coop):
     return opened("lost").member("Sam").key
 
 
-lacks_the_id = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the other copy's list has that id")
-
-
-@lacks_the_id
 def test_a_member_whom_another_copy_has_invited_anew_is_rekeyed(coop, new_id):
     with Cooperative.open(Path("cooperative")) as keeper:
         keeper.rekey("Sam")
     assert new_id in opened().roster.device_keys
 
 
-@lacks_the_id
-def test_such_a_member_is_not_listed_as_revoked_once_that_copy_has_reinstated_them(coop, new_id):
-    coop("revoke", "Sam")
-    shutil.copy("cooperative/roster", "lost/roster")
-    coop("reinstate", "Sam", "--dir", "lost")
-    coop("catch-up", "lost/roster")
-    assert not revoked()
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the other copy's list has that id")
+def test_such_a_member_gets_the_quota_although_that_copy_has_signed_nothing(coop, new_id):
+    coop("quota", "Sam", "2 GB")
+    assert opened().book.quota_of(new_id, 0) == 2 * 10**9

@@ -475,7 +475,7 @@ def _catch_up(arguments: argparse.Namespace) -> None:
     for server in grid.servers:
         if server.key in roster.barred - grid.barred:
             print(f"This shuts out {server.name}. If it should stay, run 'tenfold coop recall' before you publish.")
-    for key in rekeyed:
+    for key in {names.get(key, key): key for key in rekeyed}.values():
         name = roster.by_key[key].name if key in roster.by_key else names.get(key, key.hex())
         where = write_invitation(cooperative, name) if key in roster.by_key else "'tenfold coop code'"
         print(f"Both copies had rekeyed {name}. Send them the new key: {where}.")

@@ -107,7 +107,9 @@ class Cooperative:
                 raise BadInputError(f"the succession in {path} is unfinished; run 'tenfold coop take-over' again")
             roster, raw = read_roster(path / ROSTER_FILE, first_key or signer.key)
             _check_keeper(roster, signer)
-            yield cls(path, signer, roster, raw, read_members(path / MEMBERS_FILE))
+            cooperative = cls(path, signer, roster, raw, read_members(path / MEMBERS_FILE))
+            cooperative._follow_new_ids()
+            yield cooperative
 
     def learn(self, moves: Iterable[Move]) -> None:
         """What servers have signed of where they are. Invitations and the next roster go by it."""
@@ -281,7 +283,8 @@ class Cooperative:
                 f"this would shut out the devices of {admitted[0]!r}; if you mean that, name them alone"
             )
         if admitted:
-            self._issue(shut_out=[self.member(name).key for name in admitted])
+            quotas = {key: self.quota_of(one) for one, key in ids.items()}  # They tell other copies of the new id.
+            self._issue(shut_out=[self.member(name).key for name in admitted], quotas=self.roster.quotas | quotas)
         self._keep_members(
             [Member(one.name, ids[one], self.quota_of(one)) if one in ids else one for one in self.members.all]
         )
@@ -304,9 +307,11 @@ class Cooperative:
         """Shuts out every device of the member until it is given their new invitation."""
         member = self.member(name)
         self.check_not_revoked(member)
-        device_key = Signer(self._device_seed(member.key, self.roster.serial + 1)).key
-        sections = self.roster.sections | self._noting_former(member.key, self.roster.serial + 1, self.roster)
-        self._issue(device_keys=self.roster.device_keys | {member.key: device_key}, sections=sections)
+        serial, device_keys, sections = self.roster.serial + 1, {**self.roster.device_keys}, {**self.roster.sections}
+        for key in self.possible_ids(member):
+            device_keys[key] = Signer(self._device_seed(key, serial)).key
+            sections |= self._noting_former(key, serial, self.roster)
+        self._issue(device_keys=device_keys, sections=sections)
 
     def quota_of(self, member: Member) -> int:
         return self.book.quota_of(member.key, member.quota_bytes)
@@ -342,7 +347,8 @@ class Cooperative:
         ids = self.possible_ids(member := self.member(name))
         if self.roster.barred.isdisjoint(ids):
             raise BadInputError(f"{member.name!r} is not revoked")
-        self._issue(revoked=tuple(key for key in self.roster.revoked if key not in ids))
+        quotas = self.roster.quotas | ({member.key: self.quota_of(member)} if self.roster.term else {})
+        self._issue(revoked=tuple(key for key in self.roster.revoked if key not in ids), quotas=quotas)
 
     def check_not_revoked(self, member: Member | None) -> None:
         if member and member.key in self.roster.barred:
@@ -395,6 +401,17 @@ class Cooperative:
             both = replace(both, sections=both.sections | {_USUAL_QUOTA: usual})
         self._sign(balanced(_naming(both, self.book.quotas)))
         return [*rekeyed, *twice]
+
+    def _follow_new_ids(self) -> None:
+        """A copy of the folder that invites a member anew, or reinstates them, signs a quota for the id it lists."""
+
+        def followed(member: Member) -> Member:
+            key = self.possible_ids(member)[-1] if member.key in self.roster.barred else member.key
+            quota_bytes = self.book.quota_of(key, -1)
+            return member if key == member.key or quota_bytes < 0 else Member(member.name, key, quota_bytes)
+
+        if self.roster.term:
+            self.members = Members(map(followed, self.members.all))
 
     def _inherited_path(self, digest: bytes) -> Path:
         return self.path / f"{INHERITED_FILE}-{digest[:8].hex()}"
