@@ -23,9 +23,9 @@ Our rule: where a promise was narrowed to excuse a loss, a wrong answer or a lea
 | 15 | What under seven holders show can be dropped | Open. The cures hide confirmed files |
 | 16 | Servers see which files are directories, and keep closed text | The price of history, stated in the threat model. Pins no longer open removed text |
 | 17 | Strangers' sessions, `coop` asking servers, 30,000 revocations, `trash_bytes` | Strangers no longer fill memory or push members out. The others are limits with a clear message |
-| 18 | History's exceptions | Young files are guarded, thin versions are repaired, and former holders are told of erasures. What a full allowance takes is open |
+| 18 | History's exceptions | Young files are guarded, thin versions are repaired, and former holders are told of erasures. What a full allowance takes is open. Files and directories from before history now get it unasked, as far as the known issues say |
 | 19 | Five new known issues | A failed move's caps and an unfinished save's shares are fixed. `traffic`, charged copies and long appends are in the known issues, as far as they are open |
-| 20 | Four with no test | Stuck leavers and early expiry are fixed. The slow `repair` and the storms are listed, still with no test |
+| 20 | Four with no test | Stuck leavers and early expiry are fixed. So is the slow `repair`. The storms are open |
 | 21 | Promises that were only in the journal | Back in the manual, but for the time in which space returns, which no test bounds |
 | 22 | Promises that were gone from the manual | Back, but for "a new address is found in 30 s": its test allows 130 s |
 | 23 | A save needs more than seven servers up | A refusal. With fewer, two liars lost a confirmed save. Listed, since the brief asks for seven |
@@ -34,6 +34,9 @@ Our rule: where a promise was narrowed to excuse a loss, a wrong answer or a lea
 | 26 | Failed saves can hide a file | Fixed for a replaced holder. Four filled disks are in the manual's limits and the known issues |
 | 27 | Quota races, Parquet, a left-out file, a slow emptying | Parquet queries and left-out files are fixed but for cases that are listed. Quota races are open. A slow emptying is undone, or is in the trash |
 
-Of the 16 disagreements, two were with the brief. The manual now says in one place where it departs from that: at most three liars, a deletion's
+Of the 16 disagreements, two were with the brief. `docs/promises.md` states each point in which the product departs from that: at most three liars, a deletion's
 lower number, twins that are decided by what was saved, and the poll. In the others the page with the details was right, and the summary now agrees with it.
 The changelog's older sections are left as they were written.
+
+All 43 were compared with the manual once more before the release. Five summaries still lacked an exception that the detailed page had, and have it now:
+commands that do the rest and then fail, overload in the API, history's allowance, the order of upgrades from 0.5.0, and failed moves without `veiled-moves`.
