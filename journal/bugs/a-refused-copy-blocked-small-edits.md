@@ -9,7 +9,7 @@ With directories sealed likewise, 0 of 20 removals worked, against 20 before.
 
 **Fix.** The device first asks the holders how much room they have, and makes no copy if four say too little. Three liars cannot bring that about.
 
-**What is left.** A disk that fills between the question and the copy. Any large save on four filled disks blocks its file in the same way, until there is room.
+**What is left.** A disk that fills between the question and the copy. Any large save on four filled disks blocks its file in the same way, until there is room. Six holders have it, so with three liars it cannot be told from a confirmed save, and must not be passed over. That has an expected failure.
 
 **Cost.** One round trip before each such copy.
 

@@ -8,7 +8,7 @@ import pytest
 
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.client.directory.lease import Lease, lease_cap
-from tenfold.errors import ConflictError, RefusedError, UnavailableError
+from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.frontends.change_logs import provide_log
@@ -204,6 +204,15 @@ async def test_no_copy_is_left_on_six_holders_in_the_way_of_every_edit(world):
     await fill_four_disks(world, device)
     await device.run(file.truncate(3))
     assert await device.run(file.read()) == OLD[:3]
+
+
+@pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="it may have been saved, so edits are built on it")
+@simulated(converges=False)
+async def test_nor_is_a_large_save_that_the_other_four_have_refused(world):
+    file = await (device := world.device()).run(device.grid.create(8 * OLD))
+    await fill_four_disks(world, device)
+    await outcome(device.run(file.write(0, 8 * OLD[::-1])))
+    await device.run(file.write(0, b"small"))
 
 
 @simulated()
