@@ -51,7 +51,7 @@ Its test had steady small traffic, and charged a resting server whatever the pla
 Two other ways were only reasoned about. Resting in turns would hide a shortage of up to three tenths on ten servers, but beyond that no seven are up together,
 and on a large grid each rest starts refills that spend others' traffic. Spreading the days of renewal would let a provider's month hold more than the limit.
 
-The price: a limit is now kept, in that model, for small traffic of up to twice the limit. The first planner's earlier rest kept it up to about four times; beyond that, calls in vain pass it under any plan.
+The price: a limit is now kept, in that model, for small traffic of up to twice the limit. The first planner's earlier rest kept it up to about four times; beyond that, calls in vain pass it under any plan (K74).
 At 3, 4, 10 and 90 times a limit of 100 GB it uses 1.06, 1.3, 2.8 and 23 times that. All but about a quarter of the limit would reach it even if it never ran, and a test holds it to that.
 A server that returns daily is also refilled daily, at its slowed rate. That has not been measured on a large grid.
 

@@ -1,4 +1,4 @@
-# Busy servers took themselves for closed
+# Busy servers took themselves for closed (K89)
 
 **Found by** the run on [1,000 servers](../a-thousand-servers.md).
 

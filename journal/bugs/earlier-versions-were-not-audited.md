@@ -1,4 +1,4 @@
-# A server that had lost its earlier versions passed every audit
+# A server that had lost its earlier versions passed every audit (K81)
 
 **Found by** a review of the project's documents and journal.
 

@@ -1,4 +1,4 @@
-# Closed servers were lost with their introducers
+# Closed servers were lost with their introducers (K57, K103)
 
 **Found by** an independent tester of servers under stress, and the last two by a review of the project's documents and journal.
 

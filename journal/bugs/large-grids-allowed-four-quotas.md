@@ -1,4 +1,4 @@
-# Beyond 33 servers a member could store two to four quotas
+# Beyond 33 servers a member could store two to four quotas (K71)
 
 **Found by** a review of the project's documents and journal.
 

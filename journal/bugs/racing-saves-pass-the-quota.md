@@ -1,4 +1,4 @@
-# Two devices that save at once can pass their member's quota (open)
+# Two devices that save at once can pass their member's quota (K70, open)
 
 **Found by** an independent tester of the core.
 

@@ -1,4 +1,4 @@
-# `status` raised three false alarms
+# `status` raised three false alarms (K34, K35)
 
 **Found by** an independent tester who tried other products' public reports, and a review of the project's documents.
 

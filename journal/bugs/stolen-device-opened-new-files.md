@@ -1,4 +1,4 @@
-# A stolen device opened what its member saved after `rekey`
+# A stolen device opened what its member saved after `rekey` (K37)
 
 **Found by** a review of the project's documents and journal.
 
