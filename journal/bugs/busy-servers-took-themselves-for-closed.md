@@ -8,7 +8,16 @@
 
 **Fix.** A server counts the connections that it accepts. If one came in for each peer that tried, failures count for nothing.
 
-**Not checked.** The run on 1,000 servers was not repeated, and neither was a power cut of all of them under load.
+**Checked on real processes,** one run each:
+
+| Fault | 0.6.0 | Now |
+|---|---|---|
+| A proxy holds back one server's first answer on each TCP connection for 3 s, without end | Closed after 98 s | Open through the six excused tries, and closed after 213 s |
+| All of 40 servers are killed under 40 writers, and started together on one core | None closed in 190 s | None closed. The last save failed 104 s after the kill, against 100 s |
+
+So late answers do cause the symptom, and the fix rides out about three minutes of them. Starving all servers did not cause it even in 0.6.0.
+
+**Not checked.** The run on 1,000 servers was not repeated, so that late answers were the cause there is still inferred.
 
 **A second tester** found that a firewall which passes only handshakes was then never noticed. The excuse now holds for six tries in a row.
 
