@@ -11,3 +11,11 @@
 A first version asked whether it had ever had the name, and took no history for no. Another tester broke both, and a third broke the next, which went by the time of the removal.
 
 **Test.** `versions/test_databases.py::test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_its_last_save`.
+
+## The fix kept a database's own log in the trash
+
+After `mv db old; mv new-wal db-wal; mv new db`, the log passed for that of `old`, which was the last to have had the name. Now the database that it lay beside under its previous name counts too, unless that has been saved since the log was renamed.
+
+**Left.** If both came from another directory, log first, the log still stays, and the command says so. No row says where a file came from, so this directory's history reads the same as when a stranger's database has followed the log. Only one of the two mistakes loses data.
+
+**Tests.** `test_a_log_comes_back_although_it_was_renamed_into_place_before_its_database`, and the `xfail` after it.

@@ -197,14 +197,28 @@ async def test_without_history_no_log_comes_back_beside_a_database_that_has_swap
     assert "db-wal" not in await texts(root)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its log passes for that of the name's last database")
-@on_device()
-async def test_a_log_comes_back_although_it_was_renamed_into_place_before_its_database(world, grid):
-    root = await tree(grid, "db", "new", "new-wal")
-    for name in "db", "new":
+async def is_log_back_after_renames(grid, new, *, meanwhile=None, database=None):
+    """A log is renamed into place before a database, which is its own unless named. Then it is removed."""
+    root = await tree(grid, "db", "other", new, f"{new}-wal")
+    for name in "db", "other", new:
         await (root / name).put(SQLITE + name.encode())
-    for old, new in ("db", "old"), ("new-wal", "db-wal"), ("new", "db"):
-        await (root / old).rename(root / new)
+    for old, name in ("db", "old"), (f"{new}-wal", "db-wal"), (database or new, "db"):
+        await (root / old).rename(root / name)
+    if meanwhile:
+        await (root / "db").put(meanwhile)
     await (root / "db-wal").remove()
     await root.restore(everything=True)
-    assert "db-wal" in await texts(root)
+    return "db-wal" in await texts(root)
+
+
+@on_device()
+async def test_a_log_comes_back_although_it_was_renamed_into_place_before_its_database(world, grid):
+    assert await is_log_back_after_renames(grid, "new")
+    assert not await is_log_back_after_renames(grid, "new", database="other")
+    assert not await is_log_back_after_renames(grid, "new", meanwhile=SQLITE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row says which directory its file came from")
+@on_device()
+async def test_so_it_does_if_both_came_from_another_directory(world, grid):
+    assert await is_log_back_after_renames(grid, "d/new")
