@@ -13,6 +13,13 @@ A link or an alias to the folder, in place of the move, did the same.
 
 **Cost.** No row says whether its file was made there or moved in, so a tree with only new files is named too.
 
-**What is left.** What leaves a shared directory [keeps its caps](moved-out-of-a-share-stays-open.md). The command cannot see that for a file that went there and came back, or that went to a tree which it did not unshare itself, once the shared directory is closed.
+**What is left.** What leaves a shared directory [keeps its caps](moved-out-of-a-share-stays-open.md). The command cannot see that for a file that went to a tree which it did not unshare itself, once the shared directory is closed.
 
 **Test.** `tests/operations/test_stolen_devices.py::test_a_second_run_gives_no_all_clear_for_what_has_come_from_an_open_tree`
+
+## A folder that went there and came back
+
+It had a key that the first run had noted, so it passed. An entry now counts the moves that may have left a share, and an unsharing clears that count. So a tree that holds such an entry is named too.
+A move out of any alias but `home:`, or one by 0.6.0, counts as such a move, and so costs another `unshare`.
+
+**Tests.** `test_a_second_run_gives_no_all_clear_for_a_folder_that_has_visited_an_open_tree`, and the one after it.

@@ -171,7 +171,6 @@ def test_without_a_terminal_or_a_choice_no_device_gets_a_key_to_save_with(make_g
     assert not (tmp_path / "new" / KEYS_FILE).exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row says where its file has been")
 def test_a_second_run_gives_no_all_clear_for_a_folder_that_has_visited_an_open_tree(make_grid):
     zoe = Member(grid := make_grid(), "zoe")
     zoe("alias", "add", "team", grid.cli("mkdir").text)
@@ -181,3 +180,17 @@ def test_a_second_run_gives_no_all_clear_for_a_folder_that_has_visited_an_open_t
     zoe("mv", "team:mine", "home:mine")
     zoe("alias", "remove", "team")
     assert zoe("rekey", code, "--unshare", code=None).returncode
+
+
+def test_it_does_for_what_had_left_an_open_tree_before_the_first_or_has_only_moved_at_home(make_grid):
+    zoe = Member(grid := make_grid(), "zoe")
+    zoe("alias", "add", "team", grid.cli("mkdir").text)
+    for name in "kept", "removed":
+        zoe("mkdir", f"team:{name}")
+        zoe("put", "-", f"team:{name}.txt", stdin=b"text")
+        zoe("mv", f"team:{name}", f"team:{name}.txt", "home:")
+    zoe("rm", "-r", "home:removed", "home:removed.txt")
+    zoe("rekey", code := new_key(grid), "--unshare", code=4)
+    zoe("mv", "home:kept.txt", "home:kept")
+    zoe("alias", "remove", "team")
+    zoe("rekey", code, "--unshare")
