@@ -15,7 +15,8 @@ Tests: `tests/versions/test_hidden_gaps.py`.
 
 A review of the journal listed that as open. The closed pointer cannot help, since `unshare` deletes it. An entry now says what it was made from, and a directory that 0.6.0 unshared is known by its header's ancestors.
 It gets its old name back. A first version also moved it back between directories, which would have shown a share the very keys that were taken from it. It now stays where it is.
-A file that 0.6.0 unshared shows only that its earlier versions are erased. While an old file has no match, such a file gets the name if the directory's history shows it there, and otherwise stays where it is. Nothing is saved to it. A new file whose history was forgotten looks the same, and stays too.
+A file that 0.6.0 unshared shows only that its earlier versions are erased. While an old file has no match, such a file gets the name if the directory's history shows it there, and otherwise stays where it is. Nothing is saved to it. A new file whose history was forgotten has the same header.
+It goes to the trash if it has never left its directory, and the version that first has its name has lost no other file: a copy always takes another's place. If it was moved in or renamed, or came as another file went, it stays. For one that was moved in, nothing tells it from a file that 0.6.0 moved out, unshared and moved back.
 One that has a name which another is to get back goes to the trash. It used to be left as `.restoring-…`.
 
 Tests: `test_what_was_unshared_and_renamed_gets_its_name_back` and `test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share` in `tests/versions/test_by_name.py`.

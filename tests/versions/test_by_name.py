@@ -367,12 +367,33 @@ async def test_a_link_that_is_made_again_leads_to_the_copy_of_what_has_left(worl
     assert len({entry.cap for entry in await top.entries()}) == 1 and await top.restore_to(then) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy that 0.6.0's unshare has made")
+LOOKS_UNSHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy that 0.6.0 made")
+
+
+@pytest.mark.parametrize("is_moved_in", [False, pytest.param(True, marks=LOOKS_UNSHARED)])
 @on_device()
-async def test_a_new_file_whose_history_is_forgotten_goes_to_the_trash_although_an_old_one_is_gone(world, grid):
+async def test_a_new_file_whose_history_is_forgotten_goes_to_the_trash_although_an_old_one_is_gone(
+    world, grid, is_moved_in
+):
+    root = await tree(grid, "old")
+    then, new = await moment(grid), (await tree(grid) if is_moved_in else root) / "new"
+    await (root / "old").remove(final=True)
+    await (await new.create(b"first")).replace(b"second")
+    await new.forget_history()
+    if is_moved_in:
+        await new.rename(root / "new")
+    assert lines(await root.restore_to(then)) == ["skip old", "trash new"]
+
+
+@pytest.mark.parametrize("names", [["x"], ["x", "y"]])
+@on_device()
+async def test_but_not_one_that_an_older_release_has_unshared_under_another_name(world, grid, monkeypatch, names):
+    monkeypatch.setattr(Entry, "lineage", (), raising=False)
     root = await tree(grid, "old")
     then = await moment(grid)
-    await (root / "old").remove(final=True)
-    await (await (root / "new").create(b"first")).replace(b"second")
-    await (root / "new").forget_history()
-    assert lines(await root.restore_to(then)) == ["skip old", "trash new"]
+    await (root / "old").rename(root / "x")
+    await (root / "x").unshare()
+    for name in names[1:]:
+        await (root / "x").rename(root / name)
+    await root.restore_to(then)
+    assert await texts(root) == {names[-1]: b"old"}

@@ -393,7 +393,7 @@ class Plan:
         async def is_copy(item: Item) -> bool:
             with suppress(DeletedError):
                 history = (await self._session.file(item.entry.write_cap).own_header()).history
-                return bool(history and history.since)
+                return bool(history and history.since) and not await self._was_added(item)
             return False
 
         def lost() -> list[tuple[Old, Old]]:
@@ -414,6 +414,15 @@ class Plan:
                 self._copies.add(spot_of(item))
         if not lost():
             self._copies.clear()
+
+    async def _was_added(self, item: Item) -> bool:
+        """Whether history shows that it took no other's place, as a copy does. One that has moved may have."""
+        held = [] if item.entry.serial else await self._names.held_by(item.holder, item.name)
+        with suppress(NoSuchVersionError, UnlistedError):
+            if came_us := next((at_us for at_us, row in held if row.cap == item.entry.cap), 0):
+                before, after = [(await self._names.entries(item.holder, at))[0] for at in (came_us - 1, came_us)]
+                return {row.cap for row in before} <= {row.cap for row in after} - {item.entry.cap}
+        return False
 
     def _leave_unshared(self) -> None:
         """What was moved out of a directory and then unshared must not show its new keys there."""
