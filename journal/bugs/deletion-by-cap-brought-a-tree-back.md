@@ -9,6 +9,8 @@ Judging such a tree by its files' dates would need no section, but would lose th
 
 A first version also used them for files that were deleted before the removal, so that the two releases' fingerprints differed. An independent tester found that.
 
-**Left.** The tree still comes back if 0.6.0 deletes the file or judges the tree, or if another of its files had been deleted by its cap before the removal. Nothing is lost by that.
+A tree in which one file was deleted before the removal and another after it still came back. The fingerprint is now also compared as if only the deletions dated after the removal had been missed. The dates only choose what to compare, so a wrong clock brings the tree back and loses nothing.
+
+**Left.** The tree still comes back if 0.6.0 deletes the file or judges the tree. Its deletion keeps neither size nor time, and the fingerprint is one hash of them all. So nothing tells that tree from one in which another file was also edited, and which must come back.
 
 **Test.** `versions/test_removed_files.py::test_a_deletion_by_cap_is_no_work_in_a_removed_tree_and_hides_none`.

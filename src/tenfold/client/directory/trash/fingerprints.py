@@ -96,8 +96,11 @@ async def has_new_work(session: Session, entry: Entry, since_us: int, seen: Seen
     stamps = await stamps_under(session, entry, seen := {} if seen is None else seen)
     if entry.fingerprint and not legacy_marks.is_stamped(entry):
         if fingerprint_of(stamps) != entry.fingerprint:  # A deletion by cap is no new work.
-            as_removed = await each(stamps.items(), partial(_before_deletion, session, seen), _AT_ONCE)
-            stamps = dict(zip(as_removed, stamps.values(), strict=True))
+            pasts = []
+            for after_us in {0, since_us}:  # The fingerprint lacks the files that were deleted before it was taken.
+                as_removed = await each(stamps.items(), partial(_before_deletion, session, seen, after_us), _AT_ONCE)
+                pasts.append(dict(zip(as_removed, stamps.values(), strict=True)))
+            stamps = min(pasts, key=lambda past: fingerprint_of(past) ^ entry.fingerprint)
         own, linked = divmod(fingerprint_of(stamps) ^ entry.fingerprint, 1 << _HALF_BITS)
     else:
         later = {stamp.is_linked for stamp in stamps if stamp.saved_ns // 1000 > since_us + LATE_US}
@@ -145,13 +148,13 @@ def _saved(stamp: Stamp, stat: Stat) -> Stamp:
     return stamp._replace(size=stat.size, saved_ns=stat.modified_ns) if stat.size else stamp
 
 
-async def _before_deletion(session: Session, seen: Seen, one: tuple[Stamp, Entry]) -> Stamp:
+async def _before_deletion(session: Session, seen: Seen, after_us: int, one: tuple[Stamp, Entry]) -> Stamp:
     stamp, entry = one
     if entry.counted and entry.kind is Kind.FILE and seen.get(entry.cap) is None:
         try:
             await session.file(entry.write_cap).stat()
         except NotFoundError as error:
-            size, saved_us = error.last if isinstance(error, DeletedError) else (0, 0)
+            size, saved_us = error.last if isinstance(error, DeletedError) and error.deleted_us >= after_us else (0, 0)
             return stamp._replace(size=size, saved_ns=min(saved_us * 1000, (1 << 63) - 1)) if size else stamp
     return stamp
 
