@@ -89,8 +89,7 @@ The copies go through the same states from the call on, and so send the same. A 
 | K56: five of twelve, after seven are revoked | The seven having replaced the five and saved, before they were revoked. A revocation does not say that they did not | | |
 | K56: a member says that four holders ignore it | A member who wants honest holders deposed. Their fellows hear the same from them in both | | |
 
-A second cure for the hundreds of failed saves makes its expected failure pass: a writer that has heard seven repeats its write, and a holder gives a repeat some of repair's room ([the patch](patches/repeat-a-crowded-out-write.patch)).
-It was run on nothing else, and is not landed, since it is a new rule between devices and servers. It helps only whole saves. While holders cannot fetch from each other, a single failed save on four already stops appends.
+A second cure for the hundreds of failed saves [has landed](bugs/piled-up-saves-blocked-a-file.md).
 
 On a grid of 11, K55's other history has one replaced holder, three liars and three that missed the save.
 

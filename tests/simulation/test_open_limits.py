@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from tenfold.errors import TenfoldError
-from tenfold.protocol.file import accept
 from tenfold.protocol.file.reading import Verdict, choose, is_acknowledged
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.adoption import adopt
@@ -107,19 +106,6 @@ async def test_twins_are_decided_within_40_s_of_the_return_of_their_replaced_hol
     await asyncio.sleep(CALM_S)
     reader = await world.device(timeout_s=1).open(cap)
     assert await outcome(reader.read()) in (b"__A", b"__B")
-
-
-@known("holders refuse further versions while the unconfirmed headers nearly fill a message")
-@simulated(converges=False)
-async def test_a_file_is_saved_although_failed_saves_have_piled_up_on_four_holders(world, monkeypatch):
-    monkeypatch.setattr(accept, "MAX_HEADERS_BYTES", 4000)
-    file, hand, draft, _ = await unfinished(world, 4)
-    for _ in range(12):
-        draft = hand.sign(draft.header, b"more")
-        for server in hand.holders[:4]:
-            await hand.send(draft, server)
-    result = await outcome((await world.device().open(file.cap)).replace(b"!"))
-    assert not isinstance(result, TenfoldError), result
 
 
 @known("two copies of one call look like two calls, unless the call has `once`")
