@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.errors import TenfoldError
 from tenfold.protocol.membership.succession import GRACE_S
 from tenfold.protocol.wire.group_messages import Beat, Seen
 from tenfold.protocol.wire.messages import Refused
@@ -152,7 +153,6 @@ async def test_a_notice_that_waits_for_two_slow_syncs_of_the_key_folder_counts_a
     assert slow.server.membership.guard.hung_s > 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they never count as hung for long enough")
 @simulated(servers=15, group_bits=0, converges=False)
 async def test_four_holders_whose_key_folders_are_very_slow_are_replaced(world):
     file, holders = await stored(world)
@@ -165,3 +165,52 @@ async def test_four_holders_whose_key_folders_are_very_slow_are_replaced(world):
         waits_s.append(world.clock() - began_s)
         await asyncio.sleep(3)
     assert max(waits_s[6:]) < 3
+
+
+async def save_slowly(file, servers, saves):
+    for server in servers:
+        server.key_drive.sync_s = 6
+    outcomes = []
+    for _ in range(saves):
+        outcomes.append(await outcome(file.append(b"A")))
+        await asyncio.sleep(10)
+    return outcomes
+
+
+@simulated(servers=12, group_bits=0)
+async def test_a_holder_gets_its_slot_back_once_its_key_folder_is_quick_again(world):
+    file, holders = await stored(world)
+    await save_slowly(file, holders[:1], 4)
+    await world.until(lambda: holders[0] not in world.holders(file), 120)
+    await asyncio.sleep(600)
+    assert holders[0] not in world.holders(file)
+    holders[0].key_drive.sync_s = 0
+    await world.until(lambda: holders[0] in world.holders(file), 300)
+
+
+@simulated(servers=12, group_bits=0)
+async def test_one_slow_sync_of_the_key_folder_costs_no_slot(world):
+    file, holders = await stored(world)
+    for _ in range(4):
+        await save_slowly(file, holders[:1], 1)
+        holders[0].key_drive.sync_s = 0
+        await file.append(b"B")
+        await asyncio.sleep(120)
+        assert world.holders(file) == holders
+
+
+@simulated(servers=13, group_bits=0)
+async def test_saves_resume_after_every_key_folder_was_slow(world):
+    file, _ = await stored(world)
+    await save_slowly(file, world.servers, 10)
+    for server in world.servers:
+        server.key_drive.sync_s = 0
+    await asyncio.sleep(60)
+    await file.append(b"B")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a notice may wait for two syncs, and its writer 10 s")
+@simulated(converges=False)
+async def test_four_very_slow_key_folders_fail_no_save_on_a_grid_without_spare_servers(world):
+    file, holders = await stored(world)
+    assert not any(isinstance(one, TenfoldError) for one in await save_slowly(file, holders[:4], 10))
