@@ -214,3 +214,13 @@ async def test_saves_resume_after_every_key_folder_was_slow(world):
 async def test_four_very_slow_key_folders_fail_no_save_on_a_grid_without_spare_servers(world):
     file, holders = await stored(world)
     assert not any(isinstance(one, TenfoldError) for one in await save_slowly(file, holders[:4], 10))
+
+
+@simulated(converges=False)
+async def test_a_key_folder_that_cannot_be_synced_is_logged_once(world):
+    file, holders = await stored(world)
+    holders[0].key_drive.failing_syncs = 10**6
+    for _ in range(50):
+        await file.append(b"A")
+        await asyncio.sleep(1)
+    assert world.story().count("cannot keep notes") == 1
