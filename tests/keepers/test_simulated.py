@@ -315,6 +315,25 @@ async def test_a_server_whose_groups_alone_a_thief_has_split_takes_the_successor
 
 
 @simulated(packets=True)
+async def test_members_stay_in_although_no_key_folder_had_room_for_their_list(world):
+    device, _ = await prepare(world)
+    file = await device.create(b"old")
+    for server in world.servers:
+        server.key_drive.fill()
+    await take_over(world, world.roster)
+    await asyncio.sleep(10)
+    for server in world.servers:
+        server.key_drive.make_room()
+    await asyncio.sleep(30)
+    for server in world.servers:
+        server.kill()
+    for server in world.servers:
+        server.start()
+    await asyncio.sleep(30)
+    assert await file.read() == b"old"
+
+
+@simulated(packets=True)
 async def test_a_colleague_saves_through_holders_that_missed_a_former_keepers_deed(world):
     device, _ = await prepare(world)
     await enrol(owner := world.device("owner"))

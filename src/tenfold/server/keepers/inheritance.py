@@ -17,6 +17,7 @@ log = logging.getLogger(__name__)
 
 FETCH_S = 60.0
 RETRY_S = 0.5
+REWRITE_S = 2.0
 
 
 class Inheritance:
@@ -25,6 +26,8 @@ class Inheritance:
         self._list = Inherited(self._read(term) if (term := contacts.book.roster.term) else b"")
         self._next = self._list
         self._fetching: asyncio.Task[None] | None = None
+        self._unwritten: dict[int, Inherited] = {}
+        self._retrying: asyncio.Task[None] | None = None
 
     def present(self) -> Inherited | None:
         """None while it has to be fetched."""
@@ -43,11 +46,26 @@ class Inheritance:
         return await self._disk.run(partial(self._read, term))
 
     async def keep(self, term: int, inherited: Inherited) -> None:
-        self._next = inherited
+        """Without room it goes on trying: if all servers restarted without the list, every member would be shut out."""
+        self._next = self._unwritten[term] = inherited
         try:
-            await self._disk.run(partial(self._write, term, inherited.marks))
+            await self._write_out(term)
         except OSError as error:
-            log.warning("cannot keep the list of members", extra={"cause": str(error)})
+            log.warning("cannot keep the list of members yet", extra={"cause": str(error)})
+            if not self._retrying or self._retrying.done():
+                self._retrying = self._contacts.spawn(self._retry())
+
+    async def _write_out(self, term: int) -> None:
+        if inherited := self._unwritten.get(term):
+            await self._disk.run(partial(self._write, term, inherited.marks))
+            if self._unwritten.get(term) is inherited:
+                del self._unwritten[term]
+
+    async def _retry(self) -> None:
+        while self._unwritten:
+            await asyncio.sleep(REWRITE_S)
+            with suppress(OSError):
+                await self._write_out(max(self._unwritten, default=0))
 
     async def _fetch(self) -> None:
         contacts = self._contacts
