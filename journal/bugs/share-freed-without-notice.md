@@ -15,6 +15,6 @@
 
 A first fix applied this only once a share had lost half of its files, or 128 names. A freeing that spared most files, because they were saved during it, then still took the copies of the rest.
 
-**Cost:** Two or three more reads for each deletion that is followed in a share. A colleague's `rm --final` is not followed, nor is a deletion whose trash was emptied, or expired, before the folder saw it. Nor is that of a file which a mount had twice replaced by renaming since the folder saw it, or which was unshared first, as a tester found. An `unshare` also ends a whole share, so it proves nothing. The member deletes each such copy. Two older tests expected that of a folder that starts at a cap, and were changed.
+**Cost:** Two or three more reads for each deletion that is followed in a share. A colleague's `rm --final` is not followed, nor is a deletion whose trash was emptied, or expired, before the folder saw it. Nor is that of a file which a mount had twice replaced by renaming since the folder saw it. The member deletes each such copy. Two older tests expected that of a folder that starts at a cap, and were changed.
 
 **Test:** `tests/sync/test_last_copy.py`, those that begin with `test_they_stay`, and `test_of_a_shares_deleted_files_only_those_stay_that_the_grid_has_lost`.

@@ -187,7 +187,7 @@ async def test_they_stay_if_the_freeing_spares_most_of_the_share(a, live, shared
 async def test_a_last_copy_can_be_deleted_or_saved_again(a, live, shared, untold):
     await free_untold(live, shared.cap(), "dropped")
     assert "may be the last" in a.once(code=1)
-    assert {need.title for need in needs_of(a.top, read_status(a.top))} > {"“ledgers/sums” has been deleted for good"}
+    assert {need.title for need in needs_of(a.top, read_status(a.top))} > {"“ledgers/sums” may be gone for good"}
     a.shell("rm ledgers/2026/old && mv ledgers/sums ledgers/kept"), a.once()
     assert files_under(shared.parent.parent) == {"work/ledgers/kept": b"sums"}
 
@@ -203,9 +203,21 @@ def test_of_a_shares_deleted_files_only_those_stay_that_the_grid_has_lost(a, roo
     assert a.files().keys() == {"notes", "ledgers/final"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file that the folder knew has ended")
-def test_a_file_that_gets_a_new_key_and_then_goes_to_the_trash_is_no_last_copy(a, shared):
-    (shared / "2026").unshare(), (shared / "2026/old").remove(), a.once(code=None)
+@pytest.mark.parametrize("removed", ["2026/old", "2026"])
+def test_a_file_that_gets_a_new_key_and_then_goes_to_the_trash_is_no_last_copy(a, shared, removed):
+    (shared / "2026").unshare(), (shared / removed).remove(recursive=True), a.once()
+    assert "ledgers/2026/old" not in a.files()
+
+
+@pytest.mark.parametrize("namesake", [b"new", b"older"])
+def test_a_namesake_in_the_trash_does_not_stand_for_it(a, shared, namesake):
+    (old := shared / "2026/old").remove(final=True), old.create(namesake), old.remove()
+    assert "may be the last" in a.once(code=1) and a.files() == ALL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's copy does not say which key it had")
+def test_nor_is_a_file_that_gets_a_new_key_and_then_a_new_name(a, shared):
+    (shared / "2026").unshare(), (shared / "2026/old").rename(shared / "2026/new"), a.once(code=None)
     assert "ledgers/2026/old" not in a.files()
 
 

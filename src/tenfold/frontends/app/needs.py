@@ -99,7 +99,7 @@ def _of_problem(top: Path, path: str, cause: str) -> Need:
             f"“{path}” has been deleted by its owner", f"{keeping} Or ask them to put it back, and share it again."
         )
     if cause == DELETED_FOR_GOOD:
-        return Need(f"“{path}” has been deleted for good", f"{keeping} Or delete it there.")
+        return Need(f"“{path}” may be gone for good", f"{keeping} Or delete it there.")
     if cause == HOLDS_CODE:
         advice = "Whoever gets that can read and change all your files. So it is not sent. Move it out of this folder."
         return Need(f"“{path}” has a recovery code in it", advice, "", "Sync it all the same", release)
