@@ -110,3 +110,28 @@ def test_it_is_not_deleted_from_under_a_program_that_has_replayed_it(a, b, upgra
     with duckdb.connect(a / "d.db"):
         a.once(code=None)
         assert (a / "d.db.wal").exists()
+
+
+def test_nor_is_it_renamed(a, root, upgraded):
+    (root / "d.db.wal").rename(root / "old.log")
+    with duckdb.connect(a / "d.db"):
+        a.once(code=1)
+        assert (a / "d.db.wal").exists()
+
+
+@pytest.mark.parametrize(("moved", "place"), [("d/d.db", "new"), ("d", "new/d.db")])
+def test_a_colleagues_rename_waits_for_the_program_that_has_it_open(a, root, moved, place):
+    a.shell("mkdir d && mv d.db d"), a.once(), (root / moved).rename(root / "new")
+    with duckdb.connect(a / "d/d.db") as database:
+        assert "database in use" in a.once(code=1)
+        database.execute("INSERT INTO t VALUES (1)")
+    a.once()
+    assert query(a / place, "FROM t") == "[(0,), (1,)]" and not (a / "d/d.db").exists()
+
+
+def test_it_is_not_replaced_under_a_reader(a, b):
+    query(b / "d.db", "INSERT INTO t VALUES (1)"), b.once()
+    with duckdb.connect(a / "d.db", read_only=True):
+        assert "database in use" in a.once(code=1)
+    a.once()
+    assert query(a / "d.db", "FROM t") == "[(0,), (1,)]"

@@ -104,7 +104,7 @@ def test_a_directory_is_not_renamed_under_a_transaction(a, root):
         a.once()
         database.executescript("BEGIN; INSERT INTO t VALUES ('mine')")
         (root / "d").rename(root / "e")
-        assert "holds an SQLite database in use" in a.once(code=1)
+        assert "holds a DuckDB or SQLite database in use" in a.once(code=1)
         database.execute("COMMIT")
     a.once()
     assert rows(a / "e/deep/db") == ["mine"]

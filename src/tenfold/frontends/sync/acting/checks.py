@@ -18,7 +18,7 @@ from tenfold.frontends.sync.grid.remote import RemoteTree
 from tenfold.frontends.sync.planning.planner import Do, Step
 from tenfold.frontends.sync.trees import MOUNTED, above, parent_of
 
-_HOLDS_DATABASE = "it holds an SQLite database in use, and waits until the program has finished with it"
+_HOLDS_DATABASE = "it holds a DuckDB or SQLite database in use, and waits until the program has finished with it"
 
 
 class MountsDatabaseError(Exception):
@@ -50,7 +50,7 @@ class Checks:
     def no_side_file(self, step: Step) -> None:
         """Of a log that an earlier release has synced, only the deletion travels. Its database is not sent with it."""
         if step.path.endswith(".wal") and databases.is_companion(place := self._local.on_disk(step.path)):
-            is_needed = step.do is Do.REMOVE_LOCAL and databases.is_log_in_use(place)
+            is_needed = step.do in (Do.REMOVE_LOCAL, Do.MOVE_LOCAL) and databases.has_lock(databases.database_of(place))
             if is_needed or step.do in (Do.SEND, Do.ADD_REMOTE, Do.FETCH):
                 raise ChangedError(databases.IN_LOG)
 

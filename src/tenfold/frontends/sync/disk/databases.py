@@ -165,18 +165,19 @@ def check_no_stray_log(place: str) -> None:
 
 def is_in_use(place: str) -> bool:
     """A reader would go on with the old file, and in WAL mode would share its side files with the new one."""
-    return is_locked(place, _LOCK_BYTES, by_readers=True) or is_unfinished(place)
+    return has_lock(place) or is_unfinished(place)
 
 
-def is_log_in_use(place: str) -> bool:
-    """Whether DuckDB has this log's database open. It locks the whole file, and opens the log only to write."""
-    return is_locked(database_of(place), range(1), by_readers=True)
+def has_lock(place: str) -> bool:
+    """Of either kind. DuckDB locks the whole file for as long as it has it open, and opens its log only to write."""
+    is_whole = is_locked(place, range(1), by_readers=True) and _is_duckdb(start_of(place))
+    return is_whole or is_locked(place, _LOCK_BYTES, by_readers=True)
 
 
 def is_any_locked(directory: str) -> bool:
-    """SQLite finds its side files by their paths, so it cannot go on if a directory above them is renamed."""
+    """A database's program finds its side files by their paths, so it cannot go on if a directory is renamed."""
     places = (os.path.join(at, name) for at, _, names in os.walk(directory) for name in names)
-    return any(os.path.isfile(place) and is_locked(place, _LOCK_BYTES, by_readers=True) for place in places)
+    return any(os.path.isfile(place) and has_lock(place) for place in places)
 
 
 # ---- On the grid, where a program may be using it through a mount ----

@@ -1,0 +1,14 @@
+# A synced folder renamed a DuckDB database under its program
+
+**Found by** an independent tester of the synced folder. Release 0.6.0 has it too.
+
+**How it showed.** A colleague renamed a database that a program here had open. Later commits went to a log under the old name, and after a kill the database lacked them, while both folders said "synced".
+If its directory was renamed, every commit failed. A read-only connection's database was replaced under it.
+
+**Cause.** Only a lock that starts at SQLite's lock bytes counted. DuckDB's starts at 0.
+
+**Fix.** A lock from byte 0 on a DuckDB file counts too, wherever a database is renamed, replaced or deleted. The rename of a log that 0.6.0 has synced waits for it as well.
+
+**Cost.** Such changes wait until the program has closed the database.
+
+**Test.** `sync/test_duckdb.py`, from `test_nor_is_it_renamed` on.
