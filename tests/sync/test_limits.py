@@ -6,6 +6,7 @@ import os
 import pytest
 
 from tenfold.client.api.file import File
+from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.disk.system import is_open_for_writing
 from tenfold.frontends.sync.planning.planner import Do
 from tests.live_grid import tenfold as run
@@ -151,6 +152,17 @@ def test_so_does_one_whose_original_has_changed_too_little_for_its_sample_to_sho
     a.write({LIST: b".env", ".env": SECRET + b"\n"}), a.once()
     a.shell("cp .env .env.old && echo '# a comment' >> .env"), a.once(code=None)
     assert ".env.old" not in on_grid()
+
+
+def test_and_one_whose_original_changes_during_the_scan(tmp_path):
+    (tmp_path / ".tenfold-sync").mkdir(), (tmp_path / LIST).write_text(".env"), (tmp_path / ".env").write_bytes(SECRET)
+    (local := LocalTree(tmp_path, {})).scan([""])
+    (tmp_path / "copy").write_bytes(SECRET)
+    marked_ns = (tmp_path / ".env").stat().st_ctime_ns
+    while (tmp_path / ".env").stat().st_ctime_ns == marked_ns:  # The disk's clock is coarse.
+        (tmp_path / ".env").write_text("NEW=1")
+    local.scan(["copy"])
+    assert local.nodes["copy"].skip
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files in a left-out directory are never read")

@@ -19,7 +19,7 @@ import itertools
 import os
 import stat
 import time
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
@@ -347,13 +347,25 @@ class Exclusions:
     def keep_out_copies(self, nodes: Mapping[str, Local]) -> set[str]:
         """Once a scan has noted all that is left out. Returns the paths that it must look at again."""
         new, self._unsent = {at: one for at, one in self._unsent.items() if at in nodes and at not in self._noted}, {}
-        files = (Original(path, one.identity) for path, one in self._noted.items() if not one.is_directory)
         changed, self._changed = [one for one in self._changed if one.path in self._noted], []
-        copies = dict(copies_among(self._top, new, itertools.chain(files, changed)))
+        copies = dict(copies_among(self._top, new, itertools.chain(self._originals(), changed)))
         moved = {was.local.identity for was in list(self._synced.values())} if copies else set()
         for path in (found := {path for path in copies if new[path] not in moved}):
             self.keep_out(path, new[path], nodes, f"{COPY_OF} {copies[path]!r}", is_directory=False)
         return found
+
+    def _originals(self) -> Iterator[Original]:
+        """One may have changed since it was judged. That is checked only once the caller has read it."""
+        for path, one in self._noted.items():
+            if one.identity and not one.is_directory:
+                yield Original(path, one.identity)
+                if one.marks and not self._is_as_marked(path):
+                    yield Original(path, one.identity, one.marks)
+
+    def _is_as_marked(self, path: str) -> bool:
+        with suppress(OSError):
+            return self._marked.get(path) == (self._noted[path].identity, os.lstat(self._top / path).st_ctime_ns)
+        return False
 
     def _marks(self, path: str, identity: str, changed_ns: int) -> tuple[int, ...]:
         if path in self._noted and self._marked.get(path) == (identity, changed_ns):
