@@ -165,6 +165,19 @@ def test_and_one_whose_original_changes_during_the_scan(tmp_path):
     assert local.nodes["copy"].skip
 
 
+def test_so_does_a_copy_of_a_version_that_no_scan_has_seen(a, on_grid):
+    a.write({LIST: b"state", "state": b"ready\n"}), a.once()
+    a.shell("echo '# Plan' >> state && cp state plan.md && echo done > state"), a.once()
+    assert "plan.md" not in on_grid()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk shows the same as in the test above")
+def test_an_unrelated_file_with_the_same_longer_lines_is_no_copy(a, on_grid):
+    a.write({LIST: b"state", "state": b"ready\n"}), a.once()
+    a.write({"plan.md": b"ready\n# Plan\n", "state": b"done\n"}), a.once()
+    assert "plan.md" in on_grid()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the files in a left-out directory are never read")
 def test_a_copy_of_a_left_out_directory_stays_out(a, on_grid):
     a.write({LIST: b"secrets/", "secrets/key": SECRET}), a.once()
