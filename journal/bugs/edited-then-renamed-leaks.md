@@ -22,7 +22,7 @@ A copy of a left-out file stays out too. Comparing whole files at their first sc
 
 A tester of these rules found that the folder's own conflict copy was kept out beside a left-out backup. It is now exempt. And a synced file that had been moved and saved went to the trash while its new version was kept out in another directory. Now any such file holds the deletion up. A copy was also still sent if its original changed before the next scan, so it is compared with the original's last marks too.
 
-A copy out of a left-out directory is still sent. Finding it would take reading all of `node_modules` or `build`, and would hold back each result that is copied out of there on purpose. `tests/sync/test_limits.py` has the tests.
+A copy out of a left-out directory is still sent. See `copy-of-a-left-out-directory-is-sent.md`. `tests/sync/test_limits.py` has the tests.
 
 **Cost:** Such a file may need `--release`. The first 16 KiB of each left-out file are read at a start, and when it changes.
 
