@@ -304,6 +304,21 @@ def test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced(a, ro
     assert a.status()["state"] != "synced"
 
 
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("command", ["mv sums mine", "rm sums"])
+def test_the_copy_of_a_linked_file_that_has_ended_can_be_saved_or_deleted(
+    a, root, shared, on_grid, command, is_running
+):
+    (root / "ledgers").remove(recursive=True)
+    run("ln", (shared / "sums").cap(), f"{a.cap}/sums", "--home", a.home), a.once()
+    (shared / "sums").unshare(), a.write({"sums": b"mine"})
+    if is_running:
+        a.start(), wait_for(lambda: a.status()["problems"].get("sums") == DELETED)
+    a.shell(command)
+    a.wait_until_synced(len(a.files())) if is_running else a.once()
+    assert on_grid() == a.files() and (shared / "sums").open().read() == b"sums"
+
+
 @pytest.mark.parametrize("command", ["rm -r ledgers", "mv ledgers old"])
 def test_a_new_link_can_take_the_name_that_an_ended_shares_copy_has_left(a, root, shared, on_grid, command):
     shared.unshare(), (root / "ledgers").remove(recursive=True), a.once()

@@ -6,6 +6,7 @@ import os
 from tenfold.client.directory.databases import starts_database
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
+from tenfold.errors import DeletedError
 from tenfold.format.statements import Header
 from tenfold.frontends import sides
 from tenfold.frontends.sides import Side
@@ -14,7 +15,8 @@ from tenfold.frontends.sync.disk import databases
 from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.disk.folder import Folder
 from tenfold.frontends.sync.disk.scanning import LocalTree
-from tenfold.frontends.sync.grid.remote import RemoteTree
+from tenfold.frontends.sync.grid.grid_tree import identity_of
+from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
 from tenfold.frontends.sync.planning.planner import Do, Step
 from tenfold.frontends.sync.trees import MOUNTED, above, parent_of
 
@@ -79,6 +81,15 @@ class Checks:
             raise ChangedError
         await self._remote.check_shared(at, self._remote.entries[at])
         self.place(step)
+
+    async def link_leads_on(self, entry: Entry) -> None:
+        """Before a link to a file is moved. If that has ended, the next plan sends the folder's copy as a new file."""
+        if entry.cap and entry.kind is Kind.FILE and not entry.counted:
+            try:
+                with self._remote.doubting(identity_of(entry.cap)):
+                    await self._grid.file(entry.cap).stat()
+            except DeletedError:
+                raise OutdatedError from None
 
     async def only_name(self, directory: str) -> None:
         """Neither it nor one above it has another name, under which a deletion would show too."""

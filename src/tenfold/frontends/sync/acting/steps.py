@@ -412,6 +412,7 @@ class Steps:
     async def _move_remote(self, step: Step) -> None:
         assert step.remote
         await self._check.movable_on_grid(step, entry := self._remote.entry(step.path, step.remote))
+        await self._check.link_leads_on(entry)
         name = os.path.basename(self._local.on_disk(to := step.to))
         source, target = self._remote.holder(step.path), self._remote.holder(to)
         trail = (self._grid.path(self._remote.top) / parent_of(to)).trail

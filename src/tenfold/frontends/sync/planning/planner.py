@@ -142,7 +142,7 @@ def plan(
     is_shared: Callable[[str], bool] = lambda _: False,
     is_heir: Callable[[str, str], bool] = lambda *_: False,
     links: Collection[str] = (),
-    ended: Container[str] = (),
+    ended: Collection[str] = (),
     skipped: Collection[str] = (),
     unskipped: Collection[str] = (),
     deleted: Collection[str] = (),
@@ -376,7 +376,7 @@ class _Planning:
         paths: Collection[str],
         is_another: Callable[[str, str], bool],
         links: Collection[str],
-        ended: Container[str],
+        ended: Collection[str],
     ) -> None:
         self._is_another, self._links, self._ended = is_another, links, ended
         self._local, self._remote, self._synced, self._attempts = local, remote, synced, attempts
@@ -543,6 +543,7 @@ class _Planning:
         """Adds to `held` all that has left the folder with a link. That goes first, even if it leads nowhere now."""
         steps = []
         gone = {path for path in self._links if path in self._synced and not self._here.is_directory(path)}
+        gone |= self._here.gone.intersection(self._ended)
         for path in sorted(gone):
             is_unseen = is_within(parent_of(path), self._skipped) or (path in self._local and self._local[path].skip)
             is_known = _is_same(self._remote[path], self._synced[path].remote)
