@@ -9,6 +9,8 @@ import pytest
 from tenfold.errors import UnavailableError
 from tenfold.frontends.sync.acting.steps import Steps
 from tenfold.frontends.sync.disk import databases
+from tests.mount.conftest import start_mount  # noqa: F401
+from tests.mount.mounting import needs_fuse
 
 PROGRAM = """
 import duckdb, os, sys
@@ -135,3 +137,13 @@ def test_it_is_not_replaced_under_a_reader(a, b):
         assert "database in use" in a.once(code=1)
     a.once()
     assert query(a / "d.db", "FROM t") == "[(0,), (1,)]"
+
+
+@needs_fuse
+@pytest.mark.parametrize("command", ["mv d/d.db d/e.db", "mv d e", "rm d/d.db"])
+def test_nor_does_it_lose_its_name_under_a_program_on_a_mount(a, live, root, on_grid, start_mount, command):  # noqa: F811
+    a.shell("mkdir d && mv d.db d"), a.once()
+    mount = start_mount(live.home, root.cap())
+    with duckdb.connect(mount / "d/d.db"):
+        a.shell(command)
+        assert "database in use" in a.once(code=1) and "d/d.db" in on_grid()

@@ -115,15 +115,19 @@ class Checks:
         """
         assert step.synced
         start = databases.start_of(self._local.on_disk(step.path)) if step.do is Do.SEND else None
-        if start == sides.MAGIC or await databases.is_writable_database(self._grid, entry, step.synced.local.size):
+        size = step.synced.local.size
+        there = None if start == sides.MAGIC else await databases.start_if_writable(self._grid, entry, size)
+        if sides.MAGIC in (start, there):
             await self._remote.check_shared(step.path, entry)
             file = self._grid.file(entry.write_cap)
             if sides.side_of(Header.parse((await file.stat()).header)) is not Side.MOUNTS:
                 await self.idle_on_grid(step.path, entry)
             if await sides.claim(file, Side.FOLDERS) is Side.MOUNTS:
                 raise MountsDatabaseError(step)
-        elif databases.may_be_database(start) or (
-            step.do is not Do.SEND and await self._remote.has_any(step.path, databases.side_files_of(entry.name))
+        elif (
+            databases.may_be_database(start)
+            or starts_database(there or b"")
+            or (step.do is not Do.SEND and await self._remote.has_any(step.path, databases.side_files_of(entry.name)))
         ):
             await self.idle_on_grid(step.path, entry)  # It may be in its first transaction.
 
@@ -149,8 +153,11 @@ class Checks:
                     await self.own_database(
                         Step(step.do, path, None, was.remote, was), self._remote.entry(path, was.remote)
                     )
-        elif entry.kind is Kind.DIRECTORY and await databases.is_any_leased(self._grid, entry):
-            raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
+        elif entry.kind is Kind.DIRECTORY:
+            below = map(self._folder.record.synced.__getitem__, self._folder.record.synced.under(step.path))
+            paged = {was.remote.identity for was in below if databases.has_whole_pages(was.local.size)}
+            if await databases.is_any_leased(self._grid, entry, paged):
+                raise ChangedError(f"{_HOLDS_DATABASE}, on another device")
 
     async def no_log_to_meet(self, path: str) -> None:
         """Before the folder's file at this path is put there on the grid, where a log may be left under its name."""

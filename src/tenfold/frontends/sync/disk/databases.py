@@ -190,11 +190,9 @@ async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
     return None
 
 
-async def is_writable_database(grid: Grid, entry: Entry, size: int) -> bool:
-    """The `size` that was synced spares most files a read."""
-    if not (has_whole_pages(size) and isinstance(entry.cap, WriteCap)):
-        return False
-    return await start_on_grid(grid, entry) == MAGIC
+async def start_if_writable(grid: Grid, entry: Entry, size: int) -> bytes | None:
+    """Of what may be a database. The `size` that was synced spares most files a read."""
+    return await start_on_grid(grid, entry) if has_whole_pages(size) and isinstance(entry.cap, WriteCap) else None
 
 
 async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry) -> bool:
@@ -209,8 +207,8 @@ async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
     return ""
 
 
-async def is_any_leased(grid: Grid, top: Entry) -> bool:
-    """As `is_any_locked`. Each directory is read afresh, and only a database with a side file is asked about."""
+async def is_any_leased(grid: Grid, top: Entry, identities: Container[str]) -> bool:
+    """As `is_any_locked`. Each directory is read afresh. It asks about these files, and those with a side file."""
 
     async def entries(directory: Cap) -> list[Entry]:
         with suppress(NotFoundError):
@@ -222,7 +220,8 @@ async def is_any_leased(grid: Grid, top: Entry) -> bool:
         listings, entered = await each(level, entries), entered | level
         for listing in listings:
             names = {database_of(entry.name) for entry in listing}
-            if any([await _is_leased(grid, entry) for entry in listing if entry.name in names]):
+            asked = (one for one in listing if one.name in names or (one.cap and one.cap.index.hex() in identities))
+            if any([await _is_leased(grid, entry) for entry in asked]):
                 return True
         below = (entry for listing in listings for entry in listing if entry.kind is Kind.DIRECTORY and entry.counted)
         level = {entry.cap for entry in below if entry.cap} - entered
