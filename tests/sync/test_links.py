@@ -39,6 +39,15 @@ def test_changes_go_both_ways(a, theirs, link):
     assert a.files()["work/ledgers/past/old"] == b"theirs"
 
 
+@pytest.mark.parametrize("has_other_readers", [False, True])
+def test_a_directory_that_both_have_made_is_one_unless_it_has_other_readers(a, theirs, link, has_other_readers):
+    link(), (theirs / "2027").mkdir(), a.write({"work/ledgers/2027/mine": b"mine"})
+    if has_other_readers:
+        (theirs / "2027").read_cap()
+    a.once(code=int(has_other_readers))
+    assert ("2027/mine" in files_under(theirs)) != has_other_readers
+
+
 def test_a_read_only_one_refuses_only_its_own_changes(a, theirs, link, on_grid):
     link(theirs.cap().read_cap()), a.write({"work/ledgers/sums": b"mine", "notes": b"edited"}), a.once(code=4)
     assert on_grid() == ALL | {"notes": b"edited"} and a.status()["problems"].keys() == {"work/ledgers/sums"}

@@ -24,6 +24,7 @@ Where identities do not last, or the record has none, a directory may be either.
 is then *in doubt*, and changes nothing there until the member vouches for it. It is not in doubt if it holds just what
 was synced, or has its old inode and a file that has not been touched since.
 The same doubt arises if a shared directory has taken the name on the grid, unless `unshare` made it from the old one.
+One that is new on both sides is in no doubt if it has only the readers of the directory above.
 
 A *link* leads to a directory that lives elsewhere, and is synced like one. But if the folder has removed it, only the
 link goes, and what is moved into or out of it is copied and only then removed, so that no key changes hands.
@@ -474,7 +475,7 @@ class _Planning:
         for path in (at for at in {*here.unlike, *taken} if at and here.is_directory(at) and is_shared(at)):
             was = here.was[path].identity if path in here.was and path not in taken else ""
             now = here.tree[path].identity
-            if was == now or is_same(was, now):
+            if was == now or is_same(was, now) or (path not in here.was and is_heir(path, "")):
                 continue
             files = [at for at in here.was.under(path) if here.was[at].kind is Kind.FILE]
             is_as_synced = files and path not in here.kept and not any(path in above(at) for at in here.gone)
