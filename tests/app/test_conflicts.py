@@ -67,6 +67,20 @@ async def test_a_side_that_is_saved_during_the_settling_keeps_its_name(world, gr
     assert [await (await one.open()).read() for one in (root / winner, loser)] == [b"seen", b"unseen"]
 
 
+def test_a_conflict_copys_own_conflict_is_settled_against_it(ann):
+    mark = " (conflict from Bo on desk 2027-01-09 12.00.00)"
+    ann.cli("put", "-", "home:f.txt", stdin=b"original")
+    ann.cli("put", "-", f"home:f{mark}.txt", stdin=b"first")
+    ann.cli("put", "-", f"home:f{mark * 2}.txt", stdin=b"second")
+    ann.has(f"f{mark * 2}.txt", b"second")
+    ann.sees(f"two versions of “f{mark}.txt”")
+    ann.page.locator("#needs section", has_text=f"two versions of “f{mark}.txt”").get_by_role("link").click()
+    ann.page.locator(".sides section").last.get_by_role("button").click()
+    ann.click("Keep only this one")
+    ann.has(f"f{mark}.txt", b"second")
+    assert (ann.top / "f.txt").read_bytes() == b"original"
+
+
 def test_keeping_both_renames_nothing_else_that_has_taken_the_name(ann):
     ann.stop()
     ann.cli("put", "-", "home:plans", stdin=b"theirs")

@@ -16,7 +16,7 @@ from tenfold.frontends.app.wording import UNSHARE
 from tenfold.frontends.sync.acting.following import DELETED_FOR_GOOD
 from tenfold.frontends.sync.grid.share import REMOVED
 from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY, MAY_BE
-from tenfold.frontends.sync.leaving_out.ignoring import CONFLICT, OWN_FOLDER
+from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER, original_of
 from tenfold.frontends.sync.memory.copies import MissingError
 from tenfold.frontends.sync.reporting.health import State
 from tenfold.frontends.sync.reporting.status import IN_DOUBT, MAYBE_MOVED, STRANDED, Status, is_running
@@ -43,7 +43,7 @@ def needs_of(top: Path, status: Status) -> Iterator[Need]:
         yield whole
     for copy in status.conflicts[:_MOST]:
         yield Need(
-            f"There are two versions of “{CONFLICT.sub('', copy)}”",
+            f"There are two versions of “{original_of(copy)}”",
             "It was changed in two places at once. Both are kept until you choose.",
             action="Choose",
             address=link("conflict", folder=top, copy=copy),

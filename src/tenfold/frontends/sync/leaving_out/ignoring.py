@@ -27,7 +27,7 @@ MOST_JUDGED = 1 << 19
 IGNORE_FILE = ".tenfoldignore"
 MAX_LIST_BYTES = 250_000
 DEFAULT = "a default rule"
-CONFLICT = re.compile(r" \(conflict (from [^/]* \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)(?=[^/]*$)")
+CONFLICT = re.compile(r" \(conflict (from [^/]*? \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)(?=[^/]*$)")
 
 BY_RSYNC = re.compile(r"\.(.+)\.(?![a-z]+$)[0-9A-Za-z]{6}")
 """What rsync calls a file while it writes it. A plain word at the end, as in `.env.sample`, is hardly ever random."""
@@ -68,6 +68,12 @@ _DEFAULT_PATTERNS = Patterns(_DEFAULTS)
 
 Lists = Mapping[str, bytes | str]
 """By path, each list's content, or else a text that says why it cannot be used."""
+
+
+def original_of(copy: str) -> str:
+    """The path beside which this conflict copy was made. That may be a conflict copy itself."""
+    marks = list(CONFLICT.finditer(copy))
+    return copy[: marks[-1].start()] + copy[marks[-1].end() :] if marks else copy
 
 
 def is_list(path: str) -> bool:
