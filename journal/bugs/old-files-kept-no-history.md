@@ -22,7 +22,7 @@ If the content has rotted or the copy is refused, the save goes on without it, a
 **Found by an independent tester of the second form,** and mended:
 
 - A device with less free disk than the old file could not overwrite it. The copy is now left out there too.
-- With room for two copies but not three, the save after the copy was refused, since the version that had been read was still pinned. The save now waits 40 s and tries once more, and a mount gives its pin up. Another device that has the file open can still cause that refusal.
+- With room for two copies but not three, the save after the copy was refused, since the version that had been read was still pinned. The save now waits 40 s and tries once more, and a mount gives its pin up. Another device that has the file open can still cause that refusal, which has an expected failure. Making no copy there would end it, by losing the old content, which is worse.
 - In mending that it showed that an edit which was applied again, behind its own copy, never heard that the copy had failed, and began another.
 
 **What is left.** Small edits in place, for which the copy would cost far more than the edit, and `File.edit`, which the grid's own files use. Devices of 0.6.0 still overwrite for good.

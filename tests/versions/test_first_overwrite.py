@@ -16,6 +16,7 @@ from tenfold.frontends.mount.view import View, current
 from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.messages import PIN_S, Fetch, Write
 from tests.simulation.machines import outcome
+from tests.simulation.test_room_on_disks import shrink_disks
 from tests.simulation.world import simulated
 from tests.versions.helpers import contents, moment, settled, tree
 from tests.versions.test_keeping import publish
@@ -233,6 +234,22 @@ async def test_an_overwrite_waits_for_the_room_of_the_copy_that_was_read_for_it(
         assert await file.read() == b"new"
 
     await play(world, script)
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="the pinned version, its copy and the new one do not fit")
+@simulated(converges=False)
+async def test_so_it_finds_room_while_another_device_has_the_file_open(world):
+    await shrink_disks(world)
+    writer, reader, size = world.device(), world.device(), 13 << 20
+    file = await writer.run(writer.grid.create(world.random.randbytes(size)))
+    await writer.run(upgrade(world, writer.grid, file))
+
+    async def overwrite_while_open():
+        async with (await reader.grid.open(file.cap)).snapshot():
+            await asyncio.sleep(5)
+            await writer.run(file.replace(world.random.randbytes(size)))
+
+    await reader.run(overwrite_while_open())
 
 
 @simulated()
