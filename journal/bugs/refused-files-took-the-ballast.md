@@ -13,6 +13,6 @@ On real processes, 300 new files left 98 kB or more of 131, and `rm` exited with
 
 **A bug in the first fix.** It took no such hearsay at all. An independent tester filled four disks, and a new trash that only six could take was then unreadable.
 
-**Left.** Many first versions that only four to six can take may still use the ballast up. Such a trash can be read but not saved, so its commands fail, as they did before: `test_what_is_removed_while_four_disks_are_filled_can_be_restored` is an expected failure.
+**Left.** Many first versions that only four to six can take [also used the ballast up](catalog-used-up-the-ballast.md). Such a trash can be read but not saved, so its commands fail, as they did before: `test_what_is_removed_while_four_disks_are_filled_can_be_restored` is an expected failure.
 
 **Tests:** `test_files_that_full_disks_have_refused_take_none_of_the_room_for_deletions` and the one before it, in `tests/simulation/test_full_disks.py`.

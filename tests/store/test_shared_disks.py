@@ -4,11 +4,13 @@ import asyncio
 import errno
 import os
 import zlib
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from tenfold.format.statements import SESSION_BYTES, Claim
 from tenfold.protocol.file.state import Fence
 from tenfold.store.cleaner import MIN_DEAD_BYTES
 from tenfold.store.disk import FolderDisk
@@ -121,31 +123,80 @@ def test_rows_change_without_end_in_the_room_that_the_catalog_holds(at_once):
     simulate(scenario)
 
 
+async def grow_rows(store, files, new, at_once, pause_s=0):
+    with pytest.raises(DiskFullError):
+        for step in range(5000):
+            file = ModelFile(f"new {step}") if new else files[step % len(files)]
+            header, state = (await file.edit(Nowhere(), 0)).head, await store.load(file.index)
+            store.save(file.index, replace(state, doubts=(*state.doubts, header)))
+            await (asyncio.sleep(0) if step % at_once else store.sync())
+            if pause_s:
+                await asyncio.sleep(pause_s)
+    await store.sync()
+
+
+async def claim_all(store, files):
+    for file in files:
+        claim = Claim.sign(file.signer, 1 << 40, bytes(SESSION_BYTES))
+        store.save(file.index, replace(await store.load(file.index), claim=claim))
+    await store.sync()
+
+
+async def delete_all(store, files):
+    for file in files:
+        await file.mark_deleted(store)
+        await store.sync()
+
+
 @pytest.mark.parametrize("at_once", [1, 1000])
 @pytest.mark.parametrize("new", [False, True], ids=["longer rows", "more rows"])
 def test_rows_stop_growing_while_deletions_can_still_be_recorded(new, at_once):
-    async def grow(store, files):
-        with pytest.raises(DiskFullError):
-            for step in range(5000):
-                file = ModelFile(f"new {step}") if new else files[step % len(files)]
-                header, state = (await file.edit(Nowhere(), 0)).head, await store.load(file.index)
-                store.save(file.index, replace(state, doubts=(*state.doubts, header)))
-                await (asyncio.sleep(0) if step % at_once else store.sync())
-        await store.sync()
-
-    async def delete(store, files):
-        for file in files:
-            await file.mark_deleted(store)
-            await store.sync()
-
     async def scenario(machine):
         files = list(await crowded(machine, 140))
         full_bytes = machine.store._parts.packs.size
-        await asyncio.wait_for(machine.run(grow(machine.store, files)), 600)
+        await asyncio.wait_for(machine.run(grow_rows(machine.store, files, new, at_once)), 600)
         machine.cut_power()
-        await asyncio.wait_for(machine.run(delete(await machine.start(), files)), 600)
+        await asyncio.wait_for(machine.run(delete_all(await machine.start(), files)), 600)
         await asyncio.sleep(30)
         assert machine.store._parts.packs.size < full_bytes // 10
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize(("count", "new"), [(1, True), (5, True), (140, True), (9, False), (14, False), (24, False)])
+def test_so_they_do_if_each_has_a_checkpoint_of_its_own(count, new):
+    async def scenario(machine):
+        files = list(await crowded(machine, count))
+        await asyncio.wait_for(machine.run(grow_rows(machine.store, files, new, 1, pause_s=6)), 6000)
+        assert machine.sizes.get("ballast") and not machine.store._volume.full
+        await asyncio.wait_for(machine.run(claim_all(machine.store, files)), 600)
+        await asyncio.wait_for(machine.run(delete_all(machine.store, files)), 600)
+
+    simulate(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=DiskFullError, reason="a burst is admitted before its checkpoint has taken room")
+def test_so_they_do_in_a_burst_of_new_rows_and_deletions():
+    async def burst(store):
+        for step in range(100):
+            with suppress(DiskFullError):
+                header = (await (file := ModelFile(f"new {step}")).edit(Nowhere(), 0)).head
+                state = await store.load(file.index)
+                if step % 5:
+                    store.save(file.index, replace(state, doubts=(header,)))
+                else:
+                    await file.mark_deleted(store)
+        await store.sync()
+
+    async def scenario(machine):
+        files = await saved_files(machine, 11, edits=1)
+        machine.store.put_meta(b"seats", bytes(2500))
+        await asyncio.sleep(90)
+        machine.drive.fill()
+        await asyncio.wait_for(machine.run(burst(machine.store)), 600)
+        await asyncio.sleep(90)
+        for work in claim_all, delete_all:
+            await asyncio.wait_for(machine.run(work(machine.store, files)), 600)
 
     simulate(scenario)
 

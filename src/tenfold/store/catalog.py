@@ -269,7 +269,7 @@ class Catalog:
             changes.append(placed.pack() if raw else head.file)
             if (old := self._heads.put(placed)).size:
                 replaced.append(old.spot)
-                self._written_since_sweep += old.size
+            self._written_since_sweep += old.size or len(raw)  # A new row may leave most of its block empty.
             self.worn.pop(head.file, None)
             await self._volume.breathe(SMALL_STEP)
         return changes, replaced
@@ -341,6 +341,11 @@ class Catalog:
         moved = min(self._heads.stored // 4, 3 * MOVED_BLOCKS)
         return self._frame_blocks + max(moved, self._heads.longest_bytes // ROW_WIDTH - MOVED_BLOCKS // 2)
 
+    @property
+    def _sweeping_blocks(self) -> int:
+        """A store of few files holds less ready than a sweep moves at once, and has the rest from the ballast."""
+        return max(self._working_blocks, self._frame_blocks + min(self._row_blocks, MOVED_BLOCKS))
+
     def growth_bytes(self, files: int) -> int:
         size = max(0, files - FEW_FILES) * ROW_GROWTH_BYTES
         return size + min(3 * size, self.more_growth_bytes) + FEW_FILES_BYTES * bool(files)
@@ -366,7 +371,9 @@ class Catalog:
 
     def spare_bytes(self, *, for_new_rows: bool) -> int:
         """How much rows can grow on a full disk, and leave the catalog room to work. Half is kept for those it has."""
-        return (len(self.mirrors) - self._least_blocks - self._growth_blocks // (2 if for_new_rows else 8)) * ROW_WIDTH
+        needed = max(self._least_blocks - self._working_blocks, self._live_blocks) + self._sweeping_blocks
+        needed += self._row_blocks // MOVED_BLOCKS  # Even a sweep leaves gaps.
+        return (len(self.mirrors) - needed - self._growth_blocks // (2 if for_new_rows else 8)) * ROW_WIDTH
 
     def _is_too_long(self, thrifty: bool) -> bool:
         """On a full disk it keeps all that it has."""
@@ -379,7 +386,7 @@ class Catalog:
             return False
         free, live = self.mirrors.free, self._live_blocks
         is_cramped = len(self.mirrors) - free - live > max(
-            free - self._working_blocks, live // 16
+            free - self._sweeping_blocks, live // 16
         ) and not self._has_room_for(0)
         return is_cramped or self._is_too_long(thrifty)
 

@@ -27,12 +27,14 @@ from tenfold.store.packs import Packs
 from tenfold.store.reading import Reading
 from tenfold.store.regions import Regions
 from tenfold.store.trees import Block
-from tenfold.store.volume import JOB_BYTES, Volume, ballast_for
+from tenfold.store.volume import JOB_BYTES, MIN_BALLAST_BYTES, Volume, ballast_for
 
 MAX_LOG_BYTES = 64 << 20
 PARTS = 64
 MIN_PART_BYTES = 256 << 10
 """On a small disk, a log file or a new pack takes only that part of it. Several fit in what growth leaves free."""
+DELETIONS_BYTES = 8 << 10
+"""Of the catalog on a full disk, for the deletions of files that it had no room for."""
 RESERVE_BYTES = 2 << 20
 UNCHECKED_BYTES = 32 << 10
 """How much is accepted before asking the disk again how full it is."""
@@ -228,13 +230,26 @@ class Parts:
             self._roomy_until = volume.now() + ROOMY_S
         return volume.now() >= self._roomy_until
 
-    def _admit_growth(self, size: int, *, is_new: bool, frees: bool = False) -> None:
-        """On a full disk the catalog fills only as far as it can go on changing, and so record deletions."""
+    def _admit_growth(self, size: int, *, is_new: bool, is_deleted: bool = False, frees: bool = False) -> None:
+        """On a full disk the catalog fills only as far as it can go on changing, and so record deletions.
+
+        It needs the last of a small ballast to work in. The blocks that it has taken of that are therefore not spare.
+        """
         room = self.volume.disk.free_bytes() + self.volume.ballast_bytes - self.packs.buffered_bytes
         spare = max(0, room - ballast_for(self.packs.live_bytes) * 3 // 8) // 3
+        spare -= max(0, MIN_BALLAST_BYTES * 3 // 8 - room) // 2 + DELETIONS_BYTES * (is_new and not is_deleted)
         if size > 0 and not frees and self.grown_bytes + size > spare + self.catalog.spare_bytes(for_new_rows=is_new):
             raise DiskFullError("the server's disk is full")
         self.grown_bytes += size
+
+    def _admit_row(self, file: File, state: FileState) -> None:
+        """A deletion begins with a claim, of which a row has only one. A long row needs room to be written again."""
+        is_new, is_deleted = file.index not in self.heads, any(header.deleted for header in state.headers())
+        is_claim = state.claimed > file.state.claimed and state.headers() == file.state.headers()
+        size = len(state.encode())
+        frees = bool(file.used) and (is_deleted or (is_claim and size <= DELETIONS_BYTES))
+        growth = size - len(file.state.encode()) + is_new * 3 * HEAD_BYTES
+        self._admit_growth(growth, is_new=is_new, is_deleted=is_deleted, frees=frees)
 
     def allow_for_a_lowered_limit(self) -> None:
         """At the start. Small edits get the room that they would have if another program had filled the disk."""
@@ -312,9 +327,7 @@ class Parts:
                 self.require_room(size)
         logged = self._admit(size, loggable=loggable)
         if self._is_crowded():
-            is_new, is_deleted = file.index not in self.heads, any(header.deleted for header in state.headers())
-            growth = len(state.encode()) - len(file.state.encode()) + is_new * 3 * HEAD_BYTES
-            self._admit_growth(growth, is_new=is_new, frees=is_deleted and bool(file.used))
+            self._admit_row(file, state)
         self.apply(file, number, state, delta, len(item))
         if logged:
             file.frame = log.append(file.index, item, records, size)
