@@ -16,6 +16,7 @@ def say_signed(cooperative: Cooperative) -> None:
     print("to any member's device and run 'tenfold publish' on it.")
     if HISTORY in cooperative.due_features:
         print("It switches history on. Older files get it when next saved whole, or by 'tenfold history PATH --on'.")
+        print("Until then, small edits to them are final, and so is all that a device with release 0.6.0 overwrites.")
 
 
 def invitation_path(cooperative: Cooperative, name: str) -> Path:
