@@ -13,16 +13,16 @@ No message or stored format changes. A refusal for room changes no state and pro
 **Checks.** The models have no limit on headers, so the product's code ran in 164 of the simulator's fault schedules with room for 3,200 bytes. In half of them every other holder remembered nothing, as 0.6.0 does.
 Holders refused 1,894 writes, and 37 schedules had 105 rounds of repeats. Five schedules failed at so small a limit, and the same five fail in the same way without the fix.
 
-On real processes, 488 or 728 versions were written to four holders at the real limit, and the servers were split four from six.
+On real processes, a script wrote 728 versions to four holders, which is the real limit, and the servers were split four from six.
 
 | Of the four, on 0.6.0 | Device | `put` |
 |---|---|---|
-| None | New | Saved, after 49 and 76 s on a crowded machine |
-| Two | New, 3 MB | Saved after 40 s |
-| Four | New | Unknown outcome |
-| None, or four | 0.6.0 | Unknown outcome |
+| None | New | Saved after 37 s |
+| Two | New, 3 MB | Saved after 38 s |
+| None | 0.6.0 | Unknown outcome: only six confirmed it |
 
-Devices of both releases read what was saved.
+Devices of both releases read what was saved, and saved again once the split had ended.
+The script first numbered its versions in a row, as if under one claim. The four were then busy for a minute or more, also on 0.6.0. With a claim for each, as failed saves have, they were not.
 
 **Left.** An edit in place still needs its base on seven holders, as after a single failed save. Repeats that are themselves cut off can use up their sixteenth.
 
