@@ -25,7 +25,9 @@ If the content has rotted or the copy is refused, the save goes on without it, a
 - With room for two copies but not three, the save after the copy was refused, since the version that had been read was still pinned. The save now waits 40 s and tries once more, and a mount gives its pin up. Another device that has the file open can still cause that refusal, which has an expected failure. Making no copy there would end it, by losing the old content, which is worse.
 - In mending that it showed that an edit which was applied again, behind its own copy, never heard that the copy had failed, and began another.
 
-**What is left.** Small edits in place, for which the copy would cost far more than the edit, and `File.edit`, which the grid's own files use. Devices of 0.6.0 still overwrite for good.
+`File.edit` was first left out, since the grid's own files use it. It now follows the same rule, and leases and registers opt out.
+
+**What is left.** Small edits in place, for which the copy would cost far more than the edit. The failed attempt above covered them. A limit of size would cover only small files, which programs mostly save whole, and not the databases that they edit in place. Devices of 0.6.0 still overwrite for good.
 
 It bred [history for files that were made without](declined-history-came-anyway.md), which is fixed.
 

@@ -8,6 +8,7 @@ import pytest
 
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.client.directory.lease import Lease, lease_cap
+from tenfold.client.directory.register import Register
 from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
@@ -64,6 +65,7 @@ OVERWRITES = {
     "splice": (lambda root, file: file.splice(1, len(OLD) - 2), OLD[:1] + OLD[-1:]),
     "truncate": (lambda root, file: file.truncate(4096), OLD[:4096]),
     "commit": (lambda root, file: file.commit(lambda draft: draft.truncate(0)), b""),
+    "edit": (lambda root, file: file.edit(lambda draft: draft.write(0, bytes(len(OLD)))), bytes(len(OLD))),
     "rename": (lambda root, file: rename_over(root, "g"), b"new"),
     "move": (lambda root, file: rename_over(root, "d/g"), b"new"),
     "mount": (through_a_mount, b"new"),
@@ -149,8 +151,10 @@ async def test_nothing_is_sealed_again_unless_a_members_content_is_at_stake(worl
         grid.hints.announce(file.cap.index, [root.root])
         await grid.hints.flush()
         lease = Lease(grid, file, list, grid.peers.host.now)
-        assert await lease.take()
-        await lease.give_back()
+        for _ in range(2):
+            assert await lease.take()
+            await lease._renew()
+            await lease.give_back()
         for cap in file.cap, change_log_cap(root.root), lease_cap(file.cap):
             assert not (await grid.file(cap).own_header()).history
 
@@ -265,7 +269,6 @@ async def test_a_copy_that_fails_fails_its_edit_and_is_not_begun_again(world):
     await play(world, script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grid's own files are saved by the same call")
 @simulated()
 async def test_what_a_programs_edit_replaces_is_kept(world):
     async def script(grid):
@@ -310,5 +313,18 @@ async def test_such_a_file_gets_history_when_a_member_asks_for_it(world):
         await file.replace(b"new")
         await settled()
         assert await contents(file) == [OLD, b"new"]
+
+    await play(world, script)
+
+
+@simulated(history=True)
+async def test_the_register_of_a_files_names_gets_no_history(world):
+    async def script(grid):
+        root = await tree(grid, "f")
+        for name in "gh":
+            await (root / name).link(root / "f")
+        await (root / "g").remove(final=True)
+        register = Register(grid, await (root / "f").find()).file
+        assert (header := await register.own_header()).size and not header.history
 
     await play(world, script)

@@ -106,14 +106,14 @@ class Lease:
             if self._rival and not expired and await self._file.stat() == self._rival[0]:
                 return False
             try:
-                took_over = await self._file.edit(take)
+                took_over = await self._file.edit(take, keep_base=False)
             except NotFoundError:
                 await self._file.create(b"", None, new_key=False, sections=_OVERDRAFT)
-                took_over = await self._file.edit(take)
+                took_over = await self._file.edit(take, keep_base=False)
             except TenfoldError as error:
                 if not (pays := _is_over_quota(error)):  # Its owner is past even the overdraft.
                     raise
-                took_over = await self._file.edit(take)
+                took_over = await self._file.edit(take, keep_base=False)
         except _Taken as taken:
             self.rivals, self.given_back = taken.tokens, None
             if not self._rival or self._rival[0] != taken.stat:
@@ -173,7 +173,7 @@ class Lease:
 
         started_at = self._now()
         try:
-            await self._file.edit(renew)
+            await self._file.edit(renew, keep_base=False)
             self._renewed_at = max(self._renewed_at, started_at)
         except (_Taken, NotFoundError):
             self.lost = True
@@ -193,7 +193,7 @@ async def bar_copy(session: Session, old: WriteCap, new: WriteCap) -> None:
         # One that is in use is saved every few seconds, so it cannot be only on lost disks.
         if await presence(lease) is not Presence.EXISTS or not (await lease.stat()).size:
             return
-        await lease.edit(end)
+        await lease.edit(end, keep_base=False)
     with contextlib.suppress(TenfoldError):  # Taking caps back comes first.
         await session.file(lease_cap(new)).create(_new_token(session), None, new_key=False, sections=_OVERDRAFT)
 

@@ -161,7 +161,7 @@ class Register:
         """For a file that does not have its names yet."""
         names = _Names({*tokens}, confirmed & {*tokens})
         if not await self._create(names):
-            await self.file.edit(partial(_store, names))
+            await self.file.edit(partial(_store, names), keep_base=False)
 
     async def expect(self, token: int) -> None:
         """Lists a further name as pending."""
@@ -341,7 +341,7 @@ class Register:
             await _store(names, draft)
             return result
 
-        return await self.file.edit(edit)
+        return await self.file.edit(edit, keep_base=False)
 
     async def _prune(self, removed: list[int]) -> None:
         """Drops the oldest while they have left the trash, so that years of snapshots do not pile up."""
