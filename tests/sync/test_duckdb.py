@@ -43,6 +43,12 @@ def test_one_whose_program_has_died_keeps_its_log_and_its_commits(a, b, on_grid,
     }
 
 
+@pytest.mark.parametrize("ending", [".wal.checkpoint", ".wal.recovery"])
+def test_the_logs_of_a_checkpoint_stay_with_it_too(a, on_grid, ending):
+    query(a / "d.db", "INSERT INTO t VALUES (1)", "dies"), (a / "d.db.wal").rename(a / f"d.db{ending}")
+    assert "commits wait" in a.once(code=1) and on_grid().keys() == {"d.db", "other"}
+
+
 def test_a_log_that_an_earlier_release_has_sent_is_not_fetched(a, b, root):
     query(a / "d.db", "INSERT INTO t VALUES (1)", "dies"), (root / "d.db.wal").create((a / "d.db.wal").read_bytes())
     assert "commits wait" in b.once(code=1) and not (b / "d.db.wal").exists()

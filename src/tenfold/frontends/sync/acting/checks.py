@@ -51,7 +51,9 @@ class Checks:
 
     def no_side_file(self, step: Step) -> None:
         """Of a log that an earlier release has synced, only the deletion travels. Its database is not sent with it."""
-        if step.path.endswith(".wal") and databases.is_companion(place := self._local.on_disk(step.path)):
+        if step.path.endswith(databases.DUCKDB_LOGS) and databases.is_companion(
+            place := self._local.on_disk(step.path)
+        ):
             is_needed = step.do in (Do.REMOVE_LOCAL, Do.MOVE_LOCAL) and databases.has_lock(databases.database_of(place))
             if is_needed or step.do in (Do.SEND, Do.ADD_REMOTE, Do.FETCH):
                 raise ChangedError(databases.IN_LOG)

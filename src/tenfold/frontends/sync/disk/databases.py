@@ -42,11 +42,13 @@ STRAY_LOG = (
 ABANDONED_S = 60
 """A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
 
-WALS = "-wal", ".wal"
+DUCKDB_LOGS = ".wal", ".wal.checkpoint", ".wal.recovery"
+"""The second has the commits that are made during a checkpoint, and the third joins the two after a crash."""
+WALS = "-wal", *DUCKDB_LOGS
 _LOGS = {
     "-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"),
     "-journal": (bytes.fromhex("d9d505f920a163d7"),),
-    ".wal": (bytes.fromhex("6400626500"),),
+    **dict.fromkeys(DUCKDB_LOGS, (bytes.fromhex("6400626500"),)),
 }
 """How each starts while the database needs it. SQLite empties or zeroes a finished one."""
 _SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
@@ -73,7 +75,7 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
     """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
     if (start or b"").startswith(_SIDE_FILES[ending := _ending_of(name)]):
         return True
-    if ending == ".wal":
+    if ending in DUCKDB_LOGS:
         return _is_duckdb(database_start) and not start
     if database_start == MAGIC:
         return True
@@ -84,7 +86,7 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
 
 def stays_synced(path: str, synced: Container[str]) -> bool:
     """Earlier releases synced DuckDB's log as any file. It stays in the record, so that its deletion is sent."""
-    return path.endswith(".wal") and path in synced
+    return path.endswith(DUCKDB_LOGS) and path in synced
 
 
 def may_be_database(start: bytes | None) -> bool:
@@ -156,7 +158,7 @@ def check_no_stray_log(place: str) -> None:
     """Before a file gets this name. A database that is gone may have left its log, or still be open."""
     for side in side_files_of(place):
         if is_live_log(side) or (side.endswith("-shm") and is_locked(side, _SHM_LOCK_BYTES, by_readers=True)):
-            kind = "DuckDB" if side.endswith(".wal") else "SQLite"
+            kind = "DuckDB" if side.endswith(DUCKDB_LOGS) else "SQLite"
             raise PathError(
                 f"{os.path.basename(side)!r} is left from another {kind} database, and would damage this one;"
                 " close its program, and move or delete it"

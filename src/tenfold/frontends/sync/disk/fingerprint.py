@@ -12,6 +12,7 @@ from pathlib import Path
 from tenfold.client.directory.names import fold
 from tenfold.frontends.sync.disk import databases
 from tenfold.frontends.sync.disk.content import stamp_of
+from tenfold.frontends.sync.disk.databases import DUCKDB_LOGS
 from tenfold.frontends.sync.leaving_out.ignoring import Rules, read_lists
 from tenfold.frontends.sync.reporting.health import printable
 from tenfold.frontends.sync.trees import TOP, child_of
@@ -36,9 +37,9 @@ def _parts(top: str, left_out: Container[str]) -> Iterator[int]:
                 yield of_one(path)
             elif stat.S_ISLNK(found.st_mode):
                 yield of_one(path, content=os.fsencode(os.readlink(place)))
-            elif stat.S_ISREG(found.st_mode) and (name.endswith(".wal") or not databases.is_companion(place)):
+            elif stat.S_ISREG(found.st_mode) and (name.endswith(DUCKDB_LOGS) or not databases.is_companion(place)):
                 # A `.wal` that the status has not left out is new, or synced (`databases.stays_synced`).
-                logs = databases.WALS if printable(f"{path}.wal") in left_out else ["-wal"]
+                logs = "-wal", *(ending for ending in DUCKDB_LOGS if printable(path + ending) in left_out)
                 yield of_one(path, stamp_of(found)) + any(databases.is_live_log(place + ending) for ending in logs)
 
 
