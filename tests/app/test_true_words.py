@@ -191,6 +191,11 @@ def test_quitting_says_what_is_unsaved(ann):
     pause(ann), ann.click("Quit Tenfold"), ann.sees("Not all that is in")
 
 
+def test_so_it_does_during_an_upload(ann):
+    ann.cli("sync", "home:", ann.top, "--limit", "1 Mbit/s"), (ann.top / "film").write_bytes(bytes(30_000_000))
+    ann.sees("MB to send", ".progress"), ann.click("Quit Tenfold"), ann.sees("Not all that is in")
+
+
 def test_so_it_does_if_a_file_is_kept_out(ann):
     (ann.top / ".tenfoldignore").write_bytes(b"key"), (ann.top / "key").write_bytes(b"secret")
     ann.sees("1 file"), shutil.copy(ann.top / "key", ann.top / "copy"), ann.sees("“copy” is still left out")
