@@ -1,4 +1,4 @@
-# A left-out file that was saved and then renamed was sent
+# A left-out file that was saved and then renamed was sent (K41)
 
 **Found by:** an independent tester of these fixes.
 

@@ -1,4 +1,4 @@
-# An editor's save overwrites a change that has reached the folder since it opened the file
+# An editor's save overwrites a change that has reached the folder since it opened the file (K102)
 
 **Found by:** a review of the known limits.
 

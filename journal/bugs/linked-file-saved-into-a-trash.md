@@ -11,5 +11,6 @@
 **Why the folder alone cannot tell:** It has only the file's cap. A removal changes the owner's directory and trash, which that cap does not open. On real processes the file's signed header was the same before and after its removal, and after that of its directory. So a cure needs a new record from the remover, which every restorer must lift. Release 0.6.0 does neither. A notice that ended at the next save would still stop the folder after such a restore, until someone else saved.
 
 The edit is not lost: the folder keeps its copy, and expiry gives a file that was saved meanwhile its name back.
+If the owner empties the trash, the folder reports the file as deleted, and renaming the copy saves it (`ended-file-link-cannot-be-saved.md`).
 
 **Test:** `tests/sync/test_last_copy.py`, `test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced`, is expected to fail.

@@ -1,4 +1,4 @@
-# A file that was moved to a left-out directory, renamed and saved was trashed for everyone
+# A file that was moved to a left-out directory, renamed and saved was trashed for everyone (K23)
 
 **Found by:** a review of the known limits.
 

@@ -1,4 +1,4 @@
-# Sharing left out what caps still reached
+# Sharing left out what caps still reached (K40)
 
 **Found by:** independent testers of sharing, and a review of the known limits.
 
