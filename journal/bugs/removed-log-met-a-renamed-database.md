@@ -19,3 +19,11 @@ After `mv db old; mv new-wal db-wal; mv new db`, the log passed for that of `old
 **Left.** If both came from another directory, log first, the log still stays, and the command says so. No row says where a file came from, so this directory's history reads the same as when a stranger's database has followed the log. Only one of the two mistakes loses data.
 
 **Tests.** `test_a_log_comes_back_although_it_was_renamed_into_place_before_its_database`, and the `xfail` after it.
+
+## Without history, two databases that swapped names
+
+After `rm db-wal; mv db broken; mv backup db`, the log came back beside the backup. It now also stays in the trash if another file in the directory has had the database's name, which that file's row says.
+
+**Left.** If the log's own database has left the directory or was deleted for good, nothing remains of it. The directory is then the same as one whose only database was renamed before its log was written, and that one needs its log.
+
+**Test.** `test_without_history_no_log_comes_back_beside_a_database_that_has_swapped_names_with_its_own`.

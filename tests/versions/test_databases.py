@@ -182,15 +182,20 @@ async def test_without_history_a_log_comes_back_if_the_trash_has_no_other_databa
     assert {*await texts(root)} == {"db", "db-wal"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rename changes no time")
+NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own database has left no trace")
+
+
+@pytest.mark.parametrize("aside", ["broken", pytest.param("d/broken", marks=NO_TRACE)])
 @on_device()
-async def test_without_history_no_log_comes_back_beside_a_database_that_has_swapped_names_with_its_own(world, grid):
-    root = await tree(grid)
+async def test_without_history_no_log_comes_back_beside_a_database_that_has_swapped_names_with_its_own(
+    world, grid, aside
+):
+    root = await tree(grid, "d/f")
     for name in "backup", "db", "db-wal":
         await (root / name).create(SQLITE + name.encode(), mtime_ns=1)
     await asyncio.sleep(10)
     await (root / "db-wal").remove()
-    for name, target in ("db", "broken"), ("backup", "db"):
+    for name, target in ("db", aside), ("backup", "db"):
         await (root / name).rename(root / target)
     await root.forget_history()
     await root.restore(everything=True)
