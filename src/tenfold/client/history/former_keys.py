@@ -98,8 +98,10 @@ class _Tree(NamedTuple):
     hidden: list[Entry]
 
     @classmethod
-    async def of(cls, session: Session, top: Entry, *, links: bool) -> "_Tree":
-        walk = await Walk(session, links=links).through([Place.of(top.write_cap)] * top.write_cap.directory)
+    async def of(cls, session: Session, top: Entry, *, links: bool, despite_moves: bool = False) -> "_Tree":
+        walk = Walk(session, links=links)
+        if (cap := top.write_cap).directory:
+            await (walk.despite_moves(cap) if despite_moves else walk.through([Place.of(cap)]))
         entries = [("" if top.write_cap.directory else top.name, top), *((one.path, one.entry) for one in walk.items)]
         return cls(entries, [edge.entry for edge in walk.hidden if not edge.entry.register])
 
@@ -107,7 +109,7 @@ class _Tree(NamedTuple):
 async def _find(session: Session, top: Entry, *, for_writers: bool, links: bool) -> list[Former]:
     if not (isinstance(top.cap, WriteCap) and HISTORY in session.peers.groups.roster.features):
         return []
-    tree, keepers = await _Tree.of(session, top, links=links), dict[Cap, str]()
+    tree, keepers = await _Tree.of(session, top, links=links, despite_moves=True), dict[Cap, str]()
     for path, entry in tree.entries:
         if isinstance(entry.cap, WriteCap) and (links or entry.counted or entry is top):
             may_point = entry.pointers if entry.counted else entry.caps

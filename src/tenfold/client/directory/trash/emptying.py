@@ -19,7 +19,7 @@ from tenfold.client.directory.trash.filing import ROWS_AT_ONCE
 from tenfold.client.directory.trash.trashed import Label, is_bound_for_trash
 from tenfold.client.directory.trash.unchanged import discard_judged, judge
 from tenfold.client.directory.trees.nesting import Edge
-from tenfold.client.directory.trees.walking import Item, Place, Walk
+from tenfold.client.directory.trees.walking import Item, Walk
 from tenfold.errors import NotFoundError, OutcomeUnknownError
 from tenfold.format.caps import WriteCap
 
@@ -95,7 +95,7 @@ async def empty(session: Session, directory: WriteCap) -> None:
 
 
 async def _empty(session: Session, directory: WriteCap, *, is_repeat: bool) -> None:
-    walk = await Walk(session).through([Place.of(directory)])
+    walk = await Walk(session).despite_moves(directory)
     removed = [item for item in walk.items if item.label and (item.entry.copy_key or not item.place.removed_us)]
     held = await held_back(session, walk, removed)
     await warn_of_lasting_caps(session, walk, going := [item for item in removed if item not in held])

@@ -5,6 +5,7 @@ removed from it. A tree that was removed whole is one entry there. One that was 
 for each name, in the trashes of directories that are now empty, and each of those is an entry in the trash above it.
 """
 
+import logging
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -23,6 +24,10 @@ from tenfold.client.directory.trash.trashed import EARLIER, How, Label, entry_fo
 from tenfold.client.directory.trees.nesting import Edge
 from tenfold.errors import BygoneError, NotFoundError, RefusedError, TenfoldError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
+
+log = logging.getLogger(__name__)
+
+_FURTHER_WALKS = 3
 
 
 class Place(NamedTuple):
@@ -189,6 +194,22 @@ class Walk:
         while level := {place.trash: place for place in places if place.trash not in self._seen}:
             self._seen.update(level)
             places = [item.inside for items in await each(level.values(), visit) for item in items if item.inside]
+        return self
+
+    async def despite_moves(self, top: WriteCap) -> "Walk":
+        """A walk misses what is moved from ahead of it to behind it. So this goes on until two agree, and adds that."""
+        last = await self.through([Place.of(top)])
+        for _ in range(_FURTHER_WALKS):
+            again = await Walk(self._session, links=self._links, skipping=self._skipping).through([Place.of(top)])
+            if again.versions == last.versions:
+                return self
+            known = {(item.entry.cap, item.entry.counted) for item in self.items}
+            missed = [item for item in again.items if (item.entry.cap, item.entry.counted) not in known]
+            for item in missed:
+                self.places.setdefault(item.place.trash, []).append(item)
+            await self.into(missed)
+            last = again
+        log.warning("the tree keeps changing, so anything that keeps being moved within it may be missed")
         return self
 
     async def into(self, items: list[Item]) -> "Walk":

@@ -1,0 +1,58 @@
+"""What is to be erased is found although it is moved within the tree during the search."""
+
+from contextlib import contextmanager
+from unittest import mock
+
+import pytest
+
+from tenfold.client.directory.trees.walking import Walk
+from tenfold.errors import RefusedError
+from tests.versions.helpers import contents, on_device, tree
+
+
+@contextmanager
+def dodging(grid, top, moves):
+    """Whenever a walk is about to read a/b, the directory d goes from there to the top, which it has read."""
+
+    async def items_at(walk, place):
+        nonlocal moves
+        if moves and not place.names and await (top / "d").find():
+            await grid.directory(place.directory).rename("d", await (top / "a/b/d").holder(), "d", wait=True)
+        if moves and place.names == ("a", "b"):
+            moves -= 1
+            await grid.directory(place.directory).rename("d", await (top / "d").holder(), "d", wait=True)
+        return await read(walk, place)
+
+    read = Walk.items_at
+    with mock.patch.object(Walk, "items_at", items_at):
+        yield
+
+
+EVERY_WALK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no walk has met it")
+
+
+@pytest.mark.parametrize("moves", [1, 2, pytest.param(4, marks=EVERY_WALK)])
+@on_device()
+async def test_its_history_is_forgotten(world, grid, moves):
+    top = await tree(grid, "a/b/d/f")
+    await (top / "a/b/d/f").put(b"cleaned")
+    with dodging(grid, top, moves):
+        await top.forget_history()
+    assert await contents(top / "d/f") == [b"cleaned"]
+
+
+@on_device()
+async def test_its_trash_is_emptied(world, grid):
+    top = await tree(grid, "a/b/d/f")
+    await (top / "a/b/d/f").remove()
+    with dodging(grid, top, 1):
+        await top.empty_trash()
+    assert await top.trash() == []
+
+
+@on_device()
+async def test_what_has_left_it_is_not_given_out(world, grid):
+    top = (root := await tree(grid, "top/a/b/d/f")) / "top"
+    await (top / "a/b/d/f").rename(root / "f")
+    with dodging(grid, top, 1), pytest.raises(RefusedError, match="d/f' there"):
+        await top.cap()
