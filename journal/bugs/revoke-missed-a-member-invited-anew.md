@@ -13,6 +13,8 @@
 **The same mistake elsewhere.** The backup's `rekey` went to the old id, so a lost device went on working. Its `list` called a member revoked who could save, and `reinstate` would have let the old id back in.
 Now `rekey` gives both ids a new key. A copy that signs a roster for `--anew` or `reinstate` also signs the quota of the id that it lists, and any copy that finds a quota for the new id of a revoked member lists that id.
 
+That also mends a `code --anew` that is killed between the roster and the list: a repeat used to be refused as for a revoked member. A repeat now also says to publish.
+
 **Rejected.** Taking "only the old id is revoked" for proof: release 0.6.0's `revoke` looks the same, and `code` would let that member back in. Giving `quota` to both ids: it would spoil the proof, and halve the room for quotas.
 
 **Cost.** Revoking a former keeper's member takes 68 bytes of the roster, not 34, and `rekey` twice as much too. One who is invited anew after a `rekey` signs as "NAME (unverified)", as all who have a device key do.

@@ -313,3 +313,17 @@ def test_a_backup_finds_the_members_whom_the_lost_folder_has_invited_anew(coop):
     code = coop.run("code", "Idle", "--anew", folder=backup).text
     coop.publish(folder=backup)
     assert is_let_in(coop.join("idle", code, "--anew"))
+
+
+def test_inviting_anew_can_be_repeated_after_any_step(coop):  # noqa: F811
+    coop.take_over(*prepared(coop)[1:])
+    outcomes = []
+    for steps in itertools.count(1):
+        folder = shutil.copytree(coop.keeper, coop.path / f"copy{steps}")
+        if not is_killed(steps, "coop", "code", "Sam", "--anew", "--dir", folder):
+            break
+        assert b"publish" in coop.run("code", "Sam", "--anew", folder=folder).stderr
+        with Cooperative.open(folder) as keeper:
+            outcomes.append((keeper.member("Sam"), keeper.roster.barred))
+    with Cooperative.open(folder) as keeper:
+        assert outcomes and outcomes == [(keeper.member("Sam"), keeper.roster.barred)] * len(outcomes)

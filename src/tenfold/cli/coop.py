@@ -327,6 +327,8 @@ def _invite_anew(cooperative: Cooperative, names: list[str]) -> None:
             print(
                 "A new code opens no earlier files. Whoever has some needs 'tenfold coop rekey NAME --id ID' instead."
             )
+        elif names:  # An earlier run may have been cut off.
+            print("No new id was needed. An old one is shut out only once this folder's roster has been published.")
 
 
 def _meant(cooperative: Cooperative, typed: str) -> str:
