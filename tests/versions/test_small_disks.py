@@ -13,6 +13,7 @@ from tenfold.store import volume
 from tenfold.store.archive import Card
 from tenfold.store.errors import DiskFullError
 from tests.simulation.disk import SimDisk
+from tests.simulation.machines import outcome
 from tests.store.machine import simulate
 from tests.versions.helpers import contents, kept_bytes, later, on_device, settled
 
@@ -194,3 +195,48 @@ async def test_a_server_has_not_caught_up_while_it_has_no_room_to_record_what_it
         assert mender.is_behind and list(mender.holdups().values()) == [Holdup.NO_ROOM]
     await settled()
     assert not (mender.is_behind or mender.holdups())
+
+
+async def burst(world, files, times):
+    async def rewrite(file):
+        for _ in range(times):
+            await outcome(file.replace(world.random.randbytes(40_000)))
+
+    await asyncio.gather(*map(rewrite, files))
+
+
+async def with_a_tiny_disk(world, grid):
+    (small := world.servers[0]).kill()
+    small.drive.capacity_bytes = 7 << 20
+    small.start()
+    await asyncio.sleep(20)
+    return small, [await grid.create(world.random.randbytes(40_000)) for _ in range(10)]
+
+
+@on_device(converges=False)
+async def test_held_versions_that_fill_a_disk_give_way_within_a_minute(world, grid):
+    for server in world.servers[7:]:
+        server.kill()
+    small, files = await with_a_tiny_disk(world, grid)
+    await burst(world, files, 40)
+    await asyncio.sleep(60)
+    assert small.server.store.free_bytes >= reserved_bytes(small.server.store)
+
+
+@on_device(converges=False)
+async def test_they_do_so_before_what_files_held_a_day_ago(world, grid):
+    small, files = await with_a_tiny_disk(world, grid)
+    world.hold(GetKept, sources=[small])  # Repair would hide a loss.
+    guarded = [file.latest.header.id for file in files]
+    await later(world, 2, reviewed=False)
+    await asyncio.sleep(20)
+    await burst(world, files, 1)
+    await asyncio.sleep(0.02)
+    for file in files:  # The second version becomes the anchor, and is as quickly replaced as any.
+        small.server.history.keeper.holds.queue(file.cap.index, hurried=True)
+    await asyncio.sleep(0.1)
+    await burst(world, files, 60)
+    await asyncio.sleep(60)
+    for file, version in zip(files, guarded, strict=True):
+        reply = await small.run(small.server.history.reads.versions(None, GetKept(file.cap.index)))
+        assert version in [one.id for one in reply.versions]

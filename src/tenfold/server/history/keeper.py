@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from itertools import accumulate, islice, takewhile
 
@@ -11,6 +11,7 @@ from tenfold.base.waiting import wait
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.statements import Header
 from tenfold.protocol.file import keeping
+from tenfold.protocol.file.keeping import Rank
 from tenfold.protocol.file.state import Copy
 from tenfold.server.history.holds import HURRIED_FILES, SETTLE_S, Holds
 from tenfold.server.history.intake import Intake
@@ -113,7 +114,7 @@ class Keeper:
                 self.holds.queue(index)
         with suppress(DiskFullError):
             await self.holds.sync()
-        await self._space.make_room(owners)
+        await self._space.make_room(owners, self._unguarded_bytes)
         await self._relieve()
 
     async def _settle_file(self, index: bytes, giving_way: Collection[Copy] = ()) -> bytes:
@@ -135,25 +136,46 @@ class Keeper:
         return kept.stored.owner
 
     async def _relieve(self) -> None:
-        """Once the shelf has given what it can, a stuck version gives way. Undecided ones go after those that may."""
+        """Once the shelf has given what it can, stuck versions give way. Undecided ones go after those that may."""
         (wanted_bytes, for_repair), self._wanted = self._wanted, (0, False)
         reserved = reserved_bytes(self._store)
         if not (self.holds.stuck or (for_repair and self.holds.undecided)) or await self._store.reclaim(
             max(wanted_bytes, reserved)
         ):
             return
-        ranked = [one for index in list(self.holds.stuck) for one in self.holds.ranked(index)[:1]]
+        ranked = sorted(self._ranked(self.holds.stuck), key=lambda one: one[0])
         if for_repair and all(rank == NEVER for rank, _ in ranked) and (going := self._undecided_for(wanted_bytes)):
             self.holds.free(going)
             for header in going:
                 self.holds.queue(header.index, hurried=True)
             return
-        guarded_too = self._store.free_bytes < (wanted_bytes if for_repair else reserved // 2)
-        if ranked := [one for one in ranked if guarded_too or one[0] < NEVER]:
-            _, copy = min(ranked, key=lambda one: one[0])
-            log.warning("there is no room for an earlier version of file %s", copy.header.index.hex()[:16])
-            await self._settle_file(copy.header.index, [copy])
+        guarded_too = self._store.free_bytes + self._unguarded_bytes() < (wanted_bytes if for_repair else reserved // 2)
+        short_bytes, chosen = max(wanted_bytes, reserved) - self._store.free_bytes, dict[bytes, list[Copy]]()
+        for rank, copy in ranked:
+            if short_bytes <= 0 or (rank == NEVER and (chosen or not guarded_too)):
+                break
+            chosen.setdefault(copy.header.index, []).append(copy)
+            short_bytes -= copy.header.chunks * RECORD_BYTES  # At most, since it may have chunks in common with others.
+        for index, copies in chosen.items():
+            log.warning("there is no room for an earlier version of file %s", index.hex()[:16])
+            await self._settle_file(index, copies)
+        if chosen:
+            rank, first = ranked[0]
+            if rank < NEVER and (first.header.index, first.header.id) in self.holds.settled:  # More may have to follow.
+                self.holds.wake.set()
             await self.holds.sync()
+
+    def _ranked(self, files: Iterable[bytes]) -> Iterator[tuple[Rank, Copy]]:
+        """Their held versions. Without room, an anchor would take the guarded ones on the shelf with it."""
+        for index in files:
+            card = self._archive.card(index)
+            for rank, copy in self.holds.ranked(index):
+                yield NEVER if card and copy.header.id.startswith(card.anchor) else rank, copy
+
+    def _unguarded_bytes(self) -> int:
+        """The most that held versions can give before any guarded one has to."""
+        ranked = self._ranked(self.holds.stuck | self.holds.waiting)
+        return sum(copy.header.chunks * RECORD_BYTES for rank, copy in ranked if rank < NEVER)
 
     def _undecided_for(self, wanted_bytes: int) -> list[Header]:
         """The oldest that could leave so much free, or none if even all would not."""
