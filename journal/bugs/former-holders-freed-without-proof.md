@@ -41,4 +41,7 @@ So does a leaver with a version that exactly three have and no header names.
 `test_a_version_that_cannot_be_had_holds_up_neither_older_ones_nor_the_keeper` asserted the plain `up`, and now asserts `lacks history`.
 
 **Two leads, tried later** in the simulator with four seeds. A name was saved 30 times by renaming, deletions were buried, all ten servers were retired, and the name's history was erased during the hand-over.
-All ten left each time, with empty shelves. In the one seed that we looked into, only the directory's history was left 5 s after the erasure. So neither the half-kept shelves nor the last leaver's stall came back. We did not repeat it with 8,500 deletions.
+All ten left each time, with empty shelves. In the one seed that we looked into, only the directory's history was left 5 s after the erasure. So neither the half-kept shelves nor the last leaver's stall came back.
+
+On real servers, four names were then saved six times by renaming, and 8,500 deletions were buried on every server. All ten were retired, and two names' histories were erased: in one run during the hand-over, and in another after it.
+All ten left within two minutes, with nothing on their shelves. The new shelves had half of the 11.7 MB, and gave every version of the other two names with the old servers stopped.

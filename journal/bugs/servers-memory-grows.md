@@ -31,10 +31,33 @@ What grew was the requests that waited for room, with their data. A server takes
 
 Ten real servers with 150 MB then took up to 40 operations a second, on 32 cores with a load near 100. In the first 90 s at their reserve, 42 of some 760 operations failed before the fixes, and 1 of some 1,450 after. Servers ended at up to 138 and 126 MB, in one run each.
 
-**Left.** Saves still waited up to 22 s there. They wait for a whole pass of settling and cleaning, with all its syncs. It has no expected failure: in the simulator, with 250 held versions and 30 ms for each job of the disk, a save waited only 3 s. The runs were too short to reach 260 MB, and before the fixes too the servers were idle within 30 s of the load's end. So that these causes explain those two figures is inferred.
+**Left.** Saves still waited up to 22 s there. They wait for a whole pass of settling and cleaning, with all its syncs. The runs were too short to reach 260 MB, and before the fixes too the servers were idle within 30 s of the load's end. So that these causes explain those two figures is inferred.
 
-**Tried in vain:** freeing up to 8 MiB more than a save asks for. On real servers it changed nothing that showed.
+The waits repeat. On a machine with a load over 200, real servers' slowest save took 8 to 12 s, and 1.4 s on roomy disks. Two thirds of their passes' time went to copying what was live on the shelf.
+In the simulator, with 30 ms for each job's result and eight writers, it takes 18.9 s, and 0.3 s on a roomy disk. With 100 ms, 5 of 80 saves fail. The expected failure is in `tests/versions/test_limits.py`.
+
+| Tried in vain | The slowest save |
+|---|---|
+| Freeing up to 8 MiB more than a save asks for | No change showed on real servers |
+| A save goes on as soon as there is room, before the pass ends | 18.9 s, and 14.8 s on real servers. None failed with 100 ms |
+| With that, room is made between the files of a pass too | 16.4 s |
+| Packs are emptied only once a third is dead | 19.2 s |
 
 **Cost.** One more sync when the shelf is written. Where versions are large, a full disk keeps up to an eighth of its shelf dead, where it kept a 32nd.
 
 **Tests:** `test_making_room_does_not_rewrite_the_shelf_again_and_again` and the one after it in `tests/versions/test_small_disks.py`, and `test_keeping.py::test_history_gives_way_on_disks_that_fill`.
+
+## Did files lose their previous versions through these fixes?
+
+A tester of them found that 13 of 32 files had, after 372 saves on full disks, against one before. The earlier build had taken 70 s for those saves, and this one 17 s.
+Versions that lie close together give way first, and the previous one has no guard. So the same load was run at a set pace, on real servers with 50 MB, once each:
+
+| Servers | Readable, of about 610 | Their size | Files without the previous version | The order of giving way |
+|---|---|---|---|---|
+| With the fixes | 228 | 75 MB | 16 | Exact: all of the lower ranks went, and none of the higher |
+| Before them, which fell behind the pace | 224 | 73 MB | 11 | Nearly so |
+| 0.6.0 | 102 | 30 MB | 1 | None: 26 of the 31 of the highest rank were gone |
+
+So it is the rule, and no regression.
+
+That tester also saw one version of 139 go after all servers were killed and started as 0.6.0. In seven such runs none went. Each holder cuts at its own version, so some at the margin were on only three to nine holders. One more cut can hide such a version, which is the likely cause.

@@ -10,6 +10,7 @@ from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.history.keeper import REVIEW_S
 from tenfold.server.history.lists import KeptList
 from tests.repair.test_leaving import has_left, leave
+from tests.simulation.machines import outcome
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_server_limits import known
 from tests.versions.helpers import contents, later, on_device, settled, shelved
@@ -45,6 +46,27 @@ async def test_a_version_has_ten_shares_or_none_although_one_disk_is_full(world,
     await settled()
     await repair(grid.peers, file.cap.index)
     assert await shelved(small, file) == await shelved(world.servers[1], file)
+
+
+@known("history gives way only once a save needs the room, and freeing it takes hundreds of turns at the disk")
+@on_device(converges=False)
+async def test_saves_do_not_wait_long_for_history_to_give_way_on_a_busy_machine(world, grid):
+    async def rewrite(some, times):
+        for _ in range(times):
+            data, began_s = world.random.randbytes(world.random.choice([3000, 90_000, 400_000])), world.clock()
+            await outcome(world.random.choice(some).replace(data))
+            waits_s.append(world.clock() - began_s)
+            await asyncio.sleep(1)
+
+    for server in world.servers[:1] + world.servers[7:]:
+        server.kill()
+    (small := world.servers[0]).drive.capacity_bytes = 16 << 20
+    small.start()
+    files, waits_s = [await grid.create(b"") for _ in range(40)], []
+    await rewrite(files, 130)
+    small.drive.handover_s, waits_s = 0.03, []
+    await asyncio.gather(*(rewrite(files[at::8], 10) for at in range(8)))
+    assert max(waits_s) < 5
 
 
 @known("three shares could be rebuilt, but no holder may believe three that no header names")
