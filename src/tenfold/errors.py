@@ -21,6 +21,10 @@ class BadInputError(TenfoldError, ValueError):
     exit_code = 2
 
 
+class DeviceFullError(TenfoldError, OSError):
+    """This device's own disk has no room for what waits to be saved."""
+
+
 class UnavailableError(TenfoldError):
     """Too few servers answered. An edit that fails this way was not applied."""
 

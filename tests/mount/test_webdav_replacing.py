@@ -1,6 +1,8 @@
 """WebDAV erases nothing that it replaces, and removes nothing for a request that it refuses."""
 
+import errno
 import fcntl
+import io
 import os
 import random
 import resource
@@ -58,6 +60,21 @@ def test_a_file_that_a_colleague_makes_during_an_upload_stays_in_history(dav, ro
     assert answer.status == 201
     assert (root / "report").entry().cap == theirs[0].cap
     assert [revision.read() for revision in (root / "report").history()] == [b"mine", b"theirs"]
+
+
+def test_a_save_that_fills_the_devices_disk_says_so_and_leaves_the_file(dav, root, monkeypatch):
+    class FullDisk(io.BytesIO):
+        def write(self, _):
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    stored = (root / "file").create(b"old")
+    monkeypatch.setattr("tempfile.TemporaryFile", lambda **_: FullDisk())
+    assert dav("PUT", "file", bytes(2 << 20)).status == 507
+    for size in 10 << 20, 40 << 20:
+        with pytest.raises(tenfold.TenfoldError, match="this device's disk: No space") as raised:
+            stored.write(0, bytes([1]) * size)
+        assert raised.value.errno == errno.ENOSPC
+    assert stored.read() == b"old"
 
 
 @pytest.mark.parametrize(("source", "target"), [("large/sub/file", "small"), ("large", "small/a"), ("large", "small")])

@@ -3,6 +3,7 @@
 Plaintext goes in a `ScratchFile`, which encrypts what it puts on disk, under a key that only this process has.
 """
 
+import errno
 import io
 import os
 import threading
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import IO, Any, cast
 
 from tenfold.client.local.positioned import Positioned
+from tenfold.errors import DeviceFullError
 from tenfold.format.tree import merge
 
 _BLOCK_BYTES = 16384
@@ -55,8 +57,13 @@ class DiskFile:
         left = memoryview(data)
         with self._turn():
             self._file.seek(offset)
-            while left and not self._is_discarded:
-                left = left[self._file.write(left) :]
+            try:
+                while left and not self._is_discarded:
+                    left = left[self._file.write(left) :]
+            except OSError as error:
+                if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                    raise DeviceFullError(error.errno, f"cannot use this device's disk: {error.strerror}") from None
+                raise
 
     def discard(self) -> None:
         """Frees its room now. What other threads are still about to write is dropped."""

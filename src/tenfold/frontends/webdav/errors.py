@@ -12,6 +12,7 @@ from tenfold.client.directory.errors import NoSuchEntryError, PathError
 from tenfold.errors import (
     BadInputError,
     ConflictError,
+    DeviceFullError,
     NotFoundError,
     RefusedError,
     TenfoldError,
@@ -54,7 +55,7 @@ def _status(error: TenfoldError) -> HTTPStatus:
             return HTTPStatus.BAD_REQUEST
         case ConflictError():
             return HTTPStatus.PRECONDITION_FAILED
-        case RefusedError(reason=Reason.OVER_QUOTA | Reason.DISK_FULL):
+        case RefusedError(reason=Reason.OVER_QUOTA | Reason.DISK_FULL) | DeviceFullError():
             return HTTPStatus.INSUFFICIENT_STORAGE
         case RefusedError():
             return HTTPStatus.FORBIDDEN
