@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from tenfold.client.api.health import repair
 from tenfold.errors import RefusedError
-from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.history.keeper import REVIEW_S
 from tenfold.server.history.lists import KeptList
@@ -13,6 +13,7 @@ from tests.repair.test_leaving import has_left, leave
 from tests.simulation.machines import outcome
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_server_limits import known
+from tests.simulation.world import simulated
 from tests.versions.helpers import contents, later, on_device, settled, shelved
 from tests.versions.test_mending import edited
 from tests.versions.test_read_errors import fail_reads
@@ -98,6 +99,32 @@ async def test_a_save_outlasts_five_of_its_seven_disks(world, grid):
     world.calm()
     await asyncio.sleep(30)
     assert await unrecorded(world, file, "read") == b"new"
+
+
+@known("a whole save does not wait for holders to get the version that it replaces")
+@simulated(converges=False, history=True)
+async def test_a_save_that_is_confirmed_through_its_successor_outlasts_three_disks_in_history(world):
+    async def overwrite(grid):
+        await (await grid.open(file.cap)).replace(b"second")
+
+    first, second = world.device(), world.device()
+    file = await first.run(first.grid.create(b"old"))
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    cut = world.hold(Write, sources=[first], targets=holders[4:])
+    saving = asyncio.ensure_future(first.run(file.replace(b"first")))
+    await asyncio.sleep(0.05)
+    first.pause()
+    await second.run(overwrite(second.grid))
+    cut.lift()
+    first.resume()
+    await saving
+    for server in holders[:3]:
+        server.kill()
+        server.wipe()
+        server.start()
+    await asyncio.sleep(120)
+    assert await first.run(contents(file)) == [b"old", b"first", b"second"]
 
 
 @known("a holder that forgot a deletion would take the file's old versions again")
