@@ -14,7 +14,8 @@ A first version asked whether it had ever had the name, and took no history for 
 
 ## The fix kept a database's own log in the trash
 
-After `mv db old; mv new-wal db-wal; mv new db`, the log passed for that of `old`, which was the last to have had the name. Now the database that it lay beside under its previous name counts too, unless that has been saved since the log was renamed.
+After `mv db old; mv new-wal db-wal; mv new db`, the log passed for that of `old`, which was the last to have had the name. Now a log belongs to the database from beside which it was renamed, unless that has been saved since.
+A first version took any database that had last had either name. An independent tester showed that after two deployments through one staging name and a rollback, the first database got the second's log.
 
 **Left.** If both came from another directory, log first, the log still stays, and the command says so. No row says where a file came from, so this directory's history reads the same as when a stranger's database has followed the log. Only one of the two mistakes loses data.
 

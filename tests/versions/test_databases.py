@@ -223,6 +223,24 @@ async def test_a_log_comes_back_although_it_was_renamed_into_place_before_its_da
     assert not await is_log_back_after_renames(grid, "new", meanwhile=SQLITE)
 
 
+@pytest.mark.parametrize("endings", [["", "-wal"], ["-wal", ""]])
+@on_device()
+async def test_but_not_beside_an_earlier_database_that_came_by_the_same_names(world, grid, endings):
+    root = await tree(grid)
+    for version in b"1", b"2":
+        for name in "new-wal", "new":
+            await (root / name).create(SQLITE + version)
+        for old, new in [("db", "old")] * (version == b"2") + [("new", "db")]:
+            for ending in endings:
+                await (root / (old + ending)).rename(root / (new + ending))
+    await asyncio.sleep(10)
+    await (root / "db-wal").remove()
+    for old, new in ("db", "broken"), ("old", "db"):
+        await (root / old).rename(root / new)
+    await root.restore(everything=True)
+    assert "db-wal" not in await texts(root)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row says which directory its file came from")
 @on_device()
 async def test_so_it_does_if_both_came_from_another_directory(world, grid):
