@@ -182,6 +182,23 @@ def test_a_second_run_gives_no_all_clear_for_a_folder_that_has_visited_an_open_t
     assert zoe("rekey", code, "--unshare", code=None).returncode
 
 
+@pytest.mark.parametrize("linked", ["mine", "mine/f", "mine/twin"])
+def test_nor_for_what_has_had_a_link_there(make_grid, linked):
+    zoe = Member(grid := make_grid(), "zoe")
+    zoe("alias", "add", "team", grid.cli("mkdir").text)
+    zoe("mkdir", "home:mine")
+    zoe("put", "-", "home:mine/f", stdin=b"text")
+    if linked == "mine/twin":
+        zoe("ln", "home:mine/f", "home:mine/twin")
+    zoe("rekey", code := new_key(grid), "--unshare", code=4)
+    zoe("ln", f"home:{linked}", "team:link")
+    zoe("rm", "-r", "team:link")
+    zoe("alias", "remove", "team")
+    assert b"linked or shared" in zoe("rekey", code, "--unshare", code=4).stderr
+    zoe("unshare", "home:")
+    zoe("rekey", code, "--unshare")
+
+
 def test_it_does_for_what_had_left_an_open_tree_before_the_first_or_has_only_moved_at_home(make_grid):
     zoe = Member(grid := make_grid(), "zoe")
     zoe("alias", "add", "team", grid.cli("mkdir").text)
@@ -190,6 +207,7 @@ def test_it_does_for_what_had_left_an_open_tree_before_the_first_or_has_only_mov
         zoe("put", "-", f"team:{name}.txt", stdin=b"text")
         zoe("mv", f"team:{name}", f"team:{name}.txt", "home:")
     zoe("rm", "-r", "home:removed", "home:removed.txt")
+    zoe("cap", "read", "home:kept")
     zoe("rekey", code := new_key(grid), "--unshare", code=4)
     zoe("mv", "home:kept.txt", "home:kept")
     zoe("alias", "remove", "team")

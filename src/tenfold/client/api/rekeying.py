@@ -158,14 +158,14 @@ async def _still_open(grid: Grid, progress: _Progress, failures: dict[str, str])
 async def _refuse_if_grown(grid: Grid, alias: Entry, fresh: set[bytes]) -> None:
     """Nothing tells a new file from one that was moved in, and has kept a key which the thief could read.
 
-    One that has been in a shared directory since has shown its fresh key there.
+    One that has been in a share since, or was given out, may have shown its fresh key there. So may any hard link.
     """
     for item in (await Walk(grid).through([Place.of(alias.write_cap)])).items:
-        is_new = any(cap.index not in fresh for cap in item.entry.caps)
-        if item.entry.counted and (is_new or item.entry.may_have_left_share):
+        entry = item.entry
+        if entry.counted and (entry.may_be_known or entry.register or any(c.index not in fresh for c in entry.caps)):
             raise RefusedError(
-                f"it has gained files since it was unshared, such as {item.path!r}, and any that were moved in have"
-                f" their old caps; run 'tenfold unshare {alias.name}:', which erases its history again"
+                f"it has new, linked or shared files since it was unshared, such as {item.path!r}, whose caps the"
+                f" thief may have read; run 'tenfold unshare {alias.name}:', which erases its history again"
             )
 
 
