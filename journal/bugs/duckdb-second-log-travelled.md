@@ -7,6 +7,6 @@ Their next write removed it, the deletion came back, and the first device recove
 
 **Cause.** Only `.wal` was known as DuckDB's log.
 
-**Fix.** `.wal.checkpoint` and `.wal.recovery` are treated in the same way.
+**Fix.** `.wal.checkpoint` and `.wal.recovery` are treated in the same way. Restores, `cp`, `mv` and `put` know them too: a restore by name left them behind.
 
-**Test.** `sync/test_duckdb.py::test_the_logs_of_a_checkpoint_stay_with_it_too`.
+**Test.** `sync/test_duckdb.py::test_the_logs_of_a_checkpoint_stay_with_it_too`, and `versions/test_databases.py::test_a_database_comes_out_of_the_trash_with_its_log`.

@@ -108,14 +108,15 @@ async def test_a_log_stays_in_the_trash_once_its_database_has_been_saved_without
     assert await texts(root) == {"db": SQLITE}
 
 
+@pytest.mark.parametrize(("start", "logs"), [(SQLITE, ["db-wal"]), (DUCKDB, ["db.wal.checkpoint", "db.wal.recovery"])])
 @on_device()
-async def test_a_database_comes_out_of_the_trash_with_its_log(world, grid):
-    root = await tree(grid, "db-wal")
-    await (root / "db").create(SQLITE, mtime_ns=1)
-    for name in "db", "db-wal":
+async def test_a_database_comes_out_of_the_trash_with_its_log(world, grid, start, logs):
+    root = await tree(grid, *logs)
+    await (root / "db").create(start, mtime_ns=1)
+    for name in "db", *logs:
         await (root / name).remove()
     await (root / "db").restore()
-    assert {*await texts(root)} == {"db", "db-wal"}
+    assert {*await texts(root)} == {"db", *logs}
 
 
 @pytest.mark.parametrize("how", ["force", "rename", "remove"])

@@ -22,7 +22,7 @@ from tenfold.format.caps import WriteCap
 
 SQLITE_MAGIC = b"SQLite format 3\0"
 _DUCKDB_MAGIC, _DUCKDB_OFFSET = b"DUCK", 8
-LOGS = "-journal", "-wal", ".wal"
+LOGS = "-journal", "-wal", ".wal", ".wal.checkpoint", ".wal.recovery"
 """The endings of their names."""
 LOG_INDEX = "-shm"
 """SQLite makes this anew from the log."""
