@@ -192,7 +192,7 @@ def test_nor_for_what_has_had_a_link_there(make_grid, linked):
         zoe("ln", "home:mine/f", "home:mine/twin")
     zoe("rekey", code := new_key(grid), "--unshare", code=4)
     zoe("ln", f"home:{linked}", "team:link")
-    zoe("rm", "-r", "team:link")
+    zoe("rm", "-r", "--final", "team:link")
     zoe("alias", "remove", "team")
     assert b"linked or shared" in zoe("rekey", code, "--unshare", code=4).stderr
     zoe("unshare", "home:")
