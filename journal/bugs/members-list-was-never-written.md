@@ -8,7 +8,7 @@
 
 **Fix.** The server tries again every 2 s. Refusing the list instead would let full folders keep a thief in power.
 
-**What is left.** If all servers restart while their folders are still full, `take-over` must be repeated.
+**What is left.** If all servers restart while their folders are still full, `take-over` must be repeated. `doctor` passed such a folder, and now names it (`tests/keepers/test_cut_off.py`).
 
 **Checked** on eleven real servers: both members saved after the restart.
 

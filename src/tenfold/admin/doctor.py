@@ -110,6 +110,8 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
         yield _ok(f"the settings of {server.entry.name} are readable")
         yield _privacy(path)
         yield _data_folder(server)
+        if _is_full(path):
+            yield _problem(f"the disk of its own folder {path} is full; free some room, or it cannot keep its notes")
         if not server.has_key_under(server.roster):
             raise TenfoldError(KEY_REPLACED)
         with closing(Census(server.identity)) as census:
