@@ -327,3 +327,35 @@ def test_inviting_anew_can_be_repeated_after_any_step(coop):  # noqa: F811
             outcomes.append((keeper.member("Sam"), keeper.roster.barred))
     with Cooperative.open(folder) as keeper:
         assert outcomes and outcomes == [(keeper.member("Sam"), keeper.roster.barred)] * len(outcomes)
+
+
+def test_a_repeated_admit_writes_the_invitation(run, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(Census, "newer_moves", mock.AsyncMock(return_value=[]))
+    for steps in itertools.count(1):
+        folder = shutil.copytree("cooperative", tmp_path / f"{steps}")
+        arguments = ["coop", "admit", "mill", "--address", "127.0.0.1:31", "--disk", "1 TB", "--dir", str(folder)]
+        if not is_killed(steps, *arguments):
+            break
+        main(arguments)
+        assert (folder / "invitations" / "mill.txt").exists()
+    assert steps > 1 and main(arguments) == 2
+
+
+def test_a_repeated_join_makes_the_members_home(coop):  # noqa: F811
+    arguments = "join", coop.run("invite", "Sam").text, "--home", str(home := coop.path / "sam")
+    with mock.patch("tenfold.cli.join.begin_as_member", side_effect=Killed), pytest.raises(Killed):
+        main(list(arguments))
+    assert "recovery-code" in tenfold(*arguments).text
+    tenfold("ls", "home:", "--home", home)
+    tenfold(*arguments, code=2)
+    tenfold(*arguments[:-1], coop.path / "second", code=4)
+
+
+def test_doctor_names_a_full_disk_under_the_servers_own_folder(coop, capsys):  # noqa: F811
+    def usage(path):
+        return mock.Mock(free=0 if path == folder else 10**12)
+
+    folder = coop.grid.settings_folder(0)
+    with mock.patch.object(shutil, "disk_usage", usage):
+        assert main(["doctor", "--dir", str(folder)]) == 1
+    assert "own folder" in capsys.readouterr().out

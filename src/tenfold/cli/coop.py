@@ -194,7 +194,13 @@ async def _admit(arguments: argparse.Namespace) -> None:
         if arguments.table:
             return _admit_new_rows(cooperative, read_offers(arguments.table))
         zone, contact = arguments.zone or "", arguments.contact or ""
-        cooperative.admit([Offer(arguments.name, arguments.address, arguments.disk, zone, contact)])
+        offer = Offer(arguments.name, arguments.address, arguments.disk, zone, contact)
+        listed = (
+            Offer(one.name, one.address, one.capacity_bytes, one.zone, one.contact)
+            for one in cooperative.roster.placement.servers
+        )
+        if offer not in listed or invitation_path(cooperative, offer.name).exists():  # Or a run was cut short.
+            cooperative.admit([offer])
         print(f"Send the volunteer {write_invitation(cooperative, arguments.name)}, privately.")
     print("The server brings the new roster to the others when it starts.")
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
-from tenfold.client.api.joining import begin_as_member, fetch_roster, join, recovery_code
+from tenfold.client.api.joining import begin_as_member, fetch_roster, finish_joining, join, recovery_code
 from tenfold.client.api.rekeying import follow_aliases, is_exposed, note_former_key, take_caps_back
 from tenfold.config.device import load_device
 from tenfold.config.invitations import Invitation
@@ -50,11 +50,12 @@ async def _join(arguments: argparse.Namespace) -> None:
     keys = invitation.keys
     if add_badge(arguments.home, keys):
         return print(f"This device had already joined. From now on its saves show the name {keys.identity().name}.")
-    await join(arguments.home, invitation, known=known, roster=arguments.roster, anew=arguments.anew)
+    if not (has_begun := await finish_joining(arguments.home, keys)):
+        await join(arguments.home, invitation, known=known, roster=arguments.roster, anew=arguments.anew)
     print(f"This device has joined. Its folder is {arguments.home}.")
     if not keys.secret:
         print("Now run 'tenfold recovery-code' and keep what it prints: the invitation will not bring your files back.")
-        if not await begin_as_member(arguments.home):
+        if not (has_begun or await begin_as_member(arguments.home)):
             print(_UNCONFIRMED, file=sys.stderr)
     if arguments.rekey:
         _say_rekeyed(arguments.home)

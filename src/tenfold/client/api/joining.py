@@ -68,6 +68,17 @@ async def begin_as_member(home: Path) -> bool:
     return True
 
 
+async def finish_joining(home: Path, keys: Keys) -> bool:
+    """Whether a run with this invitation was cut off there before its first saves, which have now been made."""
+    with suppress(TenfoldError):
+        if not keys.secret and load_device(home).keys.seed == keys.seed:
+            async with connect(home, timeout_s=FIRST_SAVE_S) as grid:
+                if not await grid.aliases.all():
+                    await grid.aliases.provide(HOME)
+                    return True
+    return False
+
+
 def recovery_code(home: Path) -> str:
     device = load_device(home)
     return Invitation.for_member(device.keys, device.book()).code()
