@@ -7,7 +7,8 @@ With directories sealed likewise, 0 of 20 removals worked, against 20 before.
 
 **Cause.** Six holders took the resealed copy. It may have been saved, so each later version is built on it, and the other four have no room for that. The earlier tests filled all disks, so no copy stayed anywhere.
 
-**Fix.** The device first asks the holders how much room they have, and makes no copy if four say too little. Three liars cannot bring that about.
+**Fix.** The device first asks the holders how much room they have, and makes no copy if one says too little and fewer than seven say enough. Liars cannot bring that about while the other seven answer.
+The first rule wanted four to say too little. An independent tester broke it with three filled disks and one server down.
 
 **What is left.** A disk that fills between the question and the copy. Any large save on four filled disks blocks its file in the same way, until there is room. Six holders have it, so with three liars it cannot be told from a confirmed save, and must not be passed over. That has an expected failure.
 

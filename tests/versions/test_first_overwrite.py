@@ -35,13 +35,15 @@ async def play(world, script):
     await (device := world.device()).run(script(device.grid))
 
 
-async def fill_four_disks(world, device):
+async def fill_four_disks(world, device, stopped=0):
     await asyncio.sleep(70)
     for server in world.servers[:4]:
         server.drive.fill()
     await asyncio.sleep(20)
     while not isinstance(await outcome(device.run(device.grid.create(bytes(50_000)))), RefusedError):
         pass  # Until the room that they had counted on is used.
+    for server in world.servers[:stopped]:
+        server.kill()
 
 
 async def rename_over(root, source):

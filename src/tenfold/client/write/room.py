@@ -14,7 +14,7 @@ from tenfold.client.write.edits import Edit
 from tenfold.errors import OutcomeUnknownError, RefusedError
 from tenfold.format.refusal import Reason
 from tenfold.protocol.file.accounting import share_bytes
-from tenfold.protocol.file.quorums import LIARS
+from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
 from tenfold.protocol.wire.messages import PIN_S
 from tenfold.protocol.wire.status_messages import GetStatus, Status
 
@@ -148,20 +148,25 @@ class Room:
 
 
 async def holders_lack_room(finder: Finder, size: int) -> bool:
-    """Whether so many say so that a new version of this size would be refused.
+    """Whether some say that they lack room for a new version of this size, and too few for a save that they have it.
 
-    It would stay on the others, and until there is room no edit could be saved on it, however small.
+    It would stay on those few, and until there is room no edit could be saved on it, however small.
     """
-    peers, signal, lacking = finder.peers, Signal(), list[bool]()
+    peers, signal, has_room = finder.peers, Signal(), list[bool | None]()
 
     async def ask(key: bytes) -> None:
         status = await peers.ask(key, GetStatus(), peers.timeout_s / 2)
-        lacking.append(isinstance(status, Status) and status.disk_bytes - status.used_bytes <= share_bytes(size))
+        has_room.append(
+            status.disk_bytes - status.used_bytes > share_bytes(size) if isinstance(status, Status) else None
+        )
         signal.check()
+
+    def is_decided() -> bool:
+        return has_room.count(True) >= WRITE_QUORUM or has_room.count(False) > LIARS or len(has_room) == len(tasks)
 
     tasks = [asyncio.create_task(ask(key)) for key in peers.groups.holders(finder.index).servers]
     try:
-        await signal.until(lambda: not sum(lacking) <= LIARS < len(tasks) - lacking.count(False), peers.timeout_s)
+        await signal.until(is_decided, peers.timeout_s)
     finally:
         abandon(tasks)
-    return sum(lacking) > LIARS
+    return False in has_room and has_room.count(True) < WRITE_QUORUM
