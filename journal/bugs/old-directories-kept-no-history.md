@@ -7,7 +7,8 @@
 **Cause.** No change of a name sealed its directory again, so holders could not keep the version before.
 
 **Fix.** An edit that changes a name or a mode in such a directory first saves a resealed copy, and then runs again. That is decided where all commands' edits pass, since the first attempt marked callers one by one and missed some.
-A trash is known by the labels of its names, and gets none. So a change that touches only names which look like labels begins no history either.
+A trash is known by the labels of its names, and gets none. An independent tester showed that one hash in eight looks like a label, so the rule now also goes by the other names on the pages that were read, and by whether a name goes to a trash.
+A directory with only such names still passes for a trash when one is added, which has an expected failure. Only a mark in the header could tell them apart.
 
 **Wrong guesses.** The first rule was "unless a labelled name is set". Giving way puts a row back without setting a name, and gave a trash history. A count of the copies made on grids that always had history showed that.
 The first form also made `rm` fail on four filled disks: see [the copy that six holders took](a-refused-copy-blocked-small-edits.md).

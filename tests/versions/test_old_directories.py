@@ -95,8 +95,32 @@ async def test_nor_does_one_whose_files_give_way(world, grid):
     assert not (await grid.file(trash_cap((await root.entry()).write_cap)).own_header()).history
 
 
+HASH = 18 * "5" + "e" + 13 * "5"
+
+
+@pytest.mark.parametrize(
+    ("names", "removes"),
+    [
+        ([HASH], True),
+        (["0" + HASH[1:18] + "0"], False),
+        pytest.param([], False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a trash looks so")),
+    ],
+    ids=["removed", "added", "alone"],
+)
+@simulated()
+async def test_a_name_that_looks_like_a_trashs_begins_history_too(world, names, removes):
+    async def script(grid):
+        root = await tree(grid, *names)
+        await upgrade(world, grid, await grid.create())
+        await ((root / HASH).remove() if removes else (root / HASH).create(b"new"))
+        assert (await grid.file(root.root).own_header()).history
+
+    await play(world, script)
+
+
+@pytest.mark.parametrize("stopped", [0, 1])
 @simulated(converges=False)
-async def test_a_name_can_be_removed_where_the_disks_have_no_room_for_the_copy(world):
+async def test_a_name_can_be_removed_where_the_disks_have_no_room_for_the_copy(world, stopped):
     async def make(grid):
         root = await tree(grid, "a")
         await asyncio.gather(*((root / str(number)).symlink(1000 * "x") for number in range(400)))
@@ -104,7 +128,7 @@ async def test_a_name_can_be_removed_where_the_disks_have_no_room_for_the_copy(w
         return root
 
     root = await (device := world.device()).run(make(device.grid))
-    await fill_four_disks(world, device)
+    await fill_four_disks(world, device, stopped)
     await device.run((root / "a").remove(final=True))
     assert not (await device.run(device.grid.file(root.root).own_header())).history
     assert len(await device.run(root.entries())) == 400
