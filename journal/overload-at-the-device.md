@@ -1,4 +1,4 @@
-# Refusing overload at the device
+# Refusing overload at the device (K63, K65)
 
 **Problem.** Ten servers on one core were offered three times what they can do, by 60 devices that share files (`bench/overload.py`). With 0.5.0 the queues took 35 s to drain, and 108 s at ten times.
 Nearly every error said that holders were away.

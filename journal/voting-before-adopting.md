@@ -32,7 +32,7 @@ The last was harmless before, since whoever held a slot had caught up. The sourc
 `boot`, so joiners of 0.5.0 are safe too. But those would take a debt for a lost disk, and could begin an era for
 nothing. So stand-ins vote early only under `protocol-5`. Later eras are left out, since their rules would have to be modelled for pairs too.
 
-Liars are argued, not modelled: a pair adds what it knows, and never counts among the seven denials that drop a version.
+Liars were first argued, and [modelled later](bugs/liars-counted-as-several-sources.md): a pair adds what it knows, and never counts among the seven denials that drop a version.
 
 That argument first had a hole. To save traffic, joiners asked stand-ins in debt only if they could not do without them, and
 those sent no feed. A tester then had a save confirmed by five such stand-ins and two liars, while three honest holders missed it.

@@ -1,4 +1,4 @@
-# After a third of the servers restarted, endorsers flooded the councils
+# After a third of the servers restarted, endorsers flooded the councils (K84)
 
 **How it showed.** On [1,000 servers](../a-thousand-servers.md), many saves failed for two minutes after a power cut of 36% of them.
 

@@ -1,4 +1,4 @@
-# Two failed saves and a new holder could hide a file until its next save
+# Two failed saves and a new holder could hide a file until its next save (K48)
 
 **Found by** simulated schedule 9301326, one of 2,304 fresh ones. It was not tried on real processes.
 

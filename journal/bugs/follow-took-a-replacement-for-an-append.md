@@ -1,4 +1,4 @@
-# `follow` took a replacement for an append if the last 32 KiB stayed
+# `follow` took a replacement for an append if the last 32 KiB stayed (K32)
 
 **How it showed.** As an expected failure, and a known issue of release 0.6.0.
 

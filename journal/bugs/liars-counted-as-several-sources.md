@@ -1,4 +1,4 @@
-# Two liars could pass for four sources
+# Two liars could pass for four sources (K85)
 
 **Found by** a review of the code, which called the function. It was not run on real processes.
 

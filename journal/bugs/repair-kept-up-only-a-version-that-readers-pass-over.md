@@ -1,4 +1,4 @@
-# Repair kept up only a version that readers pass over
+# Repair kept up only a version that readers pass over (K49, K83)
 
 A random schedule left a file unreadable for all of its calm: "a save is unfinished, and too few servers answer to decide it". All ten answered.
 To repeat it, add a field `audit: bool = False` to the end of `Fetch` at `39e8adbd`, and run `python -m tests.simulation --seed 1`.
