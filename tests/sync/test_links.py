@@ -48,6 +48,31 @@ def test_a_directory_that_both_have_made_is_one_unless_it_has_other_readers(a, t
     assert ("2027/mine" in files_under(theirs)) != has_other_readers
 
 
+@pytest.fixture(params=["in a link", "of their own"])
+def doubted(request, a, live, root, theirs, link):
+    """A directory that both have made, and that has other readers. The member has renamed theirs, as advised.
+
+    Gives the names in the inner directory of the other.
+    """
+    link()
+    holder, at = (theirs, "work/ledgers") if request.param == "in a link" else (root / "work", "work")
+    (holder / "2027/q1").mkdir(parents=True), (holder / "2027/q1/theirs").create(b"theirs")
+    inner = (holder / "2027/q1").entry().cap
+    (holder / "2027").read_cap(), a.write({f"{at}/2027/q1/mine": b"mine"}), a.once(code=1)
+    a.shell(f"cd {at} && mv 2027 mine"), a.once()
+    assert (holder / "mine/q1/mine").open().read() == b"mine"
+    return live.cli("ls", str(inner)).stdout.decode().split()
+
+
+def test_renaming_one_that_is_in_doubt_sends_nothing_to_its_namesakes_inner_directory(doubted):
+    assert "mine" not in doubted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they were fetched into it, and so moved with it")
+def test_nor_does_that_move_the_namesakes_files(doubted):
+    assert "theirs" in doubted
+
+
 def test_a_read_only_one_refuses_only_its_own_changes(a, theirs, link, on_grid):
     link(theirs.cap().read_cap()), a.write({"work/ledgers/sums": b"mine", "notes": b"edited"}), a.once(code=4)
     assert on_grid() == ALL | {"notes": b"edited"} and a.status()["problems"].keys() == {"work/ledgers/sums"}

@@ -489,10 +489,19 @@ class _Planning:
         return path in self._local and self._local[path].stamp == self._synced[path].local.stamp != ""
 
     def sparing(self, doubted: set[str], steps: list[Step]) -> list[Step]:
-        """Such a directory is recorded with no identity, so the doubt lasts. One question stands for all that waits."""
+        """Such a directory is recorded with no identity, so the doubt lasts. One question stands for all that waits.
+
+        So is a new one under it. Otherwise the grid's would follow if the member answers by renaming.
+        """
+
+        def is_unsure(path: str) -> bool:
+            was = self._here.was[path].identity if path in self._synced else ""
+            is_new = self._here.is_directory(path) and self._local[path].identity != was
+            return path in doubted or (is_new and is_within(path, doubted))
+
         left, asked = [], set()
         for step in steps:
-            if step.do is Do.RECORD and step.path in doubted and step.local is (node := self._local[step.path]):
+            if step.do is Do.RECORD and is_unsure(step.path) and step.local is (node := self._local[step.path]):
                 unknown = replace(node, identity="")
                 if step.path in self._attempts or step.synced != Synced(unknown, self._remote[step.path]):
                     left.append(step._replace(local=unknown))
