@@ -6,8 +6,9 @@
 
 **Cause.** The folder asked only about the key that it knew, and `unshare` ends that key.
 
-**Fix.** If the key has ended, the folder looks in the trash for the file's name, or that of a directory above it. It deletes its copy only if the file there has exactly the same content.
+**Fix.** If the key has ended, the folder looks in the share's trashes for the file's name, or that of a directory above it. It deletes its copy only if the file there has exactly the same content.
 Neither the name nor the unsharing is proof: a namesake may be in the trash, and an owner may unshare a directory and then end the share.
+A first version also looked above the share. A tester showed that the member's own former directory of the link's name, about to expire, then passed for it.
 
 **Left.** A file's copy does not record which key it had, and a read cap opens no trash. So the folder still keeps its copy of a file that was unshared and renamed, or edited, or in a read-only share. The message now names both causes.
 Undoing the rule would bring back the loss of last copies, which is worse.

@@ -215,6 +215,14 @@ def test_a_namesake_in_the_trash_does_not_stand_for_it(a, shared, namesake):
     assert "may be the last" in a.once(code=1) and a.files() == ALL
 
 
+@pytest.mark.parametrize("is_linked", [True, False])
+def test_nor_does_the_members_own_former_directory(a, root, shared, is_linked):
+    (link := root / "ledgers").rename(root / "aside")
+    link.mkdir(), (link / "sums").create(b"sums"), link.remove(recursive=True), (root / "aside").rename(link)
+    (shared / "sums").remove(final=True), is_linked or link.remove(recursive=True)
+    assert "may be the last" in a.once(code=1) and "ledgers/sums" in a.files()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's copy does not say which key it had")
 def test_nor_is_a_file_that_gets_a_new_key_and_then_a_new_name(a, shared):
     (shared / "2026").unshare(), (shared / "2026/old").rename(shared / "2026/new"), a.once(code=None)

@@ -113,14 +113,18 @@ class Following:
                 shares -= {TOP} if self._remote.top in await self._shared(TOP, self._grid.aliases.tops) else set()
         if shares or was.may_be_last:
             freeing = [await self._is_freeing(share) for share in shares]
-            if await has_ended(self._grid, was) and not await self._is_in_trash(path, mine):
+            if await has_ended(self._grid, was) and (
+                was.may_be_last or not await self._is_in_trash(path, mine, max(shares, key=len))
+            ):
                 raise PathError(DELETED_FOR_GOOD)
             if any(freeing):
                 raise ChangedError("it may be being deleted for good")
 
-    async def _is_in_trash(self, path: str, mine: Local) -> bool:
-        """`unshare` gives a file another key, so only its content tells."""
+    async def _is_in_trash(self, path: str, mine: Local, share: str) -> bool:
+        """In one of that share. `unshare` gives a file another key, so only its content tells."""
         async for at, _, item in self._removals_of(path):
+            if share not in above(at):
+                break
             with suppress(NotFoundError):
                 entry = await self._under(item.entry, path[len(at) + 1 :])
                 cap = entry.cap if entry and entry.kind is Kind.FILE else None
