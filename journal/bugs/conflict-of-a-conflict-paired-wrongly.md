@@ -6,6 +6,6 @@
 
 **Cause.** The original's name was found by removing all marks.
 
-**Fix.** Only the last is removed.
+**Fix.** Only the last is removed. Another tester found that a long name, whose first mark is cut, still went wrong. A mark now cannot span another.
 
-**Test.** `app/test_conflicts.py::test_a_conflict_copys_own_conflict_is_settled_against_it`.
+**Test.** `app/test_conflicts.py::test_a_conflict_copys_own_conflict_is_settled_against_it`, and the next.

@@ -9,6 +9,7 @@ from tenfold.client.history import rewinding
 from tenfold.client.history.applying import Applying
 from tenfold.errors import ConflictError, TenfoldError
 from tenfold.frontends.app.pages import conflicts
+from tenfold.frontends.sync.disk.folder import conflict_name
 from tests.app.member import invite
 from tests.live_grid import wait_for
 from tests.versions.helpers import on_device
@@ -79,6 +80,16 @@ def test_a_conflict_copys_own_conflict_is_settled_against_it(ann):
     ann.click("Keep only this one")
     ann.has(f"f{mark}.txt", b"second")
     assert (ann.top / "f.txt").read_bytes() == b"original"
+
+
+@on_device()
+async def test_so_it_is_if_its_first_mark_was_cut_to_make_room(world, grid, monkeypatch):
+    monkeypatch.setattr("socket.gethostname", lambda: "desk")
+    root, original = grid.path((await grid.create(directory=True)).cap), "f" * 180 + ".txt"
+    second = conflict_name(first := conflict_name(original, "Bo"), "Bo")
+    for name in original, first, second:
+        await (root / name).create(b"")
+    assert (await conflicts._uncut(root / second)).name == first
 
 
 def test_keeping_both_renames_nothing_else_that_has_taken_the_name(ann):

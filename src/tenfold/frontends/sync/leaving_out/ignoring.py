@@ -27,7 +27,7 @@ MOST_JUDGED = 1 << 19
 IGNORE_FILE = ".tenfoldignore"
 MAX_LIST_BYTES = 250_000
 DEFAULT = "a default rule"
-CONFLICT = re.compile(r" \(conflict (from [^/]*? \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)(?=[^/]*$)")
+CONFLICT = re.compile(r" \(conflict (from [^/(]* \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)(?=[^/]*$)")
 
 BY_RSYNC = re.compile(r"\.(.+)\.(?![a-z]+$)[0-9A-Za-z]{6}")
 """What rsync calls a file while it writes it. A plain word at the end, as in `.env.sample`, is hardly ever random."""
