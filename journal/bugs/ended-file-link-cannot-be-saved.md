@@ -7,7 +7,7 @@ If that was done while `sync` was stopped, the dead link was renamed, and the co
 
 **Cause.** The first plan comes before any file is checked, so it did not know that the link had ended. And only dead links to directories were removed.
 
-**Fix.** A link to a file is read before it is moved. A dead one is removed once its name has left the folder.
+**Fix.** A link to a file is read before it is moved. A dead one is removed once its name has left the folder, or, as a tester found missing, has gone to a directory.
 
 **Cost.** One more read when a link to a file is renamed.
 

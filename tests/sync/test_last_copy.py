@@ -313,7 +313,7 @@ def test_an_edit_of_a_linked_file_in_its_owners_trash_is_not_called_synced(a, ro
 
 
 @pytest.mark.parametrize("is_running", [False, True])
-@pytest.mark.parametrize("command", ["mv sums mine", "rm sums"])
+@pytest.mark.parametrize("command", ["mv sums mine", "rm sums", "mv sums mine && mkdir sums && echo new > sums/new"])
 def test_the_copy_of_a_linked_file_that_has_ended_can_be_saved_or_deleted(
     a, root, shared, on_grid, command, is_running
 ):

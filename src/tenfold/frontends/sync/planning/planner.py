@@ -553,7 +553,8 @@ class _Planning:
         """Adds to `held` all that has left the folder with a link. That goes first, even if it leads nowhere now."""
         steps = []
         gone = {path for path in self._links if path in self._synced and not self._here.is_directory(path)}
-        gone |= self._here.gone.intersection(self._ended)
+        ended = (at for at in self._ended if at in self._synced and self._synced[at].local.kind is Kind.FILE)
+        gone.update(at for at in ended if at not in self._local or self._local[at].kind is not Kind.FILE)
         for path in sorted(gone):
             is_unseen = is_within(parent_of(path), self._skipped) or (path in self._local and self._local[path].skip)
             is_known = _is_same(self._remote[path], self._synced[path].remote)
