@@ -1,5 +1,6 @@
 """A DuckDB database never meets another device's log."""
 
+import fcntl
 import subprocess
 import sys
 
@@ -153,3 +154,11 @@ def test_nor_does_it_lose_its_name_under_a_program_on_a_mount(a, live, root, on_
     with duckdb.connect(mount / "d/d.db"):
         a.shell(command)
         assert "database in use" in a.once(code=1) and "d/d.db" in on_grid()
+
+
+@needs_fuse
+def test_a_lock_on_any_other_file_there_holds_up_no_rename(a, live, root, on_grid, start_mount):  # noqa: F811
+    a.write({"d/f": bytes(4096)}), a.once()
+    with (start_mount(live.home, root.cap()) / "d/f").open("r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX), a.shell("mv d e"), a.once()
+    assert "e/f" in on_grid()

@@ -210,7 +210,7 @@ async def live_log_on_grid(grid: Grid, holder: Directory, name: str) -> str:
 
 
 async def is_any_leased(grid: Grid, top: Entry, identities: Container[str]) -> bool:
-    """As `is_any_locked`. Each directory is read afresh. It asks about these files, and those with a side file."""
+    """As `is_any_locked`. Each directory is read afresh. A database is among these, or has a side file."""
 
     async def entries(directory: Cap) -> list[Entry]:
         with suppress(NotFoundError):
@@ -222,7 +222,9 @@ async def is_any_leased(grid: Grid, top: Entry, identities: Container[str]) -> b
         listings, entered = await each(level, entries), entered | level
         for listing in listings:
             names = {database_of(entry.name) for entry in listing}
-            asked = (one for one in listing if one.name in names or (one.cap and one.cap.index.hex() in identities))
+            known = [one for one in listing if one.cap and one.cap.index.hex() in identities]
+            asked = [one for one in known if starts_database(await start_on_grid(grid, one) or b"")]
+            asked += (one for one in listing if one.name in names)
             if any([await _is_leased(grid, entry) for entry in asked]):
                 return True
         below = (entry for listing in listings for entry in listing if entry.kind is Kind.DIRECTORY and entry.counted)
