@@ -9,3 +9,5 @@
 **Cost.** A holder that is kept from a short history by other files' long ones now makes `repair` exit with 3. It goes on with the work.
 
 **Test:** `tests/versions/test_mending.py::test_a_liar_that_reports_progress_does_not_keep_repair_waiting`.
+
+**Left.** Another tester measured 344 s for 300 versions. A liar gives the same answers as a slow holder, so a shorter wait would fail honest repairs. No other fix was tried. The expected failure is in `tests/versions/test_limits.py`.

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from tenfold.client.api.health import repair
 from tenfold.errors import RefusedError
+from tenfold.protocol.wire.history_messages import KeptLacking, MendKept
 from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.history.keeper import REVIEW_S
@@ -161,3 +162,20 @@ async def test_what_was_just_saved_outlasts_uploads_of_over_half_the_quota(world
             await (root / name).put(world.random.randbytes(180_000))
     await settled()
     assert not [name for name, text in texts.items() if text not in await contents(files[name])]
+
+
+@known("a liar that reports progress cannot be told from a slow holder, which gets a second for each version")
+@on_device(converges=False)
+async def test_a_liar_does_not_keep_the_repair_of_a_long_history_waiting(world, grid):
+    async def lie(peer, request):
+        await asyncio.sleep(1)
+        return KeptLacking(next(counts))
+
+    file = await grid.create(b"")
+    for number in range(60):
+        await file.replace(b"%d" % number)
+    await settled()
+    counts, began_s = iter(range(4000, 0, -1)), world.clock()
+    world.servers[0].server.handle(MendKept, lie)
+    await outcome(repair(grid.peers, file.cap.index))
+    assert world.clock() - began_s < 40
