@@ -30,3 +30,12 @@ One run each, on real servers.
 |---|---|---|
 | Unready servers with liars, and a version lost as disks were emptied (K90) | The audit with `--faults lies --seed 90611` | Neither came back. Another rule broke once: [a second reader saw less than the first](a-liar-took-back-a-racing-edit.md) |
 | Bytes that stayed charged, and former holders' deleted megabytes (K90) | The outside record with churn, seed 13, three times | No violation. It does not measure former holders' disks |
+
+The records of K90's four sightings are lost, so their causes stay inferred. Each symptom was later looked for again, on real servers:
+
+| Symptom | Check | Result |
+|---|---|---|
+| A version lost as disks were emptied | The audit with `--faults damage --seed 305 --seconds 120` | Every rule held |
+| Unready servers with liars | The audit with `--faults lies --seed 90611` | Every rule held |
+| Bytes that stayed charged | The outside check with churn, seed 842605 | 17.6 MB were charged, and none once all was deleted |
+| Former holders' deleted megabytes | Ten slow servers with 18 MB each handed over. Midway all files were deleted, while two of them were off | They kept at most 121 kB after 45 s, and in a second run 185 kB after 180 s |
