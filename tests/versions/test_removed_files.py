@@ -13,7 +13,7 @@ from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.trash.fingerprints import stamps_under
 from tenfold.client.directory.trash.member_trash import MemberTrash
-from tenfold.errors import RefusedError
+from tenfold.errors import DeletedError, RefusedError
 from tenfold.protocol.file.keeping import DAY_S, next_history
 from tenfold.server.limits import quota
 from tests.operations.test_cooperative import Member
@@ -393,11 +393,13 @@ UNSTAMPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fi
 async def test_a_tree_expires_with_files_that_were_deleted_before_and_after_its_removal(
     world, grid, is_by_older_release
 ):
-    root = await tree(grid, "junk/a", "junk/b")
-    one, other = [await (root / "junk" / name).open() for name in "ab"]
+    root = await tree(grid, "junk/a", "junk/b", "junk/d/c")
+    one, other, alive = [await (root / "junk" / name).open() for name in ("a", "b", "d/c")]
     await one.delete()
     await (root / "junk").remove(recursive=True)
     await other.delete(itself=is_by_older_release)  # That leaves no size and time either.
     await root.trash()
     await later(world, 31)
     assert (await root.trash(), await root.entries()) == ([], [])
+    with pytest.raises(DeletedError):
+        await alive.read()

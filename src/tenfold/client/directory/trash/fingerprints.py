@@ -121,11 +121,11 @@ async def fingerprint_if_unchanged(session: Session, entry: Entry, since_us: int
 
 
 async def fingerprints_inside(
-    session: Session, directory: Cap, fingerprint: int, seen: Seen
+    session: Session, directory: Cap, fingerprint: int, since_us: int, seen: Seen
 ) -> dict[tuple[Cap | None, str], int]:
     """One for each entry, by its cap and target. There are none if the tree has changed."""
     top = Entry.for_cap("", directory, owned=True).but(fingerprint=fingerprint)
-    if await has_new_work(session, top, 0, seen) or not isinstance(entries := seen.get(directory), list):
+    if await has_new_work(session, top, since_us, seen) or not isinstance(entries := seen.get(directory), list):
         return {}
     return {
         (entry.cap, entry.target): fingerprint_of(await stamps_under(session, entry, seen)) if entry.counted else 0

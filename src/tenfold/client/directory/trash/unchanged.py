@@ -193,7 +193,9 @@ class _Expiry(Removal):
         judged = dict(zip(removed, await each(removed, judge_removed), strict=True))
         judged |= {row: 0 for row in hidden if row not in judged and row.state is not State.DISCARDED}
         if entries and not is_trash:
-            found = await fingerprints_inside(self._session, cap, self._row.fingerprint, self._seen)
+            label = Label.split(self._row.name.partition(HIDDEN)[2]) or Label.split(self._row.name)
+            since_us = label[0].removed_us if label else 0  # A row further down has a newer fingerprint.
+            found = await fingerprints_inside(self._session, cap, self._row.fingerprint, since_us, self._seen)
             judged |= {entry: found.get((entry.cap, entry.target)) for entry in entries}
         return {row: fingerprint for row, fingerprint in judged.items() if fingerprint is not None}
 
