@@ -21,7 +21,8 @@ Another traced the syncs, and found the copy's before the notice's own, so that 
 A third gave four key folders syncs of 8 s, and 5 of 13 saves failed. The wait now counts from the oldest notice, so such servers show as hung, but 3 of 9 still failed: they are never absent for long enough to be replaced.
 Counting them as down would stop saves on a grid of ten. So after three syncs in a row of over 5 s a server asks to be replaced, as one with a failing disk does, and serves until it is.
 That alone left the four in place for minutes, since a quiet group is polled only every five. So it also invites its successors itself, as a leaver does. It goes on syncing every 30 s, and takes slots again after one quick sync.
-Without spare servers such disks still fail some saves, as data disks that are as slow always have. Tests: `test_four_holders_whose_key_folders_are_very_slow_are_replaced` and the four after it, in `tests/simulation/test_stuck_servers.py`.
+An independent tester then had such a folder fail: the syncs ended, and so the server never took slots again. A failure now ends the count.
+Without spare servers such disks still fail some saves, as data disks that are as slow always have. Tests: `test_four_holders_whose_key_folders_are_very_slow_are_replaced` and the five after it, in `tests/simulation/test_stuck_servers.py`.
 
 **Four tests that it turned red.** The sync shifts every simulated schedule, and the fix was undone once for that. None of the four was its fault.
 

@@ -189,6 +189,18 @@ async def test_a_holder_gets_its_slot_back_once_its_key_folder_is_quick_again(wo
 
 
 @simulated(servers=12, group_bits=0)
+async def test_so_it_does_if_that_folder_has_failed_in_between(world):
+    file, holders = await stored(world)
+    await save_slowly(file, holders[:1], 4)
+    await world.until(lambda: holders[0] not in world.holders(file), 120)
+    holders[0].key_drive.failing_syncs = 10**6
+    await asyncio.sleep(60)
+    holders[0].key_drive.failing_syncs = holders[0].key_drive.sync_s = 0
+    await asyncio.sleep(400)
+    assert holders[0] in world.holders(file)
+
+
+@simulated(servers=12, group_bits=0)
 async def test_one_slow_sync_of_the_key_folder_costs_no_slot(world):
     file, holders = await stored(world)
     for _ in range(4):
