@@ -72,3 +72,11 @@ async def test_repeats_that_never_make_seven_leave_repair_its_room(world, monkey
     world.calm()
     await asyncio.sleep(120)
     await file.replace(b"again")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an append needs its base, which only four holders have")
+@simulated(converges=False)
+async def test_an_append_is_saved_although_failed_saves_have_piled_up_on_four_holders(world, monkeypatch):
+    file, _, _ = await piled_up(world, monkeypatch)
+    result = await outcome((await world.device().open(file.cap)).append(b"!"))
+    assert not isinstance(result, TenfoldError), result
