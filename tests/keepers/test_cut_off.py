@@ -351,6 +351,14 @@ def test_a_repeated_join_makes_the_members_home(coop):  # noqa: F811
     tenfold(*arguments[:-1], coop.path / "second", code=4)
 
 
+def test_but_not_once_another_device_has_used_the_invitation(coop):  # noqa: F811
+    arguments = ["join", code := coop.run("invite", "Sam").text, "--home", str(coop.path / "laptop")]
+    with mock.patch("tenfold.cli.join.begin_as_member", side_effect=Killed), pytest.raises(Killed):
+        main(arguments)
+    coop.join("desktop", code)
+    assert b"has been used" in tenfold(*arguments, code=4).stderr
+
+
 def test_doctor_names_a_full_disk_under_the_servers_own_folder(coop, capsys):  # noqa: F811
     def usage(path):
         return mock.Mock(free=0 if path == folder else 10**12)

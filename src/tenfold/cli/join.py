@@ -50,7 +50,7 @@ async def _join(arguments: argparse.Namespace) -> None:
     keys = invitation.keys
     if add_badge(arguments.home, keys):
         return print(f"This device had already joined. From now on its saves show the name {keys.identity().name}.")
-    if not (has_begun := await finish_joining(arguments.home, keys)):
+    if not (has_begun := await finish_joining(arguments.home, keys, anew=arguments.anew)):
         await join(arguments.home, invitation, known=known, roster=arguments.roster, anew=arguments.anew)
     print(f"This device has joined. Its folder is {arguments.home}.")
     if not keys.secret:

@@ -12,7 +12,7 @@ from tenfold.client.directory.moves.leaving import HOME
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import Keys, check_unused, read_roster
-from tenfold.errors import BadInputError, RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.addresses import AddressBook
@@ -68,15 +68,24 @@ async def begin_as_member(home: Path) -> bool:
     return True
 
 
-async def finish_joining(home: Path, keys: Keys) -> bool:
+async def finish_joining(home: Path, keys: Keys, *, anew: bool) -> bool:
     """Whether a run with this invitation was cut off there before its first saves, which have now been made."""
-    with suppress(TenfoldError):
-        if not keys.secret and load_device(home).keys.seed == keys.seed:
-            async with connect(home, timeout_s=FIRST_SAVE_S) as grid:
-                if not await grid.aliases.all():
-                    await grid.aliases.provide(HOME)
-                    return True
-    return False
+    try:
+        if keys.secret or (device := load_device(home)).keys.seed != keys.seed:
+            return False
+        async with connect(home, timeout_s=FIRST_SAVE_S) as grid:
+            try:
+                if await grid.aliases.directory.entries():
+                    return False
+            except NotFoundError:
+                if not anew:  # Another device may have used it since.
+                    await _check_first_use(device.keys, device.book())
+            await grid.aliases.provide(HOME)
+            return True
+    except UsedInvitationError:
+        raise
+    except TenfoldError:
+        return False
 
 
 def recovery_code(home: Path) -> str:
