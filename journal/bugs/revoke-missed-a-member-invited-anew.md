@@ -20,5 +20,6 @@ That also mends a `code --anew` that is killed between the roster and the list: 
 **Cost.** Revoking a former keeper's member takes 68 bytes of the roster, not 34, and `rekey` twice as much too. One who is invited anew after a `rekey` signs as "NAME (unverified)", as all who have a device key do.
 
 **What is left.** For a member who never enrolled, `--anew` signs nothing, so the backup cannot know of it. Its `quota` goes to the old id. Its `rekey` shuts the devices out, but they refuse the code as another member's; `coop rekey NAME --id ID` then works.
+An independent tester found the mirror image, which also has an expected failure and no attempt: the copy that ran `--anew` has forgotten the old id, so its `revoke` misses devices that the backup's `rekey` has let in.
 
 **Tests.** `tests/keepers/test_namesakes.py::test_a_member_whom_another_copy_has_invited_anew_is_revoked_too` and those after it, and on real processes `tests/keepers/test_cut_off.py::test_a_backup_finds_the_members_whom_the_lost_folder_has_invited_anew`

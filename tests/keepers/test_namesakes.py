@@ -191,3 +191,12 @@ def test_a_member_whom_another_copy_has_invited_anew_is_rekeyed(coop, new_id):
 def test_such_a_member_gets_the_quota_although_that_copy_has_signed_nothing(coop, new_id):
     coop("quota", "Sam", "2 GB")
     assert opened().book.quota_of(new_id, 0) == 2 * 10**9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list keeps one id for each member")
+def test_that_copy_revokes_the_old_id_too_once_this_one_has_let_it_in(coop, new_id):
+    with Cooperative.open(Path("cooperative")) as keeper:
+        keeper.rekey("Sam")
+    coop("catch-up", "cooperative/roster", "--dir", "lost")
+    coop("revoke", "Sam", "--dir", "lost")
+    assert opened("lost").roster.barred == {new_id, keeper.member("Sam").key}
