@@ -6,13 +6,13 @@
 
 **Cause.** The folder asked only about the key that it knew, and `unshare` ends that key.
 
-**Fix.** If the key has ended, the folder looks in the share's trashes for the file's name, or that of a directory above it. It deletes its copy only if the file there has exactly the same content.
-Neither the name nor the unsharing is proof: a namesake may be in the trash, and an owner may unshare a directory and then end the share.
-A first version also looked above the share. A tester showed that the member's own former directory of the link's name, about to expire, then passed for it.
+**Fix, of the words only.** The message now names both causes. The copy still stays until the member deletes it.
 
-**Left.** A file's copy does not record which key it had, and a read cap opens no trash. So the folder still keeps its copy of a file that was unshared and renamed, or edited, or in a read-only share. The message now names both causes.
-Undoing the rule would bring back the loss of last copies, which is worse.
+**Attempt, since undone.** If the key had ended, the folder looked in the trashes for the file's name, and deleted its copy if a file there had exactly the same content. That followed the removal.
+But a tester showed that the member's own former directory of the link's name, about to expire, passed for the file, so that a last copy left the folder.
+Looking only in the share's trashes mended that case. Still, an older namesake there passes in the same way, and may go a moment later with the rest of the share.
 
-**Cost.** One download of the removed file, if its size is the same.
+**Why it stays.** A file's copy does not record which key it had, and a read cap opens no trash. The unsharing is no proof either, since an owner may unshare a directory and then end the share.
+Undoing the rule for last copies would bring back their loss, which is worse.
 
-**Test.** `sync/test_last_copy.py`, from `test_a_file_that_gets_a_new_key_and_then_goes_to_the_trash_is_no_last_copy` on. The one for a rename is expected to fail.
+**Test.** `sync/test_last_copy.py`, from `test_a_file_that_gets_a_new_key_and_then_goes_to_the_trash_is_no_last_copy` on. Those of a new key are expected to fail. Those of namesakes pass.

@@ -10,7 +10,7 @@ saved meanwhile are spared. So a file of a share is deleted here only while the 
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
@@ -32,15 +32,15 @@ from tenfold.errors import DeletedError, NotFoundError
 from tenfold.format import pointer
 from tenfold.format.caps import VerifyCap, WriteCap
 from tenfold.format.sections import Tag
-from tenfold.frontends.sync.disk.content import BLOCK_BYTES, ChangedError, digest_of_bytes
+from tenfold.frontends.sync.disk.content import ChangedError
 from tenfold.frontends.sync.grid.grid_tree import node_of
 from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
-from tenfold.frontends.sync.trees import DELETED, TOP, Local, Remote, above, name_of, parent_of
+from tenfold.frontends.sync.trees import DELETED, TOP, Remote, above, name_of, parent_of
 
 log = logging.getLogger(__name__)
 
 DELETED_FOR_GOOD = (
-    "it has been deleted for good, or unshared and moved away, so this copy may be the last."
+    "it has been deleted for good, or unshared and then moved or removed, so this copy may be the last."
     " Delete it here too, or rename it to have it saved"
 )
 _T = TypeVar("_T")
@@ -68,16 +68,10 @@ async def _is_freeing(snapshot: Snapshot) -> bool:
     return any(HIDDEN in key and stored_state(raw) is State.DISCARDED for key, raw in await scan(snapshot))
 
 
-async def _digest_if_sized(size: int, snapshot: Snapshot) -> bytes | None:
-    if snapshot.size != size:
-        return None
-    return b"".join([digest_of_bytes(await snapshot.read(at, BLOCK_BYTES)) for at in range(0, size, BLOCK_BYTES)])
-
-
 def _may_have_been_conditional(item: Item) -> bool:
     """`rm -r` removes a tree whatever it has, and colleagues may go on working in that."""
     is_tree = item.entry.kind is Kind.DIRECTORY
-    return item.entry.fingerprint > UNKNOWN and (item.how is How.EMPTIED or not is_tree)
+    return item.entry.counted and item.entry.fingerprint > UNKNOWN and (item.how is How.EMPTIED or not is_tree)
 
 
 class Following:
@@ -87,25 +81,20 @@ class Following:
 
     async def check(self, path: str, was: Remote) -> None:
         """For something that the grid has lost. Raises `OutdatedError` if that removal has now been undone."""
-        async for at, parent, item in self._removals_of(path):
-            inside, is_edited = path[len(at) + 1 :], partial(has_new_work, self._grid, item.entry, item.since_us)
-            is_candidate = _may_have_been_conditional(item) and await self._has(item.entry, inside, was)
-            if is_candidate and await self._shared(item, is_edited):
-                with self._remote.changing(holder := self._grid.directory(parent.write_cap)):
-                    await self._remote.check_shared(parent_of(at), parent)
-                    await self._shared(item.entry, partial(_put_back, holder, item))
-                raise OutdatedError
-
-    async def _removals_of(self, path: str) -> AsyncIterator[tuple[str, Entry, Item]]:
-        """What the trashes have under its name, or that of a directory above it. With that path, and its holder."""
         for at in filter(None, (path, *above(path))):
             parent = self._remote.entries.get(parent_of(at))
-            if parent and isinstance(cap := parent.cap, WriteCap) and cap.directory:
-                listed = self._remote.tree.open.get(parent_of(at))
-                for item in (await self._shared((cap, listed), partial(self._removed_from, cap))).get(name_of(at), ()):
-                    yield at, parent, item
+            if not (parent and isinstance(cap := parent.cap, WriteCap) and cap.directory):
+                continue
+            listed = self._remote.tree.open.get(parent_of(at))
+            for item in (await self._shared((cap, listed), partial(self._removed_from, cap))).get(name_of(at), ()):
+                is_edited = partial(has_new_work, self._grid, item.entry, item.since_us)
+                if await self._has(item.entry, path[len(at) + 1 :], was) and await self._shared(item, is_edited):
+                    with self._remote.changing(holder := self._grid.directory(cap)):
+                        await self._remote.check_shared(parent_of(at), parent)
+                        await self._shared(item.entry, partial(_put_back, holder, item))
+                    raise OutdatedError
 
-    async def check_not_last(self, path: str, was: Remote, mine: Local) -> None:
+    async def check_not_last(self, path: str, was: Remote) -> None:
         """For a file. A row is dropped only once all under it is freed, so rows are read first."""
         shares = self._remote.shares.intersection(above(path))
         if TOP in shares:
@@ -113,29 +102,10 @@ class Following:
                 shares -= {TOP} if self._remote.top in await self._shared(TOP, self._grid.aliases.tops) else set()
         if shares or was.may_be_last:
             freeing = [await self._is_freeing(share) for share in shares]
-            if await has_ended(self._grid, was) and (
-                was.may_be_last or not await self._is_in_trash(path, mine, max(shares, key=len))
-            ):
+            if await has_ended(self._grid, was):
                 raise PathError(DELETED_FOR_GOOD)
             if any(freeing):
                 raise ChangedError("it may be being deleted for good")
-
-    async def _is_in_trash(self, path: str, mine: Local, share: str) -> bool:
-        """In one of that share. `unshare` gives a file another key, so only its content tells."""
-        async for at, _, item in self._removals_of(path):
-            if share not in above(at):
-                break
-            with suppress(NotFoundError):
-                entry = await self._under(item.entry, path[len(at) + 1 :])
-                cap = entry.cap if entry and entry.kind is Kind.FILE else None
-                if cap and await self._grid.file(cap).look(partial(_digest_if_sized, mine.size)) == mine.content:
-                    return True
-        return False
-
-    async def _under(self, removed: Entry, inside: str) -> Entry | None:
-        if inside and removed.kind is Kind.DIRECTORY:
-            return await (self._grid.path(removed.write_cap) / inside).find()
-        return None if inside else removed
 
     async def _is_freeing(self, share: str) -> bool:
         if not ((entry := self._remote.entries.get(share)) and entry.cap):
@@ -149,14 +119,14 @@ class Following:
         _, _, hidden = await listing(self._grid, directory)
         rows = filter(is_bound_for_trash, hidden)
         for item in [*(unfiled_item(place, row) for row in rows), *await Walk(self._grid).in_trash(place)]:
-            if item and item.entry.counted and item.entry.cap:
+            if item and _may_have_been_conditional(item):
                 found.setdefault(fold(item.name), []).append(item)
         return found
 
     async def _has(self, removed: Entry, inside: str, was: Remote) -> bool:
         """Whether it has that very version, at this path under it."""
         try:
-            entry = await self._under(removed, inside)
+            entry = await (self._grid.path(removed.write_cap) / inside).find() if inside else removed
             if not entry or node_of(entry).identity != was.identity:
                 return False
             if inside or entry.kind is not Kind.FILE:

@@ -668,7 +668,7 @@ class Steps:
         if step.do is Do.REMOVE_LOCAL and step.synced:
             await self._following.check(step.path, step.synced.remote)
             if step.local.size and step.synced.remote.kind is Kind.FILE:  # An empty one may skip the trash.
-                await self._following.check_not_last(step.path, step.synced.remote, step.local)
+                await self._following.check_not_last(step.path, step.synced.remote)
         await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
