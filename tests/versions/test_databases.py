@@ -242,6 +242,20 @@ async def test_but_not_beside_an_earlier_database_that_came_by_the_same_names(wo
     assert "db-wal" not in await texts(root)
 
 
+@pytest.mark.parametrize("log", ["old-wal", "db-wal"])
+@on_device()
+async def test_a_log_comes_back_although_two_databases_were_renamed_before_their_logs(world, grid, log):
+    root = await tree(grid)
+    for name in "db", "db-wal", "new", "new-wal":
+        await (root / name).create(SQLITE + name.encode())
+    for old, new in ("db", "old"), ("new", "db"), ("db-wal", "old-wal"), ("new-wal", "db-wal"):
+        await (root / old).rename(root / new)
+    await asyncio.sleep(10)
+    await (root / log).remove()
+    await root.restore(everything=True)
+    assert log in await texts(root)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row says which directory its file came from")
 @on_device()
 async def test_so_it_does_if_both_came_from_another_directory(world, grid):
