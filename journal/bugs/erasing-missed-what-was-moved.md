@@ -8,6 +8,8 @@
 
 **Fix.** They walk again until two walks have read the same versions, and act on all that any walk has met. After four walks they go on with a warning, since a colleague who keeps adding files must not block them.
 
+Another tester restored a directory during `trash empty`, and what lay in its own trash survived. So the emptying starts again if a directory that it was to delete still exists.
+
 **Cost.** Two walks instead of one, and four while the tree keeps changing.
 
 **Left.** Something that dodges all four walks is still missed, with that warning. Sealing the tree, as `unshare` does, would save every directory and refuse colleagues' moves. `ls -r` and `check -r` still make one pass, as `find` does.

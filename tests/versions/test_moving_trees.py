@@ -5,9 +5,10 @@ from unittest import mock
 
 import pytest
 
+from tenfold.client.directory.trash import emptying
 from tenfold.client.directory.trees.walking import Walk
 from tenfold.errors import RefusedError
-from tests.versions.helpers import contents, on_device, tree
+from tests.versions.helpers import contents, on_device, texts, tree
 
 
 @contextmanager
@@ -48,6 +49,21 @@ async def test_its_trash_is_emptied(world, grid):
     with dodging(grid, top, 1):
         await top.empty_trash()
     assert await top.trash() == []
+
+
+@on_device()
+async def test_so_it_is_if_it_is_restored_meanwhile(world, grid):
+    async def restore_and_discard(session, items):
+        if not await (top / "d").find():
+            await (top / "d").restore()
+        await discard(session, items)
+
+    top, discard = await tree(grid, "d/secret", "d/f"), emptying.discard
+    await (top / "d/secret").remove()
+    await (top / "d").remove(recursive=True)
+    with mock.patch.object(emptying, "discard", restore_and_discard):
+        await top.empty_trash()
+    assert (await top.trash(), await texts(top)) == ([], {"d/f": b"d/f"})
 
 
 @on_device()

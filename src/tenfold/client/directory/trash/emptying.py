@@ -13,6 +13,7 @@ from tenfold.client.directory.legacy import marks as legacy_marks
 from tenfold.client.directory.links.removed_links import held_back, warn_of_lasting_caps
 from tenfold.client.directory.removal.removing import for_good
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.stored.asking import Presence, presence
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash import into_history
 from tenfold.client.directory.trash.filing import ROWS_AT_ONCE
@@ -102,6 +103,9 @@ async def _empty(session: Session, directory: WriteCap, *, is_repeat: bool) -> N
     with finishing("only some of the trash may be emptied"):
         await discard(session, going)
         await each([edge for edge in half_freed(walk) if _was_trash(edge, walk)], partial(_free_for_good, session))
+        directories = [session.file(item.entry.write_cap) for item in going if item.inside and item.entry.counted]
+        if Presence.EXISTS in await each(directories, presence):  # It may have been restored, with its own trash.
+            raise _OvertakenError
     for refusal in held.values():
         with finishing(f"the trash is emptied but for {len(held)} of its entries", lambda: is_repeat or bool(going)):
             raise refusal
