@@ -22,5 +22,6 @@ A link or an alias to the folder, in place of the move, did the same.
 It had a key that the first run had noted, so it passed. An entry now counts the moves that may have left a share, and an unsharing clears that count. So a tree that holds such an entry is named too.
 A move out of any alias but `home:`, or one by 0.6.0, counts as such a move, and so costs another `unshare`.
 An independent tester then showed that a link in the open tree, since removed, does the same. So a cap that was given out counts too, and any hard link, since no row says where a file's other names have been.
+So does the cap of the tree's top. Two older tests asked for that between the runs, to see that the tree was not unshared again, and now compare its version.
 
 **Tests.** `test_a_second_run_gives_no_all_clear_for_a_folder_that_has_visited_an_open_tree`, and the one after it.

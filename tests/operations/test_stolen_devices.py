@@ -125,11 +125,11 @@ def test_a_read_only_link_is_named_until_its_owner_unshares_and_a_second_run_era
     zoe("ln", grid.cli("cap", "read", "payroll:").text, "home:payroll")
     code = new_key(grid)
     assert b"home:payroll is another member's" in zoe("rekey", code, "--unshare", code=4).stderr
-    home = zoe("cap", "read", "home:").text
     grid.cli("unshare", "payroll:")
     zoe("ln", grid.cli("cap", "read", "payroll:").text, "home:fresh")
+    home = zoe("stat", "home:").text
     zoe("rekey", code, "--unshare")
-    assert zoe("cap", "read", "home:").text == home
+    assert zoe("stat", "home:").text == home
 
 
 @pytest.mark.parametrize("way", ["move", "link", "alias"])
@@ -143,9 +143,9 @@ def test_a_second_run_gives_no_all_clear_for_what_has_come_from_an_open_tree(mak
     ways = {"move": ("mv", "team:mine", "home:mine"), "link": ("ln", known, "home:mine")}
     zoe(*ways.get(way, ("alias", "add", "mine", known)))
     zoe("alias", "remove", "team")
-    home = zoe("cap", "read", "home:").text
+    home = zoe("stat", "home:").text
     assert b"mine'" in zoe("rekey", code, "--unshare", code=4).stderr
-    assert zoe("cap", "read", "home:").text == home
+    assert zoe("stat", "home:").text == home
     zoe("unshare", "home:") if way == "move" else grid.cli("unshare", "team:")
     zoe("rekey", code, "--unshare")
     assert zoe("ls", known, code=None).returncode
@@ -182,7 +182,7 @@ def test_a_second_run_gives_no_all_clear_for_a_folder_that_has_visited_an_open_t
     assert zoe("rekey", code, "--unshare", code=None).returncode
 
 
-@pytest.mark.parametrize("linked", ["mine", "mine/f", "mine/twin"])
+@pytest.mark.parametrize("linked", ["", "mine", "mine/f", "mine/twin"])
 def test_nor_for_what_has_had_a_link_there(make_grid, linked):
     zoe = Member(grid := make_grid(), "zoe")
     zoe("alias", "add", "team", grid.cli("mkdir").text)

@@ -160,11 +160,11 @@ async def _refuse_if_grown(grid: Grid, alias: Entry, fresh: set[bytes]) -> None:
 
     One that has been in a share since, or was given out, may have shown its fresh key there. So may any hard link.
     """
-    for item in (await Walk(grid).through([Place.of(alias.write_cap)])).items:
-        entry = item.entry
+    items = (await Walk(grid).through([Place.of(alias.write_cap)])).items
+    for path, entry in [(".", alias.but(owned=True))] * alias.given + [(item.path, item.entry) for item in items]:
         if entry.counted and (entry.may_be_known or entry.register or any(c.index not in fresh for c in entry.caps)):
             raise RefusedError(
-                f"it has new, linked or shared files since it was unshared, such as {item.path!r}, whose caps the"
+                f"it has new, linked or shared files since it was unshared, such as {path!r}, whose caps the"
                 f" thief may have read; run 'tenfold unshare {alias.name}:', which erases its history again"
             )
 
