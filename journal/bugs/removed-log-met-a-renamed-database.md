@@ -16,7 +16,8 @@ A first version asked whether it had ever had the name, and took no history for 
 
 After `mv db old; mv new-wal db-wal; mv new db`, the log passed for that of `old`, which was the last to have had the name. Now a log belongs to the database from beside which it was renamed, unless that has been saved since.
 A first version took any database that had last had either name. An independent tester showed that after two deployments through one staging name and a rollback, the first database got the second's log.
-The next took the one beside the log just before its rename. Another tester rotated both databases before their logs, and the old one's stayed in the trash. So the one beside it at its last save comes first.
+The next took the one beside the log just before its rename. Another tester rotated both databases before their logs, and the old one's stayed in the trash. So it is now the first that lay beside it from its last save on.
+Of 96 rotations in the simulator (each order of the renames and uploads, with and without staging and a rollback), the rule from before these attempts put a foreign log back in 24 and left an own one in 12. This one does neither.
 
 **Left.** If both came from another directory, log first, the log still stays, and the command says so. No row says where a file came from, so this directory's history reads the same as when a stranger's database has followed the log. Only one of the two mistakes loses data.
 

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import nullcontext, suppress
 from functools import partial
+from itertools import permutations, product
 
 import pytest
 
@@ -242,18 +243,26 @@ async def test_but_not_beside_an_earlier_database_that_came_by_the_same_names(wo
     assert "db-wal" not in await texts(root)
 
 
-@pytest.mark.parametrize("log", ["old-wal", "db-wal"])
+ROTATION = ("db", "old"), ("db-wal", "old-wal"), ("new", "db"), ("new-wal", "db-wal")
+ORDERS = [order for order in permutations(range(4)) if all(order.index(at) < order.index(at + 2) for at in (0, 1))]
+
+
+@pytest.mark.parametrize("order", ORDERS)
+@pytest.mark.parametrize("endings", [["", "-wal"], ["-wal", ""]])
 @on_device()
-async def test_a_log_comes_back_although_two_databases_were_renamed_before_their_logs(world, grid, log):
-    root = await tree(grid)
-    for name in "db", "db-wal", "new", "new-wal":
-        await (root / name).create(SQLITE + name.encode())
-    for old, new in ("db", "old"), ("new", "db"), ("db-wal", "old-wal"), ("new-wal", "db-wal"):
-        await (root / old).rename(root / new)
-    await asyncio.sleep(10)
-    await (root / log).remove()
-    await root.restore(everything=True)
-    assert log in await texts(root)
+async def test_in_any_order_of_a_rotation_a_log_comes_back_beside_its_own_database_only(world, grid, order, endings):
+    for log, is_swapped in product(["old-wal", "db-wal"], [False, True]):
+        root = await tree(grid)
+        for name, ending in product(["db", "new"], endings):
+            await (root / (name + ending)).create(SQLITE + name.encode())
+        for old, new in (ROTATION[at] for at in order):
+            await (root / old).rename(root / new)
+        await asyncio.sleep(10)
+        await (root / log).remove()
+        for old, new in [("db", "spare"), ("old", "db"), ("spare", "old")] * is_swapped:
+            await (root / old).rename(root / new)
+        await root.restore(everything=True)
+        assert (log in await texts(root)) != is_swapped
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row says which directory its file came from")
