@@ -188,6 +188,17 @@ def test_a_lost_folder_is_replaced_and_so_is_its_successor(coop):
     wait_for(lambda: len(grid.holders(fresh)) == 10)
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_local_grid_knows_its_servers_although_its_home_has_not_heard_of_a_succession(coop, is_restarted):
+    coop.name_trustees()
+    coop.enrol(coop.grid.home)
+    coop.take_over(*coop.propose("2", coop.keeper / "roster", "--not-stolen"))
+    for verb in ("down", "up") * is_restarted:
+        tenfold("grid", verb, "--dir", coop.grid.folder)
+    said = tenfold("grid", "status", "--dir", coop.grid.folder).text
+    assert len(re.findall(r"\bready\b", said)) == 10, said
+
+
 def test_a_take_over_that_was_cut_off_is_finished_although_a_thief_has_split_the_groups_since(
     coop, monkeypatch, capsys
 ):

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from tenfold.admin.census import Census
@@ -16,7 +16,8 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.grid import ports, processes
 from tenfold.grid.layout import Layout
 from tenfold.protocol.membership.roster import ServerEntry, ServerKeys
-from tenfold.protocol.wire.status_messages import Status
+from tenfold.protocol.wire.messages import Refused
+from tenfold.protocol.wire.status_messages import GetStatus, Status
 from tenfold.server.run import run_server
 
 READY_TIMEOUT_S = 180
@@ -75,7 +76,8 @@ def down(layout: Layout) -> None:
 
 async def statuses(layout: Layout) -> list[Status | None]:
     with closing(census := _census(layout)):
-        return await census.statuses(_entries(layout))
+        entries = _entries(layout)
+        return await _ask(layout, census, entries, range(len(entries)))
 
 
 def _start(layout: Layout, folders: Sequence[Path]) -> None:
@@ -91,14 +93,15 @@ def _start(layout: Layout, folders: Sequence[Path]) -> None:
 async def _until_ready(layout: Layout) -> list[Status]:
     """Asking all of them again and again would slow them. So it waits for one, and only then asks the rest."""
     deadline = time.monotonic() + READY_TIMEOUT_S
-    waiting = dict(enumerate(_entries(layout)))
+    entries = _entries(layout)
+    waiting = list(range(len(entries)))
     ready: dict[int, Status] = {}
     asked = [min(waiting)]
     with closing(census := _census(layout)):
         while True:
-            answers = zip(asked, await census.statuses([waiting[index] for index in asked]), strict=True)
+            answers = zip(asked, await _ask(layout, census, entries, asked), strict=True)
             ready |= {index: status for index, status in answers if status and status.is_caught_up}
-            waiting = {index: entry for index, entry in waiting.items() if index not in ready}
+            waiting = [index for index in waiting if index not in ready]
             if not waiting:
                 return list(ready.values())
             first = layout.server(min(waiting))
@@ -106,6 +109,22 @@ async def _until_ready(layout: Layout) -> list[Status]:
                 raise UnavailableError(f"server {first.name} did not get ready; see {first / processes.LOG_FILE}")
             asked = list(waiting) if len(asked) == 1 and asked[0] in ready else [min(waiting)]
             await asyncio.sleep(POLL_S)
+
+
+async def _ask(
+    layout: Layout, census: Census, entries: list[ServerEntry], indexes: Sequence[int]
+) -> list[Status | None]:
+    """Servers whose keys or keeper have changed tell the home only of their roster. Taking that updates `entries`."""
+    replies = await census.ask_all([entries[index] for index in indexes], GetStatus())
+    if newest := max((reply.roster for reply in replies if isinstance(reply, Refused)), default=0):
+        device = load_device(layout.home)
+        if newest > device.roster.serial:
+            with suppress(UnavailableError):
+                await census.exchange_news(book := device.book())
+                device.keep(book)
+            entries[:] = _entries(layout)
+            return await census.statuses([entries[index] for index in indexes])
+    return [reply if isinstance(reply, Status) else None for reply in replies]
 
 
 def _census(layout: Layout) -> Census:
