@@ -26,3 +26,6 @@ Without the last two fixes every simulated store passed, and real servers still 
 **Cost.** On a filled disk, a nearly empty store takes a few rows fewer.
 
 **Tests:** `test_so_they_do_if_each_has_a_checkpoint_of_its_own` in `tests/store/test_shared_disks.py`. The one after it is the expected failure for what is left.
+
+**Also left,** found by an independent tester of the fix, and there before it too. After 37 failed new files, a filled server that is restarted stays `catching up`. In one run with four of them, three deletions of three were unavailable.
+The simulator shows it, and not without the failed files. The cause was not examined, and no fix was tried. The expected failure is the last test in `tests/simulation/test_room_on_disks.py`.

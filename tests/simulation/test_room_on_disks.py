@@ -10,6 +10,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.server.repair.jobs import Job
 from tenfold.server.repair.room import Room
+from tests.repair.test_leaving import status
 from tests.simulation.machines import outcome
 from tests.simulation.splicing import created
 from tests.simulation.world import simulated
@@ -228,3 +229,21 @@ async def test_what_is_removed_while_four_disks_are_filled_can_be_restored(world
     assert not isinstance(await outcome(device.run(path.remove())), TenfoldError)
     await asyncio.sleep(20)
     await device.run(path.restore())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not become a witness again")
+@simulated(converges=False, history=True)
+async def test_a_filled_server_catches_up_after_a_restart_although_it_has_refused_many_files(world):
+    device = world.device()
+    for _ in range(3):
+        await device.create(bytes(3000))
+    await asyncio.sleep(6)
+    for server in world.servers[:4]:
+        server.drive.fill()
+    for _ in range(37):
+        await outcome(device.run(device.grid.create(bytes(100))))
+        await asyncio.sleep(3)
+    server.kill()
+    server.start()
+    await asyncio.sleep(120)
+    assert (await status(server)).ready
