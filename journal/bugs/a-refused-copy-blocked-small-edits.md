@@ -9,6 +9,8 @@ With directories sealed likewise, 0 of 20 removals worked, against 20 before.
 
 **Fix.** The device first asks the holders how much room they have, and makes no copy if one says too little and fewer than seven say enough. Liars cannot bring that about while the other seven answer.
 The first rule wanted four to say too little. An independent tester broke it with three filled disks and one server down.
+Another showed that the second rule let a restart of 3 s make a file's overwrite final. So files have the first rule again, and there the save fails, which has an expected failure.
+Directories keep the second: what they lose is the way back to their old names, while removed files go to the trash.
 
 **What is left.** A disk that fills between the question and the copy. Any large save on four filled disks blocks its file in the same way, until there is room. Six holders have it, so with three liars it cannot be told from a confirmed save, and must not be passed over. That has an expected failure.
 

@@ -22,4 +22,6 @@ That also mends a `code --anew` that is killed between the roster and the list: 
 **What is left.** For a member who never enrolled, `--anew` signs nothing, so the backup cannot know of it. Its `quota` goes to the old id. Its `rekey` shuts the devices out, but they refuse the code as another member's; `coop rekey NAME --id ID` then works.
 An independent tester found the mirror image, which also has an expected failure and no attempt: the copy that ran `--anew` has forgotten the old id, so its `revoke` misses devices that the backup's `rekey` has let in.
 
+**A test that was replaced.** The expected failure for `list` had a roster with no succession, where the fix is off, so its old body still fails. The test on real processes has its case, with a real succession. The two remaining expected failures use that same roster, and may need a real one to show a fix.
+
 **Tests.** `tests/keepers/test_namesakes.py::test_a_member_whom_another_copy_has_invited_anew_is_revoked_too` and those after it, and on real processes `tests/keepers/test_cut_off.py::test_a_backup_finds_the_members_whom_the_lost_folder_has_invited_anew`

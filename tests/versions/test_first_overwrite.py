@@ -9,7 +9,7 @@ import pytest
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.client.directory.lease import Lease, lease_cap
 from tenfold.client.directory.register import Register
-from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError, UnavailableError
+from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.frontends.change_logs import provide_log
@@ -211,6 +211,28 @@ async def test_no_copy_is_left_on_six_holders_in_the_way_of_every_edit(world):
     await fill_four_disks(world, device)
     await device.run(file.truncate(3))
     assert await device.run(file.read()) == OLD[:3]
+
+
+async def cut_on_three_filled_disks_with_a_holder_down(world):
+    """Returns whether that has worked. If so, the file must have history."""
+    file = await (device := world.device()).run(device.grid.create(8 * OLD))
+    await device.run(upgrade(world, device.grid, file))
+    await fill_four_disks(world, device, stopped=1)
+    if isinstance(await outcome(device.run(file.truncate(3))), TenfoldError):
+        return False
+    assert (await device.run(file.own_header())).history
+    return True
+
+
+@simulated(converges=False)
+async def test_a_holder_that_is_down_does_not_make_an_overwrite_final(world):
+    await cut_on_three_filled_disks_with_a_holder_down(world)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy reaches only six holders")
+@simulated(converges=False)
+async def test_nor_does_it_make_one_fail(world):
+    assert await cut_on_three_filled_disks_with_a_holder_down(world)
 
 
 @pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="it may have been saved, so edits are built on it")

@@ -151,6 +151,7 @@ async def holders_lack_room(finder: Finder, size: int) -> bool:
     """Whether some say that they lack room for a new version of this size, and too few for a save that they have it.
 
     It would stay on those few, and until there is room no edit could be saved on it, however small.
+    For a file four must say so: a holder that is only restarting must not cost it its content.
     """
     peers, signal, has_room = finder.peers, Signal(), list[bool | None]()
 
@@ -169,4 +170,6 @@ async def holders_lack_room(finder: Finder, size: int) -> bool:
         await signal.until(is_decided, peers.timeout_s)
     finally:
         abandon(tasks)
+    if not finder.cap.directory:
+        return has_room.count(False) > LIARS
     return False in has_room and has_room.count(True) < WRITE_QUORUM
