@@ -19,3 +19,6 @@ The version that stays was accepted only for the leaver's own older copy, and no
 No model covers a finding through later moves. The second test replaces all ten holders.
 
 **Tests:** the two `test_an_unconfirmed_save_…` in `tests/versions/test_handing_over.py`, and the one between them.
+
+Before 0.7.0 that check passed twice more. The outside record with churn and seed 13 passed twice, and failed once between those: a follower had stopped short.
+All five streams of that device fell silent together, during the run's last fault. The checker neither records nor replaces a device that it kills then, which is the likely cause. It was not proved.
