@@ -12,16 +12,20 @@ A first version asked whether it had ever had the name, and took no history for 
 
 **Test.** `versions/test_databases.py::test_a_log_comes_back_beside_a_renamed_database_only_if_that_had_come_before_its_last_save`.
 
-## The fix kept a database's own log in the trash
+## The fix keeps a database's own log in the trash
 
-After `mv db old; mv new-wal db-wal; mv new db`, the log passed for that of `old`, which was the last to have had the name. Now a log belongs to the database from beside which it was renamed, unless that has been saved since.
-A first version took any database that had last had either name. An independent tester showed that after two deployments through one staging name and a rollback, the first database got the second's log.
-The next took the one beside the log just before its rename. Another tester rotated both databases before their logs, and the old one's stayed in the trash. So it is now the first that lay beside it from its last save on.
-Of 96 rotations in the simulator (each order of the renames and uploads, with and without staging and a rollback), the rule from before these attempts put a foreign log back in 24 and left an own one in 12. This one does neither.
+After `mv db old; mv new-wal db-wal; mv new db`, the log passes for that of `old`, which was the last to have had the name. Three rules were tried that go by the log's former name. An independent tester broke each, with a foreign log that came back:
 
-**Left.** If both came from another directory, log first, the log still stays, and the command says so. No row says where a file came from, so this directory's history reads the same as when a stranger's database has followed the log. Only one of the two mistakes loses data.
+| The log belongs to | What broke it |
+|---|---|
+| the last to have had either name | two deployments through one staging name, and a rollback |
+| the one beside it just before its rename | both databases rotated before both logs |
+| the first beside it since its last save | a stale database under the staging name, or both logs rotated first and renamed again |
 
-**Tests.** `test_a_log_comes_back_although_it_was_renamed_into_place_before_its_database`, and the `xfail` after it.
+The same renames can mean either, so this stays open. The last rule is kept only as a veto, which can never bring a log back. Without it, a foreign log came back in 24 of 96 rotations in the simulator.
+Its cost is that a log which first lay beside a stale database now stays in the trash too, with the warning.
+
+**Tests.** The `xfail` `test_a_log_comes_back_although_it_was_renamed_into_place_before_its_database`, and the two tests after it.
 
 ## Without history, two databases that swapped names
 
