@@ -1,4 +1,4 @@
-# Former holders freed earlier versions that nobody had fetched
+# Former holders freed earlier versions that nobody had fetched (K2, K100)
 
 **Found** by independent testers of the store, on real processes, and by reading the code. It showed in five ways, with no disk lost:
 

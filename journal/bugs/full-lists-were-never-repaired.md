@@ -39,7 +39,7 @@ took that from 5 to 3 of 16 seeds. That is too little for a guess: [the patch](.
 
 **A fault beside it.** An adopted version's age was counted back from its adoption, not from its listing. Each slow repair so moved its end later, and a restore then missed that it was inexact. It now counts from the question.
 
-## Signed times that go backwards
+## Signed times that go backwards (K91)
 
 A review of the known bugs took this up. Dropping a version could then change the rank of the one before, so a holder that thinned at once chose other versions than one that thinned in steps.
 `keeping.ranks` now drops them in turn. Test: `tests/versions/test_rules.py::test_holders_thin_alike_however_far_each_has_got_although_signed_times_go_backwards`.

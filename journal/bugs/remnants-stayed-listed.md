@@ -38,7 +38,7 @@ Rot further on still leaves it listed, and is an error when it is read.
 
 Tests: `tests/versions/test_full_lists.py` and `test_mending.py`.
 
-## Repair from three shares
+## Repair from three shares (K1)
 
 A review of the known bugs pointed out that readers believed a version on three holders, and repair did not, so one bad sector ended it.
 Repair now shares the readers' rule, `Lists.believed`. It takes the lowest of the three ages, and counts the version as new while any holder is silent; `model/keeping.py` checks that.

@@ -1,4 +1,4 @@
-# A restart postdated the saves that it replayed
+# A restart postdated the saves that it replayed (K3)
 
 Six or more holders went down within seconds of a save, for 15 minutes. A restore to a time in the outage then gave the version before that save, with no warning.
 In random schedules with such outages, 11 of 40 seeds gave an old version silently. In one, 20 s of outage were enough to hide an edit that was not kept.

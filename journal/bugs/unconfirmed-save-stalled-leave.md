@@ -1,4 +1,4 @@
-# One unconfirmed save kept `leave` from returning
+# One unconfirmed save kept `leave` from returning (K82)
 
 **Found** by an independent tester, from the stall in [the check of 0.6.0](../checking-0-6.md). Four of ten servers were killed under some appends. Later `leave` waited for ever, and up to five others stayed `catching up`.
 
