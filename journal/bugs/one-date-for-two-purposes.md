@@ -5,7 +5,7 @@
 | What showed | Cause | Fix |
 |---|---|---|
 | After disks were replaced, `--at` silently gave the version before | Repair passed a late holder's date on as if it had been seen | A date is marked as seen or not. Only four seen dates that agree overrule a signed time; others give a warning |
-| A backdated save before a power cut cost the replaced version its last hours | The signed time chose the date of expiry | Expiry and the guard count from the restart. The guess serves only `--at` |
+| A backdated save before a power cut cost the replaced version its last hours (K3) | The signed time chose the date of expiry | Expiry and the guard count from the restart. The guess serves only `--at` |
 | One silent lister upheld a backdated save | It took seven listers to overrule | Four that saw it do |
 | The version before a backdated save was not repaired from six | The signed time made it seem to be lapsing | The date that four saw comes first |
 | A fast clock's time was believed once it had passed | Only the version's own end bounded it | Its parent's end does too. If the parent is not kept, a time within five minutes of one that holders saw to be ahead is moved back by as much, with a warning |

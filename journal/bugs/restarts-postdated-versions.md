@@ -1,4 +1,4 @@
-# A restart postdated the saves that it replayed (K3)
+# A restart postdated the saves that it replayed
 
 Six or more holders went down within seconds of a save, for 15 minutes. A restore to a time in the outage then gave the version before that save, with no warning.
 In random schedules with such outages, 11 of 40 seeds gave an old version silently. In one, 20 s of outage were enough to hide an edit that was not kept.
@@ -21,7 +21,7 @@ So a restore now says that the servers disagree, if any holder bears out the sig
 
 ## Left
 
-A power cut can set the log's time of modification back to an earlier write. A backdated save in the seconds before it can then age the version that it replaces by as long as that server had logged nothing.
+A power cut can set the log's time of modification back to an earlier write. A backdated save in the seconds before it can then age the version that it replaces by as long as that server had logged nothing. That was [fixed later](one-date-for-two-purposes.md).
 A crashed server's folder that is copied without its times counts as one that was away.
 
 **Test:** `tests/versions/test_dates_after_outages.py`.
