@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.client.directory.trash.trashed import trash_cap
+from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 from tests.versions.helpers import moment, on_device, settled, texts, tree
 from tests.versions.test_first_overwrite import fill_four_disks, play, upgrade
@@ -118,17 +119,32 @@ async def test_a_name_that_looks_like_a_trashs_begins_history_too(world, names, 
     await play(world, script)
 
 
+async def large_old_tree(world, grid):
+    root = await tree(grid, "a")
+    await asyncio.gather(*((root / str(number)).symlink(1000 * "x") for number in range(400)))
+    await upgrade(world, grid, await (root / "a").open())
+    return root
+
+
 @pytest.mark.parametrize("stopped", [0, 1])
 @simulated(converges=False)
 async def test_a_name_can_be_removed_where_the_disks_have_no_room_for_the_copy(world, stopped):
-    async def make(grid):
-        root = await tree(grid, "a")
-        await asyncio.gather(*((root / str(number)).symlink(1000 * "x") for number in range(400)))
-        await upgrade(world, grid, await (root / "a").open())
-        return root
-
-    root = await (device := world.device()).run(make(device.grid))
+    root = await (device := world.device()).run(large_old_tree(world, device.grid))
     await fill_four_disks(world, device, stopped)
     await device.run((root / "a").remove(final=True))
     assert not (await device.run(device.grid.file(root.root).own_header())).history
     assert len(await device.run(root.entries())) == 400
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change goes ahead without the copy")
+@simulated(converges=False)
+async def test_a_change_on_three_filled_disks_with_a_holder_down_can_be_undone(world):
+    root = await (device := world.device()).run(large_old_tree(world, device.grid))
+    before, time = await device.run(state(root)), await moment(device.grid)
+    await fill_four_disks(world, device, stopped=1)
+    await device.run((root / "a").set_attributes(mode=0o400))
+    for server in world.servers[:4]:
+        server.drive.make_room()
+    await asyncio.sleep(70)
+    await outcome(device.run(root.restore_to(time)))
+    assert await device.run(state(root)) == before
