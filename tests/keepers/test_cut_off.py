@@ -284,8 +284,8 @@ def test_a_former_keepers_code_leads_an_old_recovery_code_to_the_aliases(coop): 
 
 
 def test_a_backup_finds_the_members_whom_the_lost_folder_has_invited_anew(coop):  # noqa: F811
-    def is_let_in(home):
-        return tenfold("put", "-", "home:note", "--home", home, stdin=b"hi", code=None).returncode != 4
+    def put(home):
+        return tenfold("put", "-", "home:note", "--home", home, stdin=b"hi", code=None).returncode
 
     names = "Sam", "Late", "Idle"
     codes = {name: coop.run("invite", name).text for name in names}
@@ -307,12 +307,12 @@ def test_a_backup_finds_the_members_whom_the_lost_folder_has_invited_anew(coop):
     code = coop.run("rekey", "Late", folder=backup).text
     coop.run("rekey", "Idle", folder=backup)
     coop.publish(folder=backup)
-    wait_for(lambda: not (is_let_in(homes["Late"]) or is_let_in(homes["Idle"])))
+    wait_for(lambda: put(homes["Late"]) == put(homes["Idle"]) == 4)
     tenfold("rekey", code, "--no-unshare", "--home", homes["Late"])
-    assert is_let_in(homes["Late"]) and "2 GB" in tenfold("usage", "--home", homes["Sam"]).text
+    assert put(homes["Late"]) == 0 and "2 GB" in tenfold("usage", "--home", homes["Sam"]).text
     code = coop.run("code", "Idle", "--anew", folder=backup).text
     coop.publish(folder=backup)
-    assert is_let_in(coop.join("idle", code, "--anew"))
+    assert put(coop.join("idle", code, "--anew")) == 0
 
 
 def test_inviting_anew_can_be_repeated_after_any_step(coop):  # noqa: F811
