@@ -10,6 +10,9 @@
 
 **What is left.** Behind stricter routers than cones, nothing can reach a server whose introducers have all moved, so the handbook asks for one open server with a name. A server whose introducers both die is still away for up to 10 s.
 
+**The first symptom is not cured.** On real routers, an independent check of the release saw the last introducer stay `catching up` in six of seven runs, and in the one run with this fix's own commit. The developers' single runs had passed.
+It passes with both introducers up, or ten open servers. In three of four failing runs whose logs were kept, the server announced a new address a second after its restart. The cause was not found, and no test shows it.
+
 **Cost.** About 90 bytes a second for a closed server, by reckoning.
 
 **Test.** `tests/net/test_moved_introducers.py`, `tests/cluster/test_relays.py`

@@ -217,6 +217,21 @@ async def test_a_log_comes_back_although_it_was_renamed_into_place_before_its_da
     assert "db-wal" in await texts(root)
 
 
+@pytest.mark.parametrize("database", ["other", "new"])
+@on_device()
+async def test_such_a_log_stays_away_from_a_strangers_database_and_from_its_own_once_saved(world, grid, database):
+    root = await tree(grid, "db", "other", "new", "new-wal")
+    for name in "db", "other", "new":
+        await (root / name).put(SQLITE + name.encode())
+    for old, new in ("db", "old"), ("new-wal", "db-wal"), (database, "db"):
+        await (root / old).rename(root / new)
+    if database == "new":
+        await (root / "db").put(SQLITE)
+    await (root / "db-wal").remove()
+    await root.restore(everything=True)
+    assert "db-wal" not in await texts(root)
+
+
 @pytest.mark.parametrize("endings", [["", "-wal"], ["-wal", ""]])
 @on_device()
 async def test_it_does_not_beside_an_earlier_database_that_came_by_the_same_names(world, grid, endings):
