@@ -18,7 +18,10 @@ HISTORY = "history"
 VEILED_MOVES = "veiled-moves"
 """A move shows its destination nothing until it is done. Devices before release 0.7.0 refuse the row that hides it."""
 
-FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY, QUOTA_LIST, VEILED_MOVES])
+PROTOCOL_6 = "protocol-6"
+"""Every change of protocol and format in release 0.8.0."""
+
+FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY, QUOTA_LIST, VEILED_MOVES, PROTOCOL_6])
 
 
 def oldest_device_protocol(switched_on: Container[str]) -> int:
