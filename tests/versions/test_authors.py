@@ -1,5 +1,6 @@
 """A version names the member who saved it, or nobody."""
 
+import asyncio
 import json
 
 import msgspec
@@ -13,6 +14,7 @@ from tenfold.format.statements import Header
 from tests.live_grid import tenfold
 from tests.simulation.by_hand import Hand
 from tests.simulation.world import COOPERATIVE, identity, simulated
+from tests.versions.helpers import on_device, tree
 
 KEY = DIGEST = bytes(32)
 
@@ -53,6 +55,48 @@ async def test_a_header_with_no_room_for_its_author_is_saved_without(world):
     file = await world.device().create(b"one")
     await file.device.run(file.device.grid.file(file.cap).edit(fill))
     assert author(Header.parse((await file.append(b"two")).header), file) is None
+
+
+async def append_in_turn(world, grid, file, names):
+    """Within one minute, so that only the first change of author keeps a version."""
+    devices = {name: world.device(name) for name in names}
+    await asyncio.sleep(61 - grid.peers.host.wall_us() / 10**6 % 60)
+    for name in names:
+        await devices[name].run(devices[name].grid.file(file.cap).append(b"x"))
+
+
+@on_device()
+async def test_a_version_names_all_whose_edits_it_is_the_first_to_show(world, grid):
+    file = await grid.create(b"head")
+    await append_in_turn(world, grid, file, ["ann", "bo", "cy", "di", "ann", "ann"])
+    await file.replace(b"anew")
+    await file.append(b"alone")
+    authors = [revision.author for revision in await file.history()]
+    assert authors == ["member", "member", "ann, and via ann: bo, cy, di", "ann", "member"]
+
+
+@on_device()
+async def test_a_save_that_changes_nothing_hides_no_author(world, grid):
+    file = await grid.create(b"head")
+    await append_in_turn(world, grid, file, ["ann", "bo"])
+    await file.touch()
+    await file.append(b"x")
+    assert (await file.history())[0].author == "member, and via member: bo"
+
+
+@on_device()
+async def test_authors_whose_names_do_not_fit_are_called_others(world, grid):
+    file = await grid.create(b"head")
+    await append_in_turn(world, grid, file, names := [letter * 59 for letter in "abcdefgh"])
+    assert (await file.history())[0].author.partition(": ")[2].split(", ") == [*names[1:5], "others"]
+
+
+@on_device()
+async def test_the_member_who_unshares_a_file_does_not_become_its_author(world, grid):
+    root, bo = await tree(grid, "d/f"), world.device("bo")
+    await bo.run(bo.grid.file(await (root / "d/f").cap()).replace(b"by bo"))
+    await (root / "d").unshare()
+    assert [revision.author for revision in await (root / "d/f").history()] == ["unknown"]
 
 
 def test_nobody_can_sign_under_a_name_that_the_cooperative_has_not_given_them():

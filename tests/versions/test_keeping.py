@@ -56,7 +56,7 @@ async def test_a_change_of_author_is_kept_once_a_minute(world, grid):
             await bo.run(bo.grid.file(file.cap).append(b"b"))
         await asyncio.sleep(60)
     listed = [(one.size, one.author) for one in await file.history()]
-    assert listed == [(12, "bo"), (6, "bo"), (1, "member"), (0, "member")]
+    assert listed == [(12, both := "bo, and via bo: member"), (6, both), (1, "member"), (0, "member")]
 
 
 @on_device()

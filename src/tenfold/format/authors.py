@@ -7,9 +7,11 @@ from another version names nobody, so a writer can stay unknown but cannot pass 
 
 import hashlib
 from collections.abc import Iterable, Mapping
+from itertools import accumulate
 from typing import NamedTuple
 
 from tenfold.format.crypto import KEY_BYTES, SIGNATURE_BYTES, Signer, is_signed, tagged_hash, xor
+from tenfold.format.history import NAME_BYTES
 from tenfold.format.sections import Tag, pack
 from tenfold.format.statements import Header
 
@@ -17,6 +19,9 @@ MAX_NAME_BYTES = 64
 NONCE_BYTES = 8
 NO_APPENDERS = bytes(NONCE_BYTES)
 """A step has this section. Release 0.6.0 does not know its flag, but keeps any version that lists appenders."""
+UNKNOWN = "unknown"
+OTHERS = "others"
+_MAX_EARLIER_BYTES = 240
 _NAME_STEP_BYTES = 16
 """Names are padded to a multiple of this, so that a credit's length tells few members apart."""
 _BADGE_AT = KEY_BYTES + SIGNATURE_BYTES
@@ -91,6 +96,23 @@ def appenders_section(members: Iterable[str], read_key: bytes, nonce: bytes) -> 
 
 def appenders_of(header: Header, read_key: bytes) -> list[str]:
     """They are only the word of the version's author, and nobody's if it has none."""
-    section = header.section(Tag.APPENDERS)
+    return _names_in(header.section(Tag.APPENDERS), read_key)
+
+
+def earlier_authors_section(members: Iterable[str], kept: bytes, read_key: bytes, nonce: bytes) -> bytes:
+    """Those who have changed the file since the version `kept`, in versions that history does not keep."""
+    names = list(members)
+    fitting = sum(size <= _MAX_EARLIER_BYTES for size in accumulate(len(name.encode()) + 1 for name in names))
+    return kept + appenders_section(names[:fitting] + [OTHERS] * (fitting < len(names)), read_key, nonce)
+
+
+def earlier_authors_of(header: Header, read_key: bytes) -> list[str]:
+    """Only the author's word too. An older program copies the section unread, so it counts only beside its `kept`."""
+    section = header.section(Tag.EARLIER_AUTHORS)
+    is_valid = header.history and section.startswith(header.history.kept)
+    return _names_in(section[NAME_BYTES:], read_key) if is_valid else []
+
+
+def _names_in(section: bytes, read_key: bytes) -> list[str]:
     names = _veil(section[NONCE_BYTES:], read_key, section[:NONCE_BYTES]).decode(errors="replace")
     return [name for name in names.split("\0") if name and name.isprintable()]
