@@ -63,7 +63,7 @@ async def load(world, options, regular, new):
 
 
 def measure(options, seed):
-    world, regular, new = World(seed, packets=True, history=True), [], []
+    world, regular, new = World(seed, packets=True), [], []
     world.history.complete = False
     if violations := world.run(lambda world: load(world, options, regular, new)):
         raise SystemExit("\n".join(map(str, violations)))

@@ -44,8 +44,8 @@ class Recorder:
             call.end_s, call.outcome, call.error = self.clock(), outcome, error
             self._ended(call)
 
-    async def create(self, grid, session, data):
-        file = await grid.create(data)
+    async def create(self, grid, session, data, **options):
+        file = await grid.create(data, **options)
         with self.call(file.cap.index.hex(), session, "create", data=data):
             return RecordedFile(self, file, session)
 

@@ -18,7 +18,7 @@ def test_a_former_keeper_cannot_name_another_as_an_appender(monkeypatch):
         credit = functools.partial(make_credit, member, badge)
         monkeypatch.setattr(f"tenfold.client.write.{module}.make_credit", lambda _, __, *rest: credit(*rest))
 
-    @simulated(packets=True, converges=False, history=True)
+    @simulated(packets=True, converges=False)
     async def play(world):
         await prepare(world)
         await take_over(world, world.roster)

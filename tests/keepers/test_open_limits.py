@@ -17,7 +17,6 @@ from tenfold.net.link import Link
 from tenfold.peers.fetch import decoded
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.messages import Fetch, Look, Records
 from tests.net.routers import PORT, Machine, routed
 from tests.net.test_sessions import ask
@@ -28,7 +27,6 @@ from tests.simulation.test_audits import accused, audit
 from tests.simulation.test_stolen_keys import seizures, view_on
 from tests.simulation.test_usurpers import tell
 from tests.simulation.world import identity, simulated
-from tests.versions.test_keeping import publish
 
 
 def open_bug(reason):
@@ -126,8 +124,9 @@ async def test_a_code_finds_the_grid_although_nobody_is_left_at_its_seven_addres
 @simulated(converges=False)
 async def test_a_file_from_before_history_keeps_what_a_small_edit_overwrites(world):
     async def script(grid):
+        world.old_files = True
         file = await grid.create(b"old" * 10_000)
-        await publish(world, grid, features=(HISTORY,))
+        world.old_files = False
         await file.stat()
         await asyncio.sleep(5)
         await file.write(0, b"new")

@@ -21,7 +21,6 @@ from tenfold.protocol.membership.keepers import Succession, first_serial
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity, ServerKeys
 from tenfold.protocol.membership.takeover import first_roster
-from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.group_messages import Changes, News, Poll
 from tenfold.protocol.wire.keeper_messages import Enrol, GetEnrolments, PutInherited
 from tenfold.protocol.wire.messages import Look, Refused
@@ -61,7 +60,7 @@ async def prepare(world):
     first = Succession(COOPERATIVE.key, 0, COOPERATIVE.key, board("t")).signed_by(COOPERATIVE)
     pairs = zip(world.roster.servers, world.servers, strict=True)
     servers = tuple(replace(entry, keys=ServerKeys(own=server.identity.own.key)) for entry, server in pairs)
-    world.amend(successions=(first,), servers=servers, features=(*world.features, PROTOCOL_5))
+    world.amend(successions=(first,), servers=servers)
     await publish(world, device := world.device())
     await enrol(device)
     return device, device.host.wall_us() // 10**6
@@ -255,7 +254,7 @@ async def saved_as(device, monkeypatch, member, badge):
 
 
 @pytest.mark.parametrize("badge", ["the former keeper's", "none", "the successor's"])
-@simulated(packets=True, converges=False, history=True)
+@simulated(packets=True, converges=False)
 async def test_a_former_keeper_cannot_name_another_as_an_author(world, monkeypatch, badge):
     device, _ = await prepare(world)
     victim, newcomer = identity("victim", Role.MEMBER), signer("newcomer")
@@ -274,7 +273,7 @@ async def test_a_former_keeper_cannot_name_another_as_an_author(world, monkeypat
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reader cannot tell when a version was signed")
-@simulated(packets=True, converges=False, history=True)
+@simulated(packets=True, converges=False)
 async def test_a_version_that_a_former_keeper_has_forged_does_not_show_its_victims_name(world, monkeypatch):
     device, _ = await prepare(world)
     await take_over(world, world.roster)

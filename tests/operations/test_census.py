@@ -148,7 +148,7 @@ def test_a_machine_that_no_server_agrees_with_blames_its_own_clock():
     assert WrongClocks.of({"a": 7200, "b": 7201, "c": 7203, "d": DAY_S}) == (-7201, {"d": DAY_S - 7201})
 
 
-@simulated(history=True)
+@simulated()
 async def test_the_overview_has_the_room_that_earlier_versions_take(world):
     file = await world.device().create(world.random.randbytes(300_000))
     assert not (await with_census(world.device(), take_overview)).kept_bytes

@@ -20,20 +20,20 @@ KINDS = {
     "crowds": crowds.run_schedule,
     "copies": copies.run_schedule,
     "commuting": commuting.run_schedule,
-    "plain-without-history": partial(schedule.run_schedule, history=False),
-    "copies-without-history": partial(copies.run_schedule, history=False),
+    "plain-upgrading": partial(schedule.run_schedule, upgrading=True),
+    "copies-upgrading": partial(copies.run_schedule, upgrading=True),
 }
 
 
 def kinds_of(seed):
     """A seed that ends in 7 has copied devices. In 99, volunteers come and go, slowly. In 3, it is also a crowd.
 
-    A fifth also run without history, like a grid that has been upgraded and has not yet switched it on.
+    A fifth also run on a grid that has not yet enabled the newest protocol, with files from before history.
     """
     if seed % 100 == 99:
         return ("commuting",)
     kinds = {3: ("plain", "crowds"), 7: ("copies",)}.get(seed % 10, ("plain",))
-    return (*kinds, f"{kinds[0]}-without-history") if seed // 100 % 10 in (4, 8) else kinds
+    return (*kinds, f"{kinds[0]}-upgrading") if seed // 100 % 10 in (4, 8) else kinds
 
 
 def summarise(run):

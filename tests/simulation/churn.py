@@ -9,11 +9,9 @@ from unittest import mock
 
 from tenfold.format.statements import Header
 from tenfold.protocol.membership import refutation
-from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.group_messages import Endorse
 from tenfold.protocol.wire.messages import Write
 from tenfold.server.membership.adopting import Adoption
-from tests.repair.test_leaving import publish
 from tests.simulation.machines import outcome
 from tests.simulation.tangle import run_many
 from tests.simulation.world import World
@@ -84,8 +82,6 @@ async def contest(world, file, holders):
 async def _churn(world):
     rng = world.random
     await world.add_servers(rng.choice((21, 21, 24, 30)))
-    world.amend(features=(PROTOCOL_5,))
-    await publish(world)
     device = world.device()
     file, *_ = [await device.create(b"saved") for _ in range(8)]
     await asyncio.sleep(3)

@@ -19,8 +19,8 @@ from tests.simulation.schedule import Schedule
 from tests.simulation.world import World
 
 
-def run_schedule(seed, *, history=True):
-    world = World(seed, packets=True, history=history)
+def run_schedule(seed, *, upgrading=False):
+    world = World(seed, packets=True, protocol_6=not upgrading)
     return world, world.run(lambda world: Copies(world).play())
 
 

@@ -8,7 +8,6 @@ from unittest import mock
 
 from tenfold.client.write import crowd
 from tenfold.format.refusal import Reason
-from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.mailbox_messages import Collect, Collected, Confirm, Post, Posted
 from tenfold.protocol.wire.messages import Propose, Refused
 from tenfold.server.serving import turns
@@ -20,8 +19,7 @@ from tests.simulation.world import World
 
 
 def run_schedule(seed):
-    world = World(seed, packets=seed % 3 == 0, history=True)
-    world.features = (*world.features, PROTOCOL_5)
+    world = World(seed, packets=seed % 3 == 0)
     return world, world.run(lambda world: (CopiedCrowds if seed % 9 == 0 else Crowds)(world).play())
 
 

@@ -6,6 +6,8 @@ import random
 
 from tenfold.client.api.grid import Grid
 from tenfold.format import tree, validate
+from tenfold.format.caps import WriteCap
+from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S, Peers
 from tenfold.server.membership import found
@@ -219,8 +221,10 @@ class SimDevice(Machine):
         await self.run(self.grid.close())
         self.kill()
 
-    async def create(self, data=b""):
-        file = await self.run(self.recorder.create(self.grid, self._session(), data))
+    async def create(self, data=b"", *, history=True):
+        """A file without `history` gets it when it is overwritten, as one from before release 0.6.0 does."""
+        options = {} if history else {"cap": WriteCap(self.host.random.randbytes(KEY_BYTES)), "history": False}
+        file = await self.run(self.recorder.create(self.grid, self._session(), data, **options))
         self._files[file.cap] = Remote(self, file)
         self.world.caps.append(file.cap)
         return self._files[file.cap]

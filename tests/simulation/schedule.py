@@ -6,6 +6,7 @@ import contextlib
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.protocol.wire.messages import Write
+from tenfold.protocol.wire.features import PROTOCOL_6
 from tests.history.checker import needless_failures
 from tests.history.convergence import CALM_S, eventually
 from tests.history.record import EDITS, Violation
@@ -33,9 +34,12 @@ AT_HOME_TRIP_S = 0.1
 """Schedules of this pace have hard disks and home lines: limited bandwidth, and round trips of 20 to 250 ms."""
 
 
-def run_schedule(seed, only=None, *, history=True):
-    """Returns the world and the violations. `only` names the one kind of fault to use. Else odd seeds have packets."""
-    world = World(seed, packets=not only and seed % 2 == 1, history=history)
+def run_schedule(seed, only=None, *, upgrading=False):
+    """Returns the world and the violations. `only` names the one kind of fault to use. Else odd seeds have packets.
+
+    A grid that is `upgrading` has not enabled the newest protocol, and its files are from before history.
+    """
+    world = World(seed, packets=not only and seed % 2 == 1, protocol_6=not upgrading)
     return world, world.run(lambda world: Schedule(world, only, ends_in_a_race=not only and seed % 10 == 4).play())
 
 
@@ -92,7 +96,7 @@ class Schedule:
         if self.trip_s == AT_HOME_TRIP_S:
             self._go_home(devices)
         files = [
-            await devices[0].create(self.workload.data())
+            await devices[0].create(self.workload.data(), history=PROTOCOL_6 in world.features)
             for _ in range(rng.choice((1, 2, 5) if cramped else (1, 1, 1, 2)))
         ]
         world.note(f"{self.server_count} servers, held by {world.holders(files[0])}")

@@ -91,7 +91,7 @@ async def test_a_mover_who_wakes_after_the_call_off_never_sends_the_number(world
 
 
 @pytest.mark.parametrize("name", ["note", "new"])
-@simulated(converges=False, history=True)
+@simulated(converges=False)
 async def test_the_destinations_readers_learn_nothing(world, name):
     move, reader = await StalledMove().make(world, name), world.device()
     (row,), _ = await reader.run(Table(reader.grid, move.shared.read_cap()).stored_each([name]))

@@ -5,10 +5,8 @@ import asyncio
 import pytest
 
 from tenfold.protocol.membership import refutation
-from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.group_messages import MAX_TAKEOVERS, AskHistory, Past
 from tenfold.server.membership import doubts
-from tests.repair.test_leaving import publish
 from tests.simulation.churn import SlowJoins, contest, hurry, run_churn
 from tests.simulation.test_doubts import displace, written_to
 from tests.simulation.test_early_votes import seat_of
@@ -22,8 +20,6 @@ def test_every_file_comes_back_after_power_cuts_amid_slow_joins(seed):
 
 
 async def four_stand_ins_in_debt(world):
-    world.amend(features=(PROTOCOL_5,))
-    await publish(world)
     file, holders = await written_to(world, 2)
     joins = SlowJoins(world, [1000])
     for server in holders[6:]:

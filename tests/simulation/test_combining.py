@@ -14,7 +14,6 @@ from tenfold.format.crypto import Signer
 from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.mailbox_messages import Collect, Collected, Confirm, Post, Posted, Writer
 from tenfold.protocol.wire.messages import Announce, Propose, Refused, Write
 from tests.operations.test_quotas import set_quota
@@ -28,21 +27,20 @@ from tests.simulation.test_replaced_files import Log
 from tests.simulation.world import simulated
 
 
-def switch_on(world):
-    world.amend(features=(*world.roster.features, PROTOCOL_5))
+def far_apart(world):
     for server in world.servers:
         server.latency_s = 0.02
 
 
 async def crowd_of(world, count):
     """Recorded files, each on a device of its own."""
-    switch_on(world)
+    far_apart(world)
     cap = (await world.device().create(b"head\n")).cap
     return [await world.device().open(cap) for _ in range(count)]
 
 
 async def unrecorded_crowd(world, cap, count):
-    switch_on(world)
+    far_apart(world)
     return [await opened(world, cap) for _ in range(count)]
 
 
@@ -143,7 +141,7 @@ async def test_a_combiner_does_not_take_the_others_appends_for_its_own(world):
 
 @simulated(converges=False)
 async def test_a_version_names_each_member_whose_append_it_has(world):
-    switch_on(world)
+    far_apart(world)
     cap = (await world.device().create(b"")).cap
     files = [await world.device(f"m{number}").open(cap) for number in range(12)]
     stats = await asyncio.gather(*(file.append(b"line\n") for file in files))
@@ -297,7 +295,7 @@ async def test_appends_with_once_are_applied_once_although_two_devices_make_each
 
 @simulated(converges=False)
 async def test_long_names_and_a_full_record_of_once_take_several_versions(world):
-    switch_on(world)
+    far_apart(world)
     cap, devices = (await created(world, b"")).cap, [world.device(f"{number:50}") for number in range(64)]
 
     async def first(device):

@@ -514,7 +514,7 @@ RIVALS = {
 
 
 @pytest.mark.parametrize("rival", RIVALS)
-@simulated(converges=False, history=True)
+@simulated(converges=False)
 async def test_a_first_edit_and_its_own_sessions_change_of_the_name_do_not_wait_for_each_other(world, rival):
     async def after(pause_s, call):
         await asyncio.sleep(max(0, pause_s))

@@ -81,24 +81,20 @@ async def test_nor_if_disks_are_lost_long_after_the_holders_have_ruled_both_save
     assert await read_afresh(world, file.cap) is not None
 
 
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_holders_take_back_no_denial_while_one_is_away_until_the_grid_has_upgraded(is_upgraded):
-    @simulated(converges=False, history=is_upgraded)
-    async def play(world):
-        file, hand, first, starved = await unfinished(world, 3)
-        hand.holders[9].pause()
-        second = hand.sign(first.header, b"second")
-        for server in hand.holders[:9]:
-            await hand.claim(server, 2000)
-            await hand.send(second, server)
-        starved.release()
-        await asyncio.sleep(60)
-        assert await read_afresh(world, file.cap) == (b"second" if is_upgraded else None)
-        hand.holders[9].resume()
-        await asyncio.sleep(60)
-        assert await read_afresh(world, file.cap) in (b"second", b"second" if is_upgraded else b"_")
-
-    play()
+@simulated(converges=False)
+async def test_holders_take_back_a_denial_although_one_is_away(world):
+    file, hand, first, starved = await unfinished(world, 3)
+    hand.holders[9].pause()
+    second = hand.sign(first.header, b"second")
+    for server in hand.holders[:9]:
+        await hand.claim(server, 2000)
+        await hand.send(second, server)
+    starved.release()
+    await asyncio.sleep(60)
+    assert await read_afresh(world, file.cap) == b"second"
+    hand.holders[9].resume()
+    await asyncio.sleep(60)
+    assert await read_afresh(world, file.cap) == b"second"
 
 
 @pytest.mark.usefixtures("no_fences")

@@ -9,10 +9,8 @@ from unittest import mock
 import pytest
 
 from tenfold.errors import UnavailableError
-from tenfold.protocol.wire.features import FEATURES
 from tenfold.protocol.wire.messages import Announce, Write
 from tenfold.server.compare.comparison import Comparison
-from tests.repair.test_leaving import publish
 from tests.simulation.machines import outcome
 from tests.simulation.planted import agree, edit, swap
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere
@@ -46,9 +44,7 @@ async def replaced_early(world, file, away):
     return [world.holders(file)[slot] for slot in slots]
 
 
-async def large_group(world, features=FEATURES):
-    world.amend(features=tuple(sorted(features)))
-    await publish(world)
+async def large_group(world):
     cold = await world.device().create(b"cold")
     file, holders = await stored_everywhere(world, b"v1")
     return file, cold, holders, LargeGroups(world)
@@ -68,16 +64,6 @@ async def test_the_first_save_after_four_holders_vanish_does_not_wait_for_the_gr
     groups.are_adopted = True
     await world.until(lambda: all(server.up and server.standing(cold).witness for server in world.holders(file)))
     assert not any(seat_of(server, file).debt for server in stand_ins)
-
-
-@simulated(servers=15, group_bits=0)
-async def test_nobody_votes_early_while_servers_of_0_5_0_may_be_many(world):
-    file, _, holders, groups = await large_group(world, features=())
-    for server in holders[:4]:
-        server.kill(power=True)
-    await asyncio.sleep(30)
-    assert world.holders(file) == holders
-    groups.are_adopted = True
 
 
 @simulated(servers=21, group_bits=0, converges=False)

@@ -42,7 +42,7 @@ async def test_an_append_keeps_what_a_redirection_on_a_mount_wrote(world, grid, 
     assert b"written" in await contents(file)
 
 
-@simulated(history=True)
+@simulated()
 async def test_so_it_does_in_the_minute_of_a_colleagues_edit_and_earlier_steps_still_go(world, monkeypatch):
     async def step(draft):
         await draft.write(draft.size, b"s")

@@ -113,7 +113,7 @@ WIPES = {
 
 
 @pytest.mark.parametrize("wipe", WIPES)
-@simulated(converges=False, history=True)
+@simulated(converges=False)
 async def test_history_keeps_the_appends_that_were_queued_before_a_whole_save(world, wipe):
     async def script(folder):
         file = await (folder / "ledger").create(b"start\n")

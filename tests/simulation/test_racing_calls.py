@@ -127,7 +127,7 @@ def is_explained(calls, first, last, history):
 
 
 @pytest.mark.parametrize("programs", [1, 2])
-@simulated(seeds=range(4), converges=False, history=True)
+@simulated(seeds=range(4), converges=False)
 async def test_some_order_of_the_calls_explains_their_results(world, programs):
     async def make(call, delay_s, since):
         await asyncio.sleep(delay_s)
@@ -164,7 +164,7 @@ async def test_some_order_of_the_calls_explains_their_results(world, programs):
     assert all(earlier.sequence < later.sequence for earlier, later in pairwise(seen))
 
 
-@simulated(converges=False, history=True)
+@simulated(converges=False)
 async def test_a_restore_that_a_deletion_overtakes_says_so(world):
     restorer, file = world.device(), await world.device().create(FIRST)
     version = (await file.stat()).version

@@ -232,7 +232,7 @@ async def test_what_is_removed_while_four_disks_are_filled_can_be_restored(world
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not become a witness again")
-@simulated(converges=False, history=True)
+@simulated(converges=False)
 async def test_a_filled_server_catches_up_after_a_restart_although_it_has_refused_many_files(world):
     device = world.device()
     for _ in range(3):

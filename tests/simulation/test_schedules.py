@@ -32,9 +32,9 @@ def test_random_schedules_with_copied_devices_keep_the_promises(first):
     ("kind", "seeds"),
     [*(("plain", range(first, first + BATCH)) for first in range(400, 440, BATCH)), ("copies", range(407, 500, 10))],
 )
-def test_random_schedules_without_history_keep_the_promises(kind, seeds):
+def test_random_schedules_with_old_files_amid_an_upgrade_keep_the_promises(kind, seeds):
     for seed in seeds:
-        _, violations = KINDS[name := f"{kind}-without-history"](seed)
+        _, violations = KINDS[name := f"{kind}-upgrading"](seed)
         assert not violations, f"python -m tests.simulation --seed {seed} --kind {name}\n{violations[0]}"
 
 

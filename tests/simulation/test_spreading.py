@@ -16,7 +16,7 @@ from tenfold.format.deed import Role
 from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.editions import Edition
-from tenfold.protocol.membership.quotas import QUOTA_LIST, SECTION
+from tenfold.protocol.membership.quotas import SECTION
 from tenfold.protocol.wire.group_messages import Beat, Changes, News
 from tenfold.protocol.wire.status_messages import GetQuota, QuotaProof
 from tests.operations.test_census import enlarge_roster, with_census
@@ -31,7 +31,7 @@ def amend(world, quotas=(), **changes):
     """As the keeper does. Returns their book."""
     book = AddressBook(world.roster, world.roster_raw)
     listed = book.quotas.changed(dict(quotas))
-    world.amend(features=(QUOTA_LIST,), sections={SECTION: listed.root}, **changes)
+    world.amend(sections={SECTION: listed.root}, **changes)
     book.advance(world.roster, world.roster_raw)
     book.quotas = listed
     world.roster_raw = book.file()

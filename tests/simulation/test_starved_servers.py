@@ -28,7 +28,7 @@ async def keep_saving(file):
 
 
 @pytest.mark.parametrize(("cached", "limit_s"), [(1, 20), (0, 120)])
-@simulated(history=True)
+@simulated()
 async def test_a_returning_holder_soon_has_its_earlier_versions(world, cached, limit_s):
     device, away = world.device(), world.servers[0]
     ledger, *files = [await device.create(b"_") for _ in range(9)]

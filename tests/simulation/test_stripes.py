@@ -77,8 +77,9 @@ def test_the_model_fails_without_any_one_rule(rule):
 
 @pytest.mark.parametrize("history", [False, True])
 def test_all_ten_get_a_save_that_is_sent_once(history):
-    @simulated(packets=True, history=history)
+    @simulated(packets=True)
     async def play(world):
+        world.old_files = not history
         commits = listen(world, Commit)
         sent, took_s = await save(world, at_home(world))
         assert sent < 1.5 and took_s < 1.6 * COPY_S

@@ -117,7 +117,7 @@ async def test_the_folder_is_asked_for_a_newer_claim_only_after_it_has_changed(w
     other.close()
 
 
-@simulated(history=True)
+@simulated()
 async def test_a_small_save_that_names_nothing_new_does_not_consult_the_rules_of_history(world, monkeypatch):
     file, _ = await settled_file(world)
     asked, to_keep = [], keeping.to_keep

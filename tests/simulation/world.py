@@ -9,6 +9,10 @@
 
 A script runs in virtual time, so `asyncio.sleep` is free. When it returns, the faults are undone, every file must
 converge, and the whole history goes through the checker.
+
+Every feature is on, as on a new grid. `@simulated(protocol_6=False)` gives a grid in the middle of its upgrade, which
+`world.enable_protocol_6()` ends. `device.create(data, history=False)` makes a file as releases before 0.6.0 did,
+and `world.old_files` does that for whole trees.
 """
 
 import asyncio
@@ -24,6 +28,7 @@ from unittest import mock
 from msgspec.structs import replace
 from nacl import bindings
 
+from tenfold.client.api.file import File
 from tenfold.errors import UnavailableError
 from tenfold.format.authors import make_badge
 from tenfold.format.crypto import Signer, tagged_hash
@@ -32,7 +37,8 @@ from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.placement import RINGS, Group, bits_for, free_spot
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.membership.view import View
-from tenfold.protocol.wire.features import HISTORY, VEILED_MOVES
+from tenfold.protocol.wire.features import FEATURES, PROTOCOL_6
+from tenfold.protocol.wire.group_messages import News
 from tenfold.store.errors import ForgottenError
 from tests.history.checker import check
 from tests.history.convergence import CALM_S, converge, eventually
@@ -45,6 +51,7 @@ from tests.simulation.taps import LostNotices, Observer, Rule
 
 COOPERATIVE = Signer(bytes(32))
 LIMIT_S = 24 * 3600.0
+_GIVING_HISTORY = "_give_history", "lacks_history"
 
 # Signing and verifying are pure functions, and every process of a simulation repeats the same ones.
 _REMEMBERED = {name: functools.lru_cache(8192)(getattr(bindings, name)) for name in ("crypto_sign", "crypto_sign_open")}
@@ -68,9 +75,11 @@ class World:
     So a world has at most `2 ** group_bits` groups. Pass 16 for the product's own number.
     """
 
-    def __init__(self, seed, group_bits=1, *, packets=False, history=False):
-        self.features = (HISTORY, VEILED_MOVES) * history
+    def __init__(self, seed, group_bits=1, *, packets=False, protocol_6=True):
+        self.features = tuple(sorted(FEATURES if protocol_6 else FEATURES - {PROTOCOL_6}))
         """Those of its first roster."""
+        self.old_files = False
+        """While this is set, devices give history to no file or directory, like those before release 0.6.0."""
         self.group_bits = group_bits
         self.one_ring = True
         """The placement of the first release, in which scripts can foresee the stand-ins."""
@@ -132,6 +141,15 @@ class World:
             roster = Roster(COOPERATIVE.key, 1, rings=1 if self.one_ring else RINGS, features=self.features, **changes)
         self.roster = roster if self.one_ring else balanced(roster)
         self.roster_raw = self.roster.sign(self.keeper)
+
+    async def enable_protocol_6(self):
+        """Returns once the running servers have the new roster. Devices get it with their next answers."""
+        self.amend(features=tuple(sorted(FEATURES)))
+        news, keeper = News(self.roster.serial, self.roster_raw), self.device()
+        for server in self.servers:
+            if server.server:
+                await keeper.run(keeper.grid.peers.ask(server.key, news, 10))
+        await keeper.close()
 
     def retire(self, *servers):
         keys = {server.key for server in servers}
@@ -226,7 +244,7 @@ class World:
     async def _read_history(self, file):
         made = [call.end_s for call in self.history.calls if (call.file, call.kind) == (file.cap.index.hex(), "create")]
         with contextlib.suppress(UnavailableError):
-            if made and HISTORY in self.roster.features:
+            if made:
                 await file.earlier(made[0] + 1e-10)
 
     # ---- Running ----
@@ -244,6 +262,7 @@ class World:
                 mock.patch(
                     "tenfold.protocol.membership.roster.bits_for", lambda count: min(bits_for(count), self.group_bits)
                 ),
+                mock.patch.multiple(File, **{name: self._unless_old(getattr(File, name)) for name in _GIVING_HISTORY}),
                 mock.patch.multiple(logger, handlers=[handler], propagate=False),
             ):
                 for patch in self.network.patches():
@@ -257,6 +276,9 @@ class World:
         for name, error in self.scheduler.errors:
             self.found.append(Violation("unexpected error", f"in {name}: {''.join(traceback.format_exception(error))}"))
         return check(self.history) + self.found
+
+    def _unless_old(self, method):
+        return lambda *arguments: not self.old_files and method(*arguments)
 
     def story(self):
         """The faults, calls and log messages, in order."""
@@ -279,7 +301,7 @@ class _LogHandler(logging.Handler):
 
 
 def simulated(
-    servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_bytes_s=None, packets=False, history=False
+    servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_bytes_s=None, packets=False, protocol_6=True
 ):
     """Turn `async def test(world, ...)` into a test that runs once for each seed."""
 
@@ -295,7 +317,7 @@ def simulated(
                     await world.converge()
 
             for seed in seeds:
-                world = World(seed, group_bits, packets=packets, history=history)
+                world = World(seed, group_bits, packets=packets, protocol_6=protocol_6)
                 try:
                     violations = world.run(whole)
                     assert not violations, "\n".join(map(str, violations))

@@ -21,7 +21,7 @@ def on_device(**options):
             device = world.device()
             await device.run(script(world, device.grid, **arguments))
 
-        return simulated(history=True, **options)(run)
+        return simulated(**options)(run)
 
     return decorate
 

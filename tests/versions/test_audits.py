@@ -19,7 +19,7 @@ ANSWERS = {
 
 
 @pytest.mark.parametrize("answer", ANSWERS)
-@simulated(history=True, converges=False)
+@simulated(converges=False)
 async def test_a_server_that_gives_no_earlier_version_fails_audits(world, answer):
     async def fetch(peer, asked):
         true = await server.reads.fetch(peer, asked)
@@ -33,7 +33,7 @@ async def test_a_server_that_gives_no_earlier_version_fails_audits(world, answer
     assert accused(world) == {world.servers[0]}
 
 
-@simulated(history=True, converges=False, seeds=range(2))
+@simulated(converges=False, seeds=range(2))
 async def test_nobody_fails_while_versions_come_expire_and_are_refilled(world):
     async def keep_auditing():
         while not changing.done():

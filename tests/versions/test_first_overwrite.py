@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import functools
 from unittest import mock
 
 import pytest
@@ -14,19 +15,31 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.frontends.change_logs import provide_log
 from tenfold.frontends.mount.view import View, current
-from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.messages import PIN_S, Fetch, Write
 from tests.simulation.machines import outcome
 from tests.simulation.test_room_on_disks import shrink_disks
 from tests.simulation.world import simulated
 from tests.versions.helpers import contents, moment, settled, tree
-from tests.versions.test_keeping import publish
 
 OLD = bytes(range(256)) * 200
 
 
+def before_history(**options):
+    """As `simulated`. What the script makes has no history, until it calls `upgrade`."""
+
+    def decorate(script):
+        @functools.wraps(script)
+        async def run(world, **arguments):
+            world.old_files = True
+            await script(world, **arguments)
+
+        return simulated(**options)(run)
+
+    return decorate
+
+
 async def upgrade(world, grid, file):
-    await publish(world, grid, features=(HISTORY,))
+    world.old_files = False
     await file.stat()
     await asyncio.sleep(5)
 
@@ -75,7 +88,7 @@ OVERWRITES = {
 
 
 @pytest.mark.parametrize("kind", OVERWRITES)
-@simulated()
+@before_history()
 async def test_what_is_overwritten_is_kept(world, kind):
     async def script(grid):
         root, (overwrite, new) = await tree(grid, "d/other"), OVERWRITES[kind]
@@ -89,7 +102,7 @@ async def test_what_is_overwritten_is_kept(world, kind):
     await play(world, script)
 
 
-@simulated()
+@before_history()
 async def test_a_time_before_the_first_overwrite_gives_what_was_there(world):
     async def script(grid):
         await upgrade(world, grid, file := await grid.create(OLD))
@@ -101,7 +114,7 @@ async def test_a_time_before_the_first_overwrite_gives_what_was_there(world):
     await play(world, script)
 
 
-@simulated(seeds=range(3))
+@before_history(seeds=range(3))
 async def test_edits_keep_their_order_and_each_lands_once_beside_a_rival(world):
     async def edit(grid, letter):
         file = await grid.open(cap)
@@ -123,7 +136,7 @@ async def test_edits_keep_their_order_and_each_lands_once_beside_a_rival(world):
     assert end.index(b"a") < end.index(b"A") and end.index(b"b") < end.index(b"B")
 
 
-@simulated()
+@before_history()
 async def test_an_append_waits_behind_a_cut_that_waits_for_history(world):
     async def script(grid):
         await upgrade(world, grid, file := await grid.create(b"old"))
@@ -133,7 +146,7 @@ async def test_an_append_waits_behind_a_cut_that_waits_for_history(world):
     await play(world, script)
 
 
-@simulated()
+@before_history()
 async def test_nothing_is_sealed_again_unless_a_members_content_is_at_stake(world):
     async def script(grid):
         root = await tree(grid, "f")
@@ -163,7 +176,7 @@ async def test_nothing_is_sealed_again_unless_a_members_content_is_at_stake(worl
     await play(world, script)
 
 
-@simulated()
+@before_history()
 async def test_an_overwrite_fails_while_the_old_content_is_out_of_reach(world):
     async def script(grid):
         await upgrade(world, grid, file := await grid.open(made.cap))
@@ -177,7 +190,7 @@ async def test_an_overwrite_fails_while_the_old_content_is_out_of_reach(world):
     await play(world, script)
 
 
-@simulated(converges=False)
+@before_history(converges=False)
 async def test_a_rotten_file_can_be_replaced_and_keeps_history_from_then_on(world):
     async def script(grid):
         await upgrade(world, grid, file := await grid.open(made.cap))
@@ -193,7 +206,7 @@ async def test_a_rotten_file_can_be_replaced_and_keeps_history_from_then_on(worl
     await play(world, script)
 
 
-@simulated()
+@before_history()
 async def test_a_device_without_room_for_the_copy_still_overwrites(world):
     async def script(grid):
         await upgrade(world, grid, file := await grid.create(OLD))
@@ -204,7 +217,7 @@ async def test_a_device_without_room_for_the_copy_still_overwrites(world):
     await play(world, script)
 
 
-@simulated(converges=False)
+@before_history(converges=False)
 async def test_no_copy_is_left_on_six_holders_in_the_way_of_every_edit(world):
     file = await (device := world.device()).run(device.grid.create(8 * OLD))
     await device.run(upgrade(world, device.grid, file))
@@ -224,19 +237,19 @@ async def cut_on_three_filled_disks_with_a_holder_down(world):
     return True
 
 
-@simulated(converges=False)
+@before_history(converges=False)
 async def test_a_holder_that_is_down_does_not_make_an_overwrite_final(world):
     await cut_on_three_filled_disks_with_a_holder_down(world)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy reaches only six holders")
-@simulated(converges=False)
+@before_history(converges=False)
 async def test_nor_does_it_make_one_fail(world):
     assert await cut_on_three_filled_disks_with_a_holder_down(world)
 
 
 @pytest.mark.xfail(strict=True, raises=OutcomeUnknownError, reason="it may have been saved, so edits are built on it")
-@simulated(converges=False)
+@before_history(converges=False)
 async def test_nor_is_a_large_save_that_the_other_four_have_refused(world):
     file = await (device := world.device()).run(device.grid.create(8 * OLD))
     await fill_four_disks(world, device)
@@ -244,7 +257,7 @@ async def test_nor_is_a_large_save_that_the_other_four_have_refused(world):
     await device.run(file.write(0, b"small"))
 
 
-@simulated()
+@before_history()
 async def test_an_overwrite_waits_for_the_room_of_the_copy_that_was_read_for_it(world):
     def refusing(handler, until_s):
         async def handle(peer, request):
@@ -265,7 +278,7 @@ async def test_an_overwrite_waits_for_the_room_of_the_copy_that_was_read_for_it(
 
 
 @pytest.mark.xfail(strict=True, raises=RefusedError, reason="the pinned version, its copy and the new one do not fit")
-@simulated(converges=False)
+@before_history(converges=False)
 async def test_so_it_finds_room_while_another_device_has_the_file_open(world):
     await shrink_disks(world)
     writer, reader, size = world.device(), world.device(), 13 << 20
@@ -280,7 +293,7 @@ async def test_so_it_finds_room_while_another_device_has_the_file_open(world):
     await reader.run(overwrite_while_open())
 
 
-@simulated()
+@before_history()
 async def test_a_copy_that_fails_fails_its_edit_and_is_not_begun_again(world):
     async def script(grid):
         await upgrade(world, grid, file := await grid.create(OLD))
@@ -293,7 +306,7 @@ async def test_a_copy_that_fails_fails_its_edit_and_is_not_begun_again(world):
     await play(world, script)
 
 
-@simulated()
+@before_history()
 async def test_what_a_programs_edit_replaces_is_kept(world):
     async def script(grid):
         await upgrade(world, grid, file := await grid.create(OLD))
@@ -303,7 +316,7 @@ async def test_what_a_programs_edit_replaces_is_kept(world):
     await play(world, script)
 
 
-@simulated()
+@before_history()
 async def test_a_file_that_was_made_without_history_on_purpose_gets_none(world):
     async def script(grid):
         await upgrade(world, grid, await grid.create())
@@ -316,7 +329,7 @@ async def test_a_file_that_was_made_without_history_on_purpose_gets_none(world):
 
 
 @pytest.mark.parametrize("kind", ["replace", "update", "write", "truncate", "commit", "mount"])
-@simulated(history=True)
+@simulated()
 async def test_nor_does_any_overwrite_by_another_device_give_it_history(world, kind):
     async def script(grid):
         overwrite, new = OVERWRITES[kind]
@@ -329,7 +342,7 @@ async def test_nor_does_any_overwrite_by_another_device_give_it_history(world, k
     await play(world, script)
 
 
-@simulated(history=True)
+@simulated()
 async def test_such_a_file_gets_history_when_a_member_asks_for_it(world):
     async def script(grid):
         file = await grid.create(OLD, history=False)
@@ -341,7 +354,7 @@ async def test_such_a_file_gets_history_when_a_member_asks_for_it(world):
     await play(world, script)
 
 
-@simulated(history=True)
+@simulated()
 async def test_the_register_of_a_files_names_gets_no_history(world):
     async def script(grid):
         root = await tree(grid, "f")

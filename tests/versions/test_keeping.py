@@ -12,7 +12,6 @@ from tenfold.errors import DeletedError, RefusedError
 from tenfold.format import chunks
 from tenfold.protocol.file import keeping
 from tenfold.protocol.file.accounting import share_bytes
-from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.history_messages import GetKept
 from tenfold.protocol.wire.messages import Fetch, Pin, Records, Refused, Write
@@ -253,13 +252,12 @@ async def test_history_gives_way_on_disks_that_fill(world, grid):
 @simulated()
 async def test_a_tree_from_before_history_gets_it_under_the_same_caps(world):
     async def script(grid):
+        world.old_files = True
         root = grid.path((await grid.create(directory=True)).cap)
         await (root / "d").mkdir()
         file = await (root / "d/f").create(b"lost")
         stat = await file.replace(text := world.random.randbytes(1_500_000), mtime_ns=5000)
-        with pytest.raises(RefusedError, match="coop enable history"):
-            await root.start_history()
-        await publish(world, grid, features=(HISTORY,))
+        world.old_files = False
         await file.stat()
         await asyncio.sleep(5)
         assert [await root.start_history() for _ in range(2)] == [3, 0]

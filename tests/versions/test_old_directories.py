@@ -6,9 +6,8 @@ import pytest
 
 from tenfold.client.directory.trash.trashed import trash_cap
 from tests.simulation.machines import outcome
-from tests.simulation.world import simulated
 from tests.versions.helpers import moment, on_device, settled, texts, tree
-from tests.versions.test_first_overwrite import fill_four_disks, play, upgrade
+from tests.versions.test_first_overwrite import before_history, fill_four_disks, play, upgrade
 from tests.versions.test_removed_files import two_days_old
 
 CHANGES = {
@@ -44,7 +43,7 @@ async def state(root):
 
 
 @pytest.mark.parametrize("kind", CHANGES)
-@simulated()
+@before_history()
 async def test_a_tree_goes_back_to_before_its_first_change(world, kind):
     async def script(grid):
         before, time = await state(root := await old_tree(world, grid)), await moment(grid)
@@ -57,7 +56,7 @@ async def test_a_tree_goes_back_to_before_its_first_change(world, kind):
     await play(world, script)
 
 
-@simulated(seeds=range(3))
+@before_history(seeds=range(3))
 async def test_devices_that_change_it_at_once_lose_no_name(world):
     async def add(grid, letter):
         await asyncio.gather(*((grid.path(root.root) / f"{letter}{number}").create(b"new") for number in range(3)))
@@ -72,7 +71,7 @@ async def test_devices_that_change_it_at_once_lose_no_name(world):
     assert await first.run(state(root)) == before
 
 
-@simulated()
+@before_history()
 async def test_a_trash_gets_none(world):
     async def script(grid):
         root = await old_tree(world, grid)
@@ -108,7 +107,7 @@ HASH = 18 * "5" + "e" + 13 * "5"
     ],
     ids=["removed", "added", "alone"],
 )
-@simulated()
+@before_history()
 async def test_a_name_that_looks_like_a_trashs_begins_history_too(world, names, removes):
     async def script(grid):
         root = await tree(grid, *names)
@@ -127,7 +126,7 @@ async def large_old_tree(world, grid):
 
 
 @pytest.mark.parametrize("stopped", [0, 1])
-@simulated(converges=False)
+@before_history(converges=False)
 async def test_a_name_can_be_removed_where_the_disks_have_no_room_for_the_copy(world, stopped):
     root = await (device := world.device()).run(large_old_tree(world, device.grid))
     await fill_four_disks(world, device, stopped)
@@ -137,7 +136,7 @@ async def test_a_name_can_be_removed_where_the_disks_have_no_room_for_the_copy(w
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the change goes ahead without the copy")
-@simulated(converges=False)
+@before_history(converges=False)
 async def test_a_change_on_three_filled_disks_with_a_holder_down_can_be_undone(world):
     root = await (device := world.device()).run(large_old_tree(world, device.grid))
     before, time = await device.run(state(root)), await moment(device.grid)

@@ -8,7 +8,7 @@ from tests.versions.helpers import later
 from tests.versions.test_keeping import publish
 
 
-@simulated(converges=False, history=True, group_bits=0)
+@simulated(converges=False, group_bits=0)
 async def test_an_old_file_of_over_half_the_quota_can_be_revived(world):
     world.history.complete = False
     device, content = world.device(), world.random.randbytes(600_000)
