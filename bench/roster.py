@@ -33,7 +33,7 @@ from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire import status_messages as told
-from tenfold.protocol.wire.features import FEATURES
+from tenfold.protocol.wire.features import FEATURES, PROTOCOL
 from tenfold.protocol.wire.group_messages import News
 from tests.net.parts import HEADER_BYTES, Queue
 from tests.simulation.network import Machine
@@ -52,7 +52,7 @@ class CountedLine(Queue):
 class Session:
     """At one of the servers, which all share one book."""
 
-    protocol = messages.PROTOCOL
+    protocol = PROTOCOL
 
     def __init__(self, book, groups, host, channel, hello, binding):
         self._book, self._groups, self._host, self._channel = book, groups, host, channel

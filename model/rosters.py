@@ -21,7 +21,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.editions import Edition
-from tenfold.protocol.membership.quotas import QUOTA_LIST, SECTION, QuotaList
+from tenfold.protocol.membership.quotas import SECTION, QuotaList
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.group_messages import Changes, News
 
@@ -42,7 +42,7 @@ _BULK = tuple(Signer(bytes([n]) * 32).key for n in range(1, 200))
 
 def _next(book, quota=None, **changes):
     quotas = book.quotas.changed(dict.fromkeys(_BULK, 1) | {MEMBER: quota}) if quota else book.quotas
-    roster = book.roster.amended(features=(QUOTA_LIST,), quotas={}, sections={SECTION: quotas.root}, **changes)
+    roster = book.roster.amended(quotas={}, sections={SECTION: quotas.root}, **changes)
     (book := book.copy()).advance(roster, roster.sign(KEEPER))
     book.quotas = quotas
     return book

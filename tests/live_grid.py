@@ -17,11 +17,12 @@ from types import SimpleNamespace
 from tenfold.grid import ports, processes
 
 TENFOLD = [sys.executable, "-m", "tenfold"]
+_BEFORE_PROTOCOL_6 = "import tenfold.config.cooperative as c; c.FEATURES -= {'protocol-6'}; import tenfold.__main__"
 
 
-def tenfold(*arguments, stdin=b"", code=0, env=None, cwd=None):
+def tenfold(*arguments, stdin=b"", code=0, env=None, cwd=None, program=TENFOLD):
     """Runs the command line and checks its exit code, unless `code` is None. Output is bytes; `.text` is stdout."""
-    command = [*TENFOLD, *map(str, arguments)]
+    command = [*program, *map(str, arguments)]
     result = subprocess.run(command, input=stdin, capture_output=True, env=os.environ | (env or {}), cwd=cwd)
     assert code in (None, result.returncode), f"exit code {result.returncode}: {result.stderr.decode()}"
     result.text = result.stdout.decode(errors="replace").strip()
@@ -70,7 +71,9 @@ def is_alive(pid):
 class LiveGrid:
     """Servers are named by their numbers. Use as a context manager."""
 
-    def __init__(self, folder, count=10, disk="3 TB"):
+    def __init__(self, folder, count=10, disk="3 TB", *, protocol_6=True):
+        """Without `protocol_6`, a new grid is like one of the last release whose servers have all been upgraded."""
+        self._program = TENFOLD if protocol_6 else [sys.executable, "-c", _BEFORE_PROTOCOL_6]
         self.folder = Path(folder)
         self.count = count
         self.disk = disk
@@ -85,7 +88,7 @@ class LiveGrid:
         )
         with contextlib.ExitStack() as undo:
             undo.push(self)
-            self.command("up", "--servers", self.count, "--disk", self.disk)
+            self.command("up", "--servers", self.count, "--disk", self.disk, program=self._program)
             undo.pop_all()
         return self
 

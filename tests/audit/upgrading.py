@@ -1,10 +1,10 @@
-"""Upgrades a grid of release 0.6.0 or 0.5.0 one server at a time, while devices of both releases save and rename:
+"""Upgrades a grid of release 0.7.0 one server at a time, while devices of both releases save and rename:
 
     python -m tests.audit.upgrading OLD/bin/python
 
 No call may fail, and the ledger that they share must end with each confirmed append exactly once.
-History is then switched on, and what both releases had saved must come back after it is overwritten.
-A grid of 0.6.0 finally goes back to that release.
+A copy of the grid then goes back to that release. The grid itself enables the new feature, which must shut the older
+devices out, and what both releases had saved must come back after it is overwritten.
 """
 
 import json
@@ -44,11 +44,6 @@ def check_history(grid, ledger, trees):
 
     paths = [ledger, *(f"{tree}/inner/text" for tree in trees)]
     before = read()
-    grid.cli("coop", "enable", "history", "--dir", grid.folder / "cooperative")
-    grid.cli("publish", grid.folder / "cooperative" / "roster")
-    for top in ledger, *trees:
-        grid.cli("history", top, "--on")
-    assert read() == before
     at = "--at", datetime.now(UTC).isoformat()
     for path in paths:
         grid.cli("put", "-", path)
@@ -94,24 +89,24 @@ def main(older):
             assert grid.cli("get", f"{trees[label]}/inner/text").text.split()[0] == str(count)
 
         grid.cli("put", "-", f"{trees['old-a']}/new")
-        lacks_features = "protocol-5: off" in grid.cli("status", code=None).text
-        if lacks_features:
-            for verb, name in ("ls", ""), ("get", "inner/text"), ("mkdir", "other"), ("rm", "new"):
-                assert "needs a newer release" in run_older(verb, f"{trees['old-a']}/{name}", *at_home, code=1)
-            grid.cli("coop", "enable", "protocol-5", "--dir", grid.folder / "cooperative")
-            grid.cli("publish", grid.folder / "cooperative" / "roster")
-            assert "does not understand this one" in run_older("get", ledger, *at_home, code=4)
+        grid.command("down")
+        back = LiveGrid(shutil.copytree(grid.folder, Path(scratch, "back")))
+        stack.callback(back.command, "down")
+        run_older("grid", "up", "--dir", back.folder)
+        there = "--home", back.folder / "home"
+        assert run_older("get", ledger, *there).split() == lines
+        for label, (count, _) in results.items():
+            assert run_older("get", f"{trees[label]}/inner/text", "--length", len(str(count)), *there) == str(count)
+        run_older("put", "-", f"{trees['new-a']}/back", *there)
+        back.command("down")
+
+        grid.command("up")
+        assert run_older("get", ledger, *at_home).split() == lines
+        grid.cli("coop", "enable", "--dir", grid.folder / "cooperative")
+        grid.cli("publish", grid.folder / "cooperative" / "roster")
+        assert "does not understand this one" in run_older("get", ledger, "--home", Path(scratch, "old-a"), code=4)
         assert grid.cli("get", ledger).text.split() == lines
         check_history(grid, ledger, trees.values())
-        if not lacks_features:
-            grid.command("down")
-            run_older("grid", "up", "--dir", grid.folder)
-            assert run_older("get", ledger, *at_home).split() == lines
-            for label, (count, _) in results.items():
-                assert run_older("get", f"{trees[label]}/inner/text", "--length", len(str(count)), *at_home) == str(
-                    count
-                )
-            run_older("put", "-", f"{trees['new-a']}/back", *at_home)
         assert not any("Traceback" in grid.log(server.index) for server in grid.servers)
     print("held")
 

@@ -17,10 +17,10 @@ from tenfold.net.link import Link
 from tenfold.net.names import split_address
 from tenfold.protocol.membership.roster import Identity
 from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.features import PROTOCOL
 from tenfold.protocol.wire.messages import (
     MAX_FRAME_BYTES,
     MAX_REQUESTS_PER_CONNECTION,
-    PROTOCOL,
     Hello,
     Look,
     Refused,

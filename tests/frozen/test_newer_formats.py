@@ -13,6 +13,7 @@ from tenfold.admin.census import Census
 from tenfold.config.cooperative import Cooperative
 from tenfold.config.device import load_device
 from tenfold.config.keys import keep_roster
+from tenfold.grid.layout import Layout
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.messages import Look, Propose
@@ -73,6 +74,7 @@ INVITE = "coop", "invite", "Robin"
     ],
 )
 def test_a_file(frozen, name, newer, command):
+    Layout(frozen.folder).upgrade()
     (frozen.folder / name).write_bytes(newer(frozen.folder))
     check_refused(frozen.folder, *command)
 
@@ -99,7 +101,7 @@ def serving(roster):
         return (
             News(9, roster)
             if isinstance(request, News)
-            else mock.Mock(Status, roster=9, disk_stalled_ms=0, features=(), lacks_members=False)
+            else mock.Mock(Status, roster=9, disk_stalled_ms=0, lacks_members=False)
         )
 
     return ask

@@ -17,15 +17,13 @@ from tenfold.config.cooperative import Cooperative
 from tenfold.config.proposal import read_proposal
 from tenfold.config.server import load_server
 from tenfold.errors import UnavailableError
-from tenfold.protocol.wire.features import HISTORY, PROTOCOL_5
-from tests.frozen.archive import unpack
+from tenfold.protocol.wire.features import PROTOCOL_6
 from tests.keepers.test_commands import name_trustees, run  # noqa: F401
 from tests.keepers.test_live import (
     NAMES,
     coop,  # noqa: F401
 )
 from tests.live_grid import LiveGrid, tenfold, wait_for
-from tests.operations.test_upgrades import WITHOUT_FEATURES
 
 
 class Killed(BaseException):
@@ -230,19 +228,18 @@ def test_the_commands_that_ask_servers_are_finished_by_repeating_them(coop):  # 
 
 
 def test_wherever_enable_is_killed_repeating_it_gives_a_roster_to_publish(tmp_path, capsys):
-    unpack(WITHOUT_FEATURES, top := tmp_path / "grid")
-    with LiveGrid(top) as servers:
+    with LiveGrid(top := tmp_path / "grid", protocol_6=False) as servers:
         for steps in itertools.count(1):
             folder = shutil.copytree(top / "cooperative", tmp_path / f"{steps}")
-            arguments = ["coop", "enable", PROTOCOL_5, "--dir", str(folder)]
+            arguments = ["coop", "enable", "--dir", str(folder)]
             if not is_killed(steps, *arguments):
                 break
             capsys.readouterr()
             assert main(arguments) in (0, 4) and "publish" in "".join(capsys.readouterr())
             with Cooperative.open(folder) as keeper:
-                assert {PROTOCOL_5, HISTORY} <= {*keeper.roster.features}
+                assert PROTOCOL_6 in keeper.roster.features
         servers.cli("publish", tmp_path / f"{steps - 1}" / "roster")
-        assert "Feature history: on" in servers.cli("status", code=None).text
+        assert "Feature protocol-6: on" in servers.cli("status", code=None).text
         servers.cli("put", "-")
 
 

@@ -22,6 +22,7 @@ from tenfold.net.listener import Listener
 from tenfold.protocol.membership.addresses import Located
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.features import PROTOCOL
 from tenfold.server.serving.relay import Relay
 from tests.net.parts import Pipe
 from tests.net.wire import COOPERATIVE, reply_to, request, wired
@@ -209,7 +210,7 @@ class _Pipe(Pipe):
 
 
 class _Served:
-    protocol = messages.PROTOCOL
+    protocol = PROTOCOL
 
     def __init__(self, machine, channel, hello, binding):
         self._machine, self._channel = machine, channel

@@ -15,7 +15,8 @@ from tenfold.net.channel import Acquaintance, Request
 from tenfold.net.host import Host
 from tenfold.net.packets import UNIT_BYTES
 from tenfold.protocol.membership.roster import Identity, ServerEntry
-from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, PROTOCOL
+from tenfold.protocol.wire.features import PROTOCOL
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 SERVER = Signer(bytes(32))
 MEMBER = Identity(SERVER, Pass.issue(SERVER, Role.MEMBER, SERVER.key))

@@ -22,7 +22,8 @@ from tenfold.net.tcp import CONNECT_S, Stream
 from tenfold.net.uplink import Uplink
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import PROTOCOL, Hashes
+from tenfold.protocol.wire.features import PROTOCOL
+from tenfold.protocol.wire.messages import Hashes
 from tests.net.parts import Pipe, Queue
 from tests.simulation.loop import Loop, Scheduler
 

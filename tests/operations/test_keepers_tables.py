@@ -4,8 +4,7 @@ import pytest
 
 from tenfold.config.cooperative import Cooperative
 from tenfold.config.members import Applicant
-from tenfold.errors import BadInputError, RefusedError
-from tenfold.protocol.membership.quotas import QUOTA_LIST
+from tenfold.errors import BadInputError
 from tests.live_grid import tenfold, wait_for
 from tests.operations.test_cooperative import Member, coop, publish
 from tests.operations.test_rosters import copy_of, offer
@@ -116,14 +115,9 @@ def test_a_raise_for_everyone_outlasts_catching_up(keeper, tmp_path):
     assert {keeper.usual_quota_bytes, *quotas(keeper)} == {30 * 10**9}
 
 
-def test_quotas_stay_in_the_roster_until_the_feature_is_on_and_then_all_fit(keeper):
-    keeper._issue(features=())
+def test_the_quotas_of_forty_thousand_members_stay_out_of_the_roster(keeper):
     keeper.set_quota("Ida", 5)
     everyone = {(number * 0x9E3779B97F4A7C15 % 2**64).to_bytes(8) * 4: 2 * 10**10 for number in range(40_000)}
-    with pytest.raises(RefusedError, match=f"coop enable {QUOTA_LIST}"):
-        keeper._issue(quotas=everyone)
-    assert list(keeper.roster.quotas.values()) == [5] and keeper.roster_raw == keeper.book.roster_raw
-    keeper.enable(QUOTA_LIST)
     keeper._issue(quotas=everyone)
     assert quotas(keeper)[1] == 5 and len(keeper.book.roster_raw) < 6000
 

@@ -143,7 +143,7 @@ def test_features_and_sections_of_a_later_build_outlast_amendments(keeper):
     with Cooperative.open(keeper.path) as cooperative:
         cooperative.revoke("Ida")
     (book := book_of(keeper)).take_roster(cooperative.roster_raw)
-    assert (book.roster.features, book.roster.sections) == (("teleport",), {"relays": b"\x91\1"})
+    assert (book.roster.features, book.roster.sections["relays"]) == (("teleport",), b"\x91\1")
 
 
 def test_no_roster_is_signed_that_could_not_be_published_and_rekeys_have_the_last_room(tmp_path):

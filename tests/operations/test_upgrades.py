@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import os
 import shutil
 import signal
@@ -11,17 +12,19 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
 import tenfold as api
 from tenfold.admin.overview import Overview
 from tenfold.admin.upgrades import check_enough_have
 from tenfold.config.cooperative import Cooperative, Offer
+from tenfold.grid.layout import Layout
+from tenfold.net import hello
 from tenfold.protocol.membership.placement import Group
 from tests.frozen.archive import ARCHIVES, unpack
 from tests.live_grid import LiveGrid, is_alive, tenfold, wait_for
+from tests.simulation.machines import outcome
+from tests.simulation.world import simulated
 
-WITHOUT_FEATURES = next(one for one in ARCHIVES if "0.5.0" in one.name)
 ADDITIONS = {
     "protocol/wire/features.py": 'FEATURES |= {"wave"}',
     "protocol/wire/status_messages.py": "class Wave(Message): pass\nStatusRequest |= Wave",
@@ -110,16 +113,6 @@ def test_a_grid_under_load_is_upgraded_one_server_at_a_time_with_no_failed_save(
         assert min(load.result()) > 1
 
 
-def test_history_stays_off_while_older_devices_are_let_in(tmp_path):
-    roster = Cooperative.found(tmp_path / "coop", [Offer(f"s{n}", f"s{n}:1", 10**12, "") for n in range(10)]).roster
-    overview = Overview.of(roster.serial, [(server, None) for server in roster.servers])
-    for line in overview.servers:
-        line.features = roster.features
-    check_enough_have("history", roster, overview)
-    with pytest.raises(api.RefusedError, match="coop enable protocol-5"):
-        check_enough_have("history", replace(roster, features=()), overview)
-
-
 def test_a_feature_stays_off_while_one_group_could_not_save_with_it(tmp_path):
     roster = Cooperative.found(tmp_path / "coop", [Offer(f"s{n}", f"s{n}:1", 10**12, "") for n in range(50)]).roster
     holders = roster.placement.councillors(Group(roster.placement.bits, 0))
@@ -135,8 +128,13 @@ def test_a_feature_stays_off_while_one_group_could_not_save_with_it(tmp_path):
         check(holders[:4])
 
 
+@contextlib.contextmanager
 def speaking(protocol):
-    return mock.patch.multiple("tenfold.net.hello", PROTOCOL=protocol, OLDEST_PROTOCOL=3)
+    with (
+        mock.patch("tenfold.net.hello.PROTOCOL", protocol),
+        mock.patch("tenfold.peers.contacts.oldest_protocol", lambda _: protocol),
+    ):
+        yield
 
 
 def check_shut_out(grid, cap):
@@ -147,38 +145,85 @@ def check_shut_out(grid, cap):
 
 def test_a_new_grid_refuses_devices_of_earlier_releases(shared_grid):
     cap = shared_grid.cli("put", "-", stdin=b"text").text
-    with speaking(4), api.connect_blocking(shared_grid.home) as grid:
+    with speaking(5), api.connect_blocking(shared_grid.home) as grid:
         check_shut_out(grid, cap)
     assert shared_grid.cli("get", cap).text == "text"
 
 
-def test_an_upgraded_grid_serves_devices_of_protocol_4_until_its_keeper_shuts_them_out(tmp_path):
+def test_an_upgraded_grid_serves_devices_of_the_last_release_until_its_keeper_shuts_them_out(tmp_path):
     def is_refused():
         with contextlib.suppress(api.RefusedError):
             return not file.stat()
         return True
 
-    unpack(WITHOUT_FEATURES, folder := tmp_path / "grid")
-    with LiveGrid(folder) as servers:
-        with speaking(4), api.connect_blocking(servers.home) as older:
+    with LiveGrid(folder := tmp_path / "grid", protocol_6=False) as servers:
+        assert all("coop enable" in servers.cli(verb, code=None).text for verb in ("status", "doctor"))
+        with speaking(5), api.connect_blocking(servers.home) as older:
             file = older.create(b"text")
-            with speaking(3), api.connect_blocking(servers.home) as oldest:
+            with speaking(4), api.connect_blocking(servers.home) as oldest:
                 check_shut_out(oldest, file.cap)
-            tenfold("coop", "enable", "protocol-5", "--dir", folder / "cooperative")
+            assert "before 0.8.0 are then shut out" in tenfold("coop", "enable", "--dir", folder / "cooperative").text
             servers.cli("publish", folder / "cooperative" / "roster")
             wait_for(is_refused, timeout_s=5)  # Its sessions are still open.
-        with speaking(4), api.connect_blocking(servers.home) as older:
+        with speaking(5), api.connect_blocking(servers.home) as older:
             check_shut_out(older, file.cap)
         servers.cli("append", file.cap, "-", stdin=b" and more")
         assert servers.cli("get", file.cap).text == "text and more"
+        assert "coop enable" not in servers.cli("status").text
+        assert b"already on" in tenfold("coop", "enable", "--dir", folder / "cooperative", code=4).stderr
 
 
-def test_an_older_grid_is_told_what_waiting_costs_and_needs_one_switch_for_history(tmp_path):
-    unpack(WITHOUT_FEATURES, folder := tmp_path / "grid")
-    with LiveGrid(folder) as servers:
-        assert all("every overwrite is final" in servers.cli(verb, code=None).text for verb in ("status", "doctor"))
-        assert "history on" in tenfold("coop", "enable", "protocol-5", "--dir", folder / "cooperative").text
-        servers.cli("publish", folder / "cooperative" / "roster")
-        said = servers.cli("status", code=None).text
-        assert "Feature history: on" in said and "is final" not in said
-        tenfold("coop", "enable", "history", "--dir", folder / "cooperative")
+def run_last_release(world, servers):
+    """From their next sessions on, these servers speak only its protocol, and know nothing of the new feature."""
+
+    def older(function):
+        def call(*arguments):
+            if asyncio.get_running_loop().name not in names:
+                return function(*arguments)
+            with mock.patch.multiple(hello, PROTOCOL=5, oldest_protocol=lambda _: 5):
+                return function(*arguments)
+
+        return call
+
+    names = {server.name for server in servers}
+    for name in "__init__", "welcome":
+        world.patches.enter_context(mock.patch.object(hello.Credentials, name, older(getattr(hello.Credentials, name))))
+
+
+@pytest.mark.parametrize("packets", [False, True])
+def test_servers_of_the_last_release_count_only_until_the_feature_is_on(packets):
+    @simulated(protocol_6=False, converges=False, packets=packets)
+    async def play(world):
+        run_last_release(world, world.servers[:4])
+        file = await world.device().create(b"saved with their help")
+        await world.enable_protocol_6()
+        await file.read()  # That brings the roster, while the sessions are open.
+        await asyncio.sleep(2)
+        assert isinstance(await outcome(file.device.create(b"!")), api.TenfoldError)
+        assert await (await world.device().open(file.cap)).read() == b"saved with their help"
+
+    play()
+
+
+def digests(folder):
+    return {path: hashlib.sha256(path.read_bytes()).digest() for path in folder.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize("archive", [one for one in ARCHIVES if one.name < "0.7"], ids=lambda archive: archive.name)
+def test_a_stopped_grid_without_the_required_features_is_left_alone_until_its_keeper_enables_them(archive, tmp_path):
+    expected = unpack(archive, folder := tmp_path / "grid")
+    Layout(folder).take_ports_back()
+    servers, cooperative, before = LiveGrid(folder), folder / "cooperative", digests(folder / "data")
+    try:
+        refusal = tenfold("server", "run", "--dir", servers.settings_folder(1), code=4).stderr.decode()
+        assert "coop enable" in refusal and digests(folder / "data") == before
+        assert b"--stopped" in tenfold("coop", "enable", "--dir", cooperative, code=4).stderr
+        assert "protocol-6" in tenfold("coop", "enable", "--stopped", "--dir", cooperative).text
+        shutil.copy(cooperative / "roster", servers.settings_folder(1))
+        servers.start(1)
+        servers.start(*(server.index for server in servers.servers if server.index != 1))  # These fetch the roster.
+        for place, file in list(expected["files"].items())[:3]:
+            found = wait_for(lambda place=place: (got := servers.cli("get", place, code=None)).returncode == 0 and got)
+            assert hashlib.sha256(found.stdout).hexdigest() == file["sha256"]
+    finally:
+        servers.command("down")

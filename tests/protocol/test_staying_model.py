@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.format.statements import parse_statement
-from tenfold.protocol.file import accept, fences, grants, reading
+from tenfold.protocol.file import accept, fences, grants
 from tenfold.protocol.file.reading import FENCE_QUORUM, LIARS, WRITE_QUORUM, Answer, Verdict, choose, findings
 from tenfold.protocol.file.state import Copy, Fence, FileState
 from tenfold.protocol.membership.adoption import adopt
@@ -205,16 +205,6 @@ def test_no_read_shows_less_where_older_holders_fence_the_child_and_still_rule_i
     heard[9 - older : 9] = [replace(one, late=[CHILD.id], unsaved=[CHILD.id]) for one in heard[9 - older : 9]]
     first, then = (choose(some, more=False, overdue=True, floor=BASE.version) for some in (heard[:8], heard))
     assert first.verdict is not Verdict.FOUND or then.header.version >= first.header.version
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only readers from 0.7.0 on leave such fences out")
-def test_nor_does_a_read_by_an_older_device(monkeypatch):
-    def is_fenced_for_0_6(header, answers):
-        return is_fenced(header, [replace(one, unsaved=()) for one in answers])
-
-    is_fenced = reading._is_fenced
-    monkeypatch.setattr(reading, "_is_fenced", is_fenced_for_0_6)
-    test_no_read_shows_less_where_older_holders_fence_the_child_and_still_rule_it_out(4)
 
 
 def test_a_holder_does_not_rule_out_what_it_has_fenced():

@@ -5,8 +5,8 @@ import contextlib
 
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.wire.messages import Write
 from tenfold.protocol.wire.features import PROTOCOL_6
+from tenfold.protocol.wire.messages import Write
 from tests.history.checker import needless_failures
 from tests.history.convergence import CALM_S, eventually
 from tests.history.record import EDITS, Violation

@@ -1,25 +1,20 @@
-"""What goes wrong while a writer still runs 0.6.0. Each test takes from a writer the one rule that 0.6.0 lacks."""
+"""Rules that writers have followed since release 0.7.0, and what becomes of the versions that older ones saved."""
 
 import pytest
 
-from tenfold.client.write import author
 from tenfold.errors import TenfoldError
 from tenfold.format.history import STEP
 from tenfold.protocol.file import keeping
 from tests.simulation.splicing import created
 from tests.simulation.test_follow import LEDGERS, ROW, following
-from tests.simulation.test_open_limits import known
 from tests.simulation.world import simulated
 from tests.versions.helpers import contents, on_device, settled
 
 
-@pytest.mark.parametrize("is_old", [False, pytest.param(True, marks=known("0.6.0 sets no section 149"))])
 @simulated(converges=False)
-async def test_follow_notices_a_whole_save_that_leaves_the_end_in_place(world, monkeypatch, is_old):
+async def test_follow_notices_a_whole_save_that_leaves_the_end_in_place(world):
     content = LEDGERS["long"]
     file = await created(world, content)
-    if is_old:
-        monkeypatch.setattr(author, "TAIL_BYTES", len(content))  # Only a longer content's replacement is marked.
     async with following(world, file, 0) as part:
         assert await part() == content
         await file.replace(b"9" + content[1:] + ROW)

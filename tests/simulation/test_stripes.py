@@ -10,10 +10,9 @@ from model.stripes import RULES, exhaust_stripes
 from tenfold.client.write import striper
 from tenfold.errors import RefusedError
 from tenfold.format.refusal import Reason
-from tenfold.net import hello
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Commit, Done, Part, PassedOn, Refused
-from tenfold.protocol.wire.stripe_messages import Gather, GetSpare, Stripe, TakeShare
+from tenfold.protocol.wire.stripe_messages import Gather, Stripe, TakeShare
 from tenfold.server.serving import stripes
 from tenfold.store.store import Store
 from tests.refusals import flipped
@@ -203,19 +202,6 @@ async def test_volunteers_without_traffic_or_bandwidth_to_spare_pass_nothing_on(
         server.host.uplink.limit(500_000)
     assert (await save(world, at_home(world)))[0] < 1.5
     assert {receiver for _, receiver, _ in sent}.isdisjoint(world.servers[:4])
-
-
-@simulated(packets=True)
-async def test_servers_of_the_last_release_get_only_what_they_know(world):
-    def agree(credentials, *arguments):
-        plain(credentials, *arguments)
-        if asyncio.get_running_loop().name in ("s0", "s1", "s2"):
-            credentials.protocol = 4
-
-    plain, sent = hello.Credentials.__init__, listen(world, GetSpare, Stripe, Gather, TakeShare)
-    world.patches.enter_context(mock.patch.object(hello.Credentials, "__init__", agree))
-    assert (await save(world, at_home(world)))[0] < 2.7
-    assert {receiver for _, receiver, _ in sent} == set(world.servers[3:])
 
 
 @simulated(packets=True, converges=False)

@@ -385,19 +385,13 @@ async def test_a_file_that_is_deleted_already_has_the_stamp_that_older_releases_
     assert (await root.trash(), await root.entries()) == ([], [])
 
 
-UNSTAMPED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fingerprint cannot be worked out again")
-
-
-@pytest.mark.parametrize("is_by_older_release", [False, pytest.param(True, marks=UNSTAMPED)])
 @on_device()
-async def test_a_tree_expires_with_files_that_were_deleted_before_and_after_its_removal(
-    world, grid, is_by_older_release
-):
+async def test_a_tree_expires_with_files_that_were_deleted_before_and_after_its_removal(world, grid):
     root = await tree(grid, "junk/a", "junk/b", "junk/d/c")
     one, other, alive = [await (root / "junk" / name).open() for name in ("a", "b", "d/c")]
     await one.delete()
     await (root / "junk").remove(recursive=True)
-    await other.delete(itself=is_by_older_release)  # That leaves no size and time either.
+    await other.delete()
     await root.trash()
     await later(world, 31)
     assert (await root.trash(), await root.entries()) == ([], [])

@@ -2,7 +2,6 @@
 
 from tenfold.net import names
 from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.status_messages import ROUTER_OFF, ROUTER_SILENT, Status
 
 
@@ -14,14 +13,9 @@ def how_reached(status: Status, roster: Roster) -> str:
     return f"the router forwards it, as asked by {status.router}" if is_mapped(status) else "called directly"
 
 
-def improvement(status: Status, roster: Roster, listen: str) -> str:
+def improvement(status: Status, listen: str) -> str:
     """For a closed server."""
-    if PROTOCOL_5 not in roster.features and status.introducers:
-        why = f"It holds no shares until the cooperative enables {PROTOCOL_5}, or its port is open"
-    else:
-        why = (
-            "An open port would make it quicker, and spare others' bandwidth" if status.introducers else "Open its port"
-        )
+    why = "An open port would make it quicker, and spare others' bandwidth" if status.introducers else "Open its port"
     inside = status.inside or listen
     forward = f"forward port {names.split_address(status.address or listen)[1]} to {inside}, for both UDP and TCP"
     if is_mapped(status):

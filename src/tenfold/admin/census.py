@@ -31,7 +31,6 @@ from tenfold.protocol.membership.addresses import AddressBook, Move, introducers
 from tenfold.protocol.membership.envelope import Envelope
 from tenfold.protocol.membership.keepers import term_of
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.quotas import QUOTA_LIST
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.wire.group_messages import News, Poll, Seen
 from tenfold.protocol.wire.messages import Message, Refused
@@ -322,8 +321,7 @@ class Census:
         ahead = [server for server, status in statuses.items() if spreading.wants(book, status.roster)]
         for room_bytes, servers in (spreading.FEW_BYTES, ahead[: LIARS + 1]), (spreading.MOST_BYTES, ahead):
             for server in servers:
-                # Release 0.5.0 sends its roster whole, whatever the room.
-                is_large = room_bytes == spreading.MOST_BYTES or QUOTA_LIST not in statuses[server].features
+                is_large = room_bytes == spreading.MOST_BYTES
                 if spreading.wants(book, statuses[server].roster):
                     reply = await self.ask(server, spreading.question(book, room_bytes), for_roster=is_large)
                     if isinstance(reply, News):

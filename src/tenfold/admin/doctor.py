@@ -166,7 +166,7 @@ async def _roster(census: Census, book: AddressBook, folder: Device | ServerFold
     except UnavailableError as error:
         return _problem(
             f"{error}; check this machine's network, whether roster {book.roster.serial} is too old,"
-            " and that the servers run release 0.5.0 or later"
+            " and that the servers run release 0.7.0 or later"
         )
     if await census.find_rival(book.roster, await census.all_serials(book)):
         return _problem(
@@ -451,7 +451,7 @@ async def _reachability(census: Census, answering: list[ServerEntry], server: Se
     replies = await census.ask_all(answering[:CALLERS], Reach(status.address))
     verdicts = [reply for reply in replies if isinstance(reply, Reached)]
     if status.introducers and not any(verdict.by_tcp for verdict in verdicts):
-        advice = access.improvement(status, server.roster, server.settings.listen)
+        advice = access.improvement(status, server.settings.listen)
         grade = _problem if status.unreachable else _note
         return grade(f"its port is {access.how_reached(status, server.roster)}. {advice}")
     if answering and not verdicts:

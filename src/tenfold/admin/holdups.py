@@ -24,10 +24,7 @@ _MISSED: dict[str, str] = _OWED | {
 
 
 def owed(status: Status) -> Iterator[str]:
-    """Release 0.6.0 gives no causes."""
-    for held_up in status.owed or [HeldUp(Holdup.CURRENT, status.owed_files, status.owed_examples)]:
-        if held_up.files:
-            yield _described(held_up, _OWED)
+    return (_described(held_up, _OWED) for held_up in status.owed)
 
 
 def missed(status: Status) -> Iterator[str]:

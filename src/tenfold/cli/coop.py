@@ -3,7 +3,7 @@
 import argparse
 import re
 import sys
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager, closing, redirect_stdout
 from pathlib import Path
 
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import counted
 from tenfold.admin.overview import Overview
-from tenfold.admin.upgrades import can_keep_history, check_enough_have, lacks_only_history
+from tenfold.admin.upgrades import check_enough_have
 from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.passphrase import add_passphrase_option, chosen_passphrase
@@ -21,7 +21,7 @@ from tenfold.cli.signed import invitation_path, say_signed, write_invitation
 from tenfold.cli.succession import add_succession_verbs, ask_own_keys, some
 from tenfold.cli.table import print_table
 from tenfold.config.cooperative import DEFAULT_QUOTA_BYTES, KEY_FILE, Cooperative, Offer
-from tenfold.config.keys import read_roster
+from tenfold.config.keys import ROSTER_FILE, read_roster
 from tenfold.config.members import Member
 from tenfold.config.offers import (
     full_names,
@@ -40,7 +40,7 @@ from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.protocol.membership.addresses import Move
 from tenfold.protocol.membership.roster import Roster, ServerEntry
-from tenfold.protocol.wire.features import HISTORY
+from tenfold.protocol.wire.features import FEATURES, PROTOCOL_6, REQUIRED
 
 
 def add_coop(parser: argparse.ArgumentParser) -> None:
@@ -114,8 +114,9 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
     named("recall", _recall, "let a server that was retired with --gone run again, to hand its groups over")
     informed("refresh", _refresh, "sign a roster that only notes the servers' own keys, and which are closed")
-    enable = informed("enable", _enable, "switch a new release's feature on, if enough servers have it")
-    enable.add_argument("feature", metavar="FEATURE", help="as 'tenfold status' names it")
+    enable = informed("enable", _enable, "switch a new release's features on, if enough servers have them")
+    enable.add_argument("feature", nargs="?", metavar="FEATURE", help="as 'tenfold status' names it (default: all)")
+    enable.add_argument("--stopped", action="store_true", help="the servers are stopped, and start with this release")
     catch_up = verbs.add("catch-up", _catch_up, "bring an outdated copy of the folder up to the servers' roster")
     catch_up.add_argument("roster", type=Path, metavar="ROSTER", help="the file that 'tenfold publish' names")
     catch_up.add_argument("--own-quotas", action="store_true", help="go on with this folder's, if the file has none")
@@ -139,10 +140,6 @@ async def _informed(arguments: argparse.Namespace) -> AsyncIterator[Cooperative]
             print("No server answered. If some have moved or closed lately, add --status FILE.", file=sys.stderr)
     with Cooperative.open(arguments.dir) as cooperative:
         cooperative.learn(moves or [])
-        features = (*cooperative.roster.features, getattr(arguments, "feature", ""))
-        is_due = moves is not None and lacks_only_history(features)
-        if is_due and can_keep_history(cooperative.roster, await _overview(arguments, cooperative)):
-            cooperative.due_features.add(HISTORY)
         yield cooperative
 
 
@@ -451,14 +448,42 @@ async def _refresh(arguments: argparse.Namespace) -> None:
 
 
 async def _enable(arguments: argparse.Namespace) -> None:
+    if arguments.stopped:
+        if arguments.feature or arguments.status:
+            raise BadInputError("--stopped switches every feature on and asks no server, so it goes alone")
+        return _enable_stopped(arguments.dir)
     async with _informed(arguments) as cooperative:
-        if arguments.feature in {*cooperative.roster.features} - {HISTORY}:  # That may have come on unasked.
-            raise RefusedError(
-                f"{arguments.feature!r} is already on in this folder's roster, which may need publishing"
-            )
-        check_enough_have(arguments.feature, cooperative.roster, await _overview(arguments, cooperative))
-        cooperative.enable(arguments.feature)
+        is_on = {*cooperative.roster.features}
+        wanted = {arguments.feature, *REQUIRED} if arguments.feature else (REQUIRED - is_on or FEATURES)
+        lacking, overview = _not_yet_on(wanted, cooperative.roster), await _overview(arguments, cooperative)
+        if all(server.state == "down" for server in overview.servers):
+            raise RefusedError("nothing was changed: no server is up. If they were stopped to upgrade, add --stopped")
+        for feature in lacking:
+            check_enough_have(feature, cooperative.roster, overview)
+        cooperative.enable(lacking)
     say_signed(cooperative)
+    _say_enabled(lacking)
+
+
+def _enable_stopped(path: Path) -> None:
+    """Nothing is known of the servers' releases, so the roster shuts out every older one."""
+    with Cooperative.open(path) as cooperative:
+        cooperative.enable(lacking := _not_yet_on(FEATURES, cooperative.roster))
+    print(f"Signed roster {cooperative.roster.serial}. Copy {cooperative.path / ROSTER_FILE} over the file")
+    print(f"'{ROSTER_FILE}' in one server's folder, and start that server first. The others fetch it when they start.")
+    _say_enabled(lacking)
+
+
+def _not_yet_on(features: Iterable[str], roster: Roster) -> list[str]:
+    if not (lacking := sorted({*features} - {*roster.features})):
+        raise RefusedError("nothing was changed: that is already on in this folder's roster, which may need publishing")
+    return lacking
+
+
+def _say_enabled(features: list[str]) -> None:
+    print(f"It switches on {', '.join(features)}.")
+    if PROTOCOL_6 in features:
+        print("Servers and devices with a release before 0.8.0 are then shut out, until they upgrade.")
 
 
 def _catch_up(arguments: argparse.Namespace) -> None:

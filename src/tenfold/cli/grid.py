@@ -8,8 +8,10 @@ from typing import Any
 import msgspec
 
 from tenfold.admin.groups import Losses
+from tenfold.admin.upgrades import cost_of_waiting
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.table import print_table
+from tenfold.config.device import load_device
 from tenfold.config.running import running_pid
 from tenfold.config.settings import parse_disk
 from tenfold.config.units import show_size
@@ -52,6 +54,8 @@ def _up(arguments: argparse.Namespace) -> None:
     print(f"{len(layout.servers())} servers are up. To use them: export TENFOLD_HOME={shlex.quote(str(layout.home))}")
     if warning := Losses.of(statuses).warning:
         print(warning)
+    if cost := cost_of_waiting(load_device(layout.home).roster.features):
+        print(f"Risk: {cost}.")
 
 
 def _start(arguments: argparse.Namespace) -> None:

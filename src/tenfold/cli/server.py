@@ -144,7 +144,7 @@ async def _status(arguments: argparse.Namespace) -> None:
     repaired = f"{status.repairs_done:,} done, {show_size(status.repair_bytes)} fetched"
     advice = "It should be open for both UDP and TCP; 'tenfold doctor' has other servers try it"
     if status.closed or status.unreachable:
-        advice = access.improvement(status, server.roster, server.settings.listen)
+        advice = access.improvement(status, server.settings.listen)
     allowed = show_size(min(status.disk_bytes, server.disk_bytes))
     print_table(
         [

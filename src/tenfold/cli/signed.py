@@ -7,16 +7,12 @@ from pathlib import Path
 from tenfold.config.cooperative import Cooperative
 from tenfold.config.keys import ROSTER_FILE
 from tenfold.config.private import make_folder, write_private
-from tenfold.protocol.wire.features import HISTORY
 
 
 def say_signed(cooperative: Cooperative) -> None:
     path = cooperative.path / ROSTER_FILE
     print(f"Signed roster {cooperative.roster.serial}. It takes effect when you copy {path}")
     print("to any member's device and run 'tenfold publish' on it.")
-    if HISTORY in cooperative.due_features:
-        print("It switches history on. Older files get it when next saved whole, or by 'tenfold history PATH --on'.")
-        print("Until then, small edits to them are final, and so is all that a device with release 0.6.0 overwrites.")
 
 
 def invitation_path(cooperative: Cooperative, name: str) -> Path:

@@ -31,10 +31,10 @@ from tenfold.protocol.membership.handicaps import CLOSED, marked
 from tenfold.protocol.membership.keepers import Succession, Successions, Trustee, first_serial, leads_on
 from tenfold.protocol.membership.merging import merged, noting_repeats, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
-from tenfold.protocol.membership.quotas import ID_BYTES, MAX_QUOTAS, QUOTA_LIST, SECTION, QuotaList
+from tenfold.protocol.membership.quotas import ID_BYTES, MAX_QUOTAS, SECTION, QuotaList
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.membership.takeover import Estate, first_roster, in_place_of, with_key
-from tenfold.protocol.wire.features import FEATURES, PROTOCOL_5
+from tenfold.protocol.wire.features import FEATURES
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 KEY_FILE = "cooperative-key.json"
@@ -74,8 +74,6 @@ class Cooperative:
         self.roster_raw = raw
         self.members = Members(members)
         self.book = read_book(path, roster, raw)
-        self.due_features: set[str] = set()
-        """The next roster switches these on, whatever else it is for."""
         self._signer = signer
 
     @classmethod
@@ -120,7 +118,7 @@ class Cooperative:
     def refresh(self, own_keys: Mapping[bytes, bytes] = {}) -> None:
         """Signs a roster that only notes the servers' own keys, and which are closed. Every roster does the latter."""
         servers = self._with_own_keys(own_keys)
-        if self._with_closed(servers) == self.roster.servers and self.due_features <= {*self.roster.features}:
+        if self._with_closed(servers) == self.roster.servers:
             raise RefusedError(f"nothing was changed: roster {self.roster.serial} already has all that servers report")
         self._issue(servers)
 
@@ -129,8 +127,6 @@ class Cooperative:
             raise RefusedError(
                 "the trustees have been named, and only they can name others: see 'tenfold coop propose'"
             )
-        if PROTOCOL_5 not in self.roster.features:
-            raise RefusedError(f"release 0.5.0 knows of no trustees; first run 'tenfold coop enable {PROTOCOL_5}'")
 
     def name_trustees(self, trustees: tuple[Trustee, ...], own_keys: Mapping[bytes, bytes]) -> None:
         self.check_may_name_trustees()
@@ -151,10 +147,10 @@ class Cooperative:
             self.roster, successions, estate, lambda key: Signer(self._device_seed(key, serial)).key, salt
         )
         roster = in_place_of(unsent, roster) if unsent else roster
-        if QUOTA_LIST in roster.features:  # Or a former keeper who is a member could sign themselves any quota.
-            room = MAX_QUOTAS - len(self.book.quotas.by_id) - len(roster.quotas)
-            inherited = [member for member in self.members.all if member.inherited][:room]
-            roster = replace(roster, quotas=roster.quotas | {member.key: self.quota_of(member) for member in inherited})
+        # Without these quotas, a former keeper who is a member could sign themselves any.
+        room = MAX_QUOTAS - len(self.book.quotas.by_id) - len(roster.quotas)
+        inherited = [member for member in self.members.all if member.inherited][:room]
+        roster = replace(roster, quotas=roster.quotas | {member.key: self.quota_of(member) for member in inherited})
         self._sign(_naming(roster, self.book.quotas))
 
     def inherited(self) -> Inherited:
@@ -198,8 +194,6 @@ class Cooperative:
 
     def rekey_server(self, name: str) -> None:
         """Shuts out whoever has the server's keys, until they are given its new invitation."""
-        if PROTOCOL_5 not in self.roster.features:
-            raise RefusedError(f"release 0.5.0 knows of no such keys; first run 'tenfold coop enable {PROTOCOL_5}'")
         self.change_servers([self._invited_anew(self.server(name))])
 
     def change_servers(self, changed: Sequence[ServerEntry], revoked: Sequence[bytes] = ()) -> None:
@@ -354,9 +348,8 @@ class Cooperative:
         if member and member.key in self.roster.barred:
             raise BadInputError(f"{member.name!r} was revoked; 'tenfold coop reinstate' lets them in again")
 
-    def enable(self, feature: str) -> None:
-        self.due_features.add(feature)
-        self._issue()
+    def enable(self, features: Iterable[str]) -> None:
+        self._issue(features=tuple(sorted({*self.roster.features, *features})))
 
     def catch_up(self, grid: Roster, raw: bytes, *, own_quotas: bool = False) -> list[bytes]:
         """Takes in a roster that was signed from another copy of the folder. Returns the ids that got a new key.
@@ -390,8 +383,7 @@ class Cooperative:
             former |= self._noting_former(member, serial, own, grid)
             device_keys[member] = Signer(self._device_seed(member, serial)).key if serial else grid.device_keys[member]
         books = self.book, theirs, *self._earlier(parted)
-        is_listed = QUOTA_LIST in own.features + grid.features
-        own, grid, *between = (_with_quotas(book) if is_listed else book.roster for book in books)
+        own, grid, *between = map(_with_quotas, books)
         both = merged(own, grid, device_keys, os.urandom(KEY_BYTES), between)
         _check_enough(both.servers)
         twice = {one.key for one in both.servers if _has_new_key(own, one, parted) and _has_new_key(grid, one, parted)}
@@ -470,7 +462,6 @@ class Cooperative:
     def _issue(self, servers: Sequence[ServerEntry] = (), shut_out: Sequence[bytes] = (), **changes: Any) -> None:
         again = dict.fromkeys(key for key in shut_out if key in self.roster.barred)
         changes["sections"] = noting_repeats(changes.get("sections", self.roster.sections), again)
-        changes.setdefault("features", tuple(sorted({*self.roster.features, *self.due_features})))
         changes.setdefault("revoked", tuple(dict.fromkeys([*self.roster.revoked, *shut_out])))
         servers = self._with_closed(servers or self.roster.servers)
         roster = self.roster.amended(os.urandom(KEY_BYTES), servers=servers, **changes)
@@ -480,20 +471,16 @@ class Cooperative:
         """A roster travels in one message. The last of that room is kept for shutting out stolen keys."""
         book = self.book.copy()
         quotas = book.quotas
-        if QUOTA_LIST in roster.features and roster.quotas:
+        if roster.quotas:
             quotas = self._listed(roster)
             roster = _naming(replace(roster, quotas={}), quotas)
         raw = roster.sign(self._signer)
-        is_routine = len(roster.revoked) - len(self.roster.revoked) > TOTAL_SHARES or roster.quotas not in (
-            {},
-            self.roster.quotas,
-        )
+        is_routine = len(roster.revoked) - len(self.roster.revoked) > TOTAL_SHARES
         limit = MAX_ROSTER_BYTES - _KEPT_BYTES * is_routine
         if len(raw) > limit:
             raise RefusedError(
                 f"nothing was changed: the roster would have {len(raw):,} bytes, and could not be published beyond "
-                f"{limit:,}. Each revoked member takes 34, and each change of quota up to 60 until you run "
-                f"'tenfold coop enable {QUOTA_LIST}'"
+                f"{limit:,}. Each revoked member takes 34"
             )
         book.advance(roster, raw)
         book.quotas = quotas

@@ -23,12 +23,13 @@ from tenfold.config.device import create_device
 from tenfold.config.keys import keep_roster
 from tenfold.config.private import write_private
 from tenfold.config.running import last_pid
-from tenfold.config.server import create_server
+from tenfold.config.server import create_server, load_server
 from tenfold.config.settings import SETTINGS_FILE, read_settings
 from tenfold.errors import BadInputError
 from tenfold.grid import ports
 from tenfold.net.names import split_address
 from tenfold.protocol.membership.placement import RINGS
+from tenfold.protocol.wire.features import FEATURES, REQUIRED
 
 GRID_FILE = "grid.json"
 MEMBER = "member"
@@ -111,9 +112,21 @@ class Layout:
                 write_private(settings, settings.read_text().replace(_address(port), _address(new)).encode())
                 moved.append(replace(cooperative.server(_name(index)), address=_address(new)))
             cooperative.change_servers(moved)
+        self._hand_out(cooperative)
+        self.write_listing()
+
+    def upgrade(self) -> None:
+        """For a grid that is wholly down. Does what 'coop enable --stopped' does, if the servers cannot run without."""
+        if all(map(_can_run, self.servers())):
+            return
+        with Cooperative.open(self.cooperative) as cooperative:
+            if not REQUIRED.issubset(cooperative.roster.features):
+                cooperative.enable(FEATURES)
+        self._hand_out(cooperative)
+
+    def _hand_out(self, cooperative: Cooperative) -> None:
         for folder in (self.home, *self.servers()):
             keep_roster(folder, cooperative.roster, cooperative.roster_raw)
-        self.write_listing()
 
     def write_listing(self, new_ids: Sequence[str] = ()) -> None:
         """Brings grid.json up to date with the folders."""
@@ -139,6 +152,13 @@ class Layout:
         with ProcessPoolExecutor(count, multiprocessing.get_context("fork")) as writers:
             list(writers.map(create_server, map(self.server, indexes), invitations, values, chunksize=_BATCH))
         self.write_listing([invitation.keys.identity().signer.key.hex() for invitation in invitations])
+
+
+def _can_run(server: Path) -> bool:
+    """A server whose folder is damaged says so when it is started."""
+    with contextlib.suppress(BadInputError, OSError):
+        return REQUIRED.issubset(load_server(server).roster.features)
+    return True
 
 
 def _name(index: int) -> str:

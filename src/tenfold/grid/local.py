@@ -35,6 +35,7 @@ def up(layout: Layout, count: int, disk_bytes: int) -> list[Status]:
         if not layout.exists():
             layout.create(count, disk_bytes)
         elif not any(map(running_pid, layout.servers())):
+            layout.upgrade()
             layout.take_ports_back()
         if (missing := count - len(layout.servers())) > 0:
             layout.grow(missing, disk_bytes)

@@ -16,8 +16,8 @@ from tenfold.net import packets
 from tenfold.protocol.membership.enrolment import Inherited
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.features import oldest_device_protocol
-from tenfold.protocol.wire.messages import OLDEST_PROTOCOL, PROTOCOL, Hello
+from tenfold.protocol.wire.features import OLDEST_PROTOCOL, PROTOCOL, oldest_protocol
+from tenfold.protocol.wire.messages import Hello
 
 NOT_INHERITED = (
     "this key is from a former keeper; ask the present one for a new invitation, or a new key if you have files"
@@ -34,20 +34,20 @@ class Welcome(enum.Enum):
     """It speaks of a keeper whom this server does not know, and may only bring the proof."""
 
 
-def hello(identity: Identity, binding: bytes, term: int = 0) -> bytes:
+def hello(identity: Identity, binding: bytes, term: int = 0, oldest: int = OLDEST_PROTOCOL) -> bytes:
     signed = _signed(binding, term)
     device, own = (
         (signer.key, signer.sign("hello", signed)) if signer else None
         for signer in (identity.device, identity.own if term else None)
     )
     signature = identity.signer.sign("hello", signed)
-    return messages.encode(Hello(PROTOCOL, identity.admission.raw, signature, device, OLDEST_PROTOCOL, term, own))
+    return messages.encode(Hello(PROTOCOL, identity.admission.raw, signature, device, oldest, term, own))
 
 
-def new_session(identity: Identity, server: ServerEntry) -> tuple[bytes, packets.Keys]:
+def new_session(identity: Identity, server: ServerEntry, oldest: int = OLDEST_PROTOCOL) -> tuple[bytes, packets.Keys]:
     """An opening, and the caller's keys. Raises ValueError if nobody could have the server's key."""
     secret, key = os.urandom(packets.SECRET_BYTES), server.signing_key
-    opening = packets.seal_opening(key, secret, hello(identity, packets.binding(key, secret), server.keys.term))
+    opening = packets.seal_opening(key, secret, hello(identity, packets.binding(key, secret), server.keys.term, oldest))
     return opening, packets.Keys(opening, secret, calling=True)
 
 
@@ -103,8 +103,8 @@ class Credentials:
         else:
             return Welcome.STRANGER
         roster.check_admitted(admission, self.device_key)
-        if admission.role == Role.MEMBER and self.protocol < (oldest := oldest_device_protocol(roster.features)):
-            raise Refusal(Reason.UNKNOWN_FORMAT, f"this grid's devices must speak protocol {oldest}; upgrade Tenfold")
+        if self.protocol < oldest_protocol(roster.features):
+            raise Refusal(Reason.UNKNOWN_FORMAT, "this grid needs release 0.8.0 or later; upgrade Tenfold")
         return Welcome.FULL if is_current else Welcome.GUEST
 
 

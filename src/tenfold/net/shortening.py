@@ -16,7 +16,6 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
-SINCE_PROTOCOL = 5
 MARKER = FORGOTTEN = b"\xc1"
 """No MessagePack value begins with this."""
 MAX_TEXT_BYTES = 8 << 10

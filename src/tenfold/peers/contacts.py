@@ -16,7 +16,8 @@ from tenfold.net.link import Link, Links, OnReply
 from tenfold.peers.canvass import Canvass
 from tenfold.protocol.membership import spreading
 from tenfold.protocol.membership.addresses import AddressBook
-from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.wire.features import oldest_protocol
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.message import Message
 
@@ -50,13 +51,12 @@ class Contacts:
         self.book = book
         self._links = links
         links.on_guest = lambda key, serial: self.compare(key, serial, book.digest)
+        self._demanded_for: Roster | None = None
         self._on_news = on_news
         self._swaps: dict[bytes, asyncio.Task[None]] = {}
         self._transfers: dict[bytes, asyncio.Task[None]] = {}
         """The swaps that turned out to be large."""
         self._swapped_at: dict[bytes, float] = {}
-        self._exhausted: dict[bytes, tuple[int, int]] = {}
-        """Both digests after a swap with a server of 0.5.0. They may differ by ways, which that cannot pass on."""
         self._fetching = asyncio.Lock()
         self._offers_at = self._moves_at = -math.inf
         self._moves_from_at: dict[bytes, float] = {}
@@ -65,6 +65,9 @@ class Contacts:
 
     def link(self, key: bytes) -> Link:
         """Every request fails if the server is revoked, or not in the roster yet."""
+        if (roster := self.book.roster) is not self._demanded_for:
+            self._demanded_for = roster
+            self._links.demand(oldest_protocol(roster.features))
         server = self.book.find(key)
         if server:
             return self._links.to(server)
@@ -98,7 +101,7 @@ class Contacts:
 
     def compare(self, key: bytes, serial: int, addresses: int) -> None:
         """Swap news in the background with a server whose roster or addresses differ."""
-        if self._exhausted.get(key) == (addresses, self.book.digest) or self._rests_from_moves(key):
+        if self._rests_from_moves(key):
             addresses = self.book.digest
         if self._differs(serial, addresses):
             now = self.host.now()
@@ -162,16 +165,14 @@ class Contacts:
             self._moves_at = max(self._moves_at, now + rest_s)
             self._moves_from_at[key] = now + 2 * MAX_SWAPS * rest_s
 
-    def _return_moves(self, key: bytes, theirs: News, addresses: int) -> None:
-        book, held = self.book, {(move.signature, move.is_whole or not theirs.digests) for move in theirs.moves}
+    def _return_moves(self, key: bytes, theirs: News) -> None:
+        book, held = self.book, {(move.signature, move.is_whole) for move in theirs.moves}
         lacking = [move for move in book.differing(theirs.digests) if (move.signature, True) not in held]
         self._pace_moves(key, len(theirs.moves) + len(lacking))
         if moves := tuple(move for move in lacking if (move.signature, move.is_whole) not in held):
             self.send(key, replace(spreading.question(book, 0), moves=moves), lambda _: None)
-        elif not theirs.digests:
-            self._exhausted[key] = addresses, book.digest
 
-    def _send_news(self, key: bytes, news: News, addresses: int) -> asyncio.Future[News | None]:
+    def _send_news(self, key: bytes, news: News) -> asyncio.Future[News | None]:
         answer: asyncio.Future[News | None] = asyncio.get_running_loop().create_future()
 
         def on_reply(reply: Message | None) -> None:
@@ -179,7 +180,7 @@ class Contacts:
             if isinstance(reply, News) and not self.is_closed:  # However late, it need not be fetched again.
                 with suppress(Refusal):
                     self.take(reply)
-                    self._return_moves(key, reply, addresses)
+                    self._return_moves(key, reply)
 
         self.send(key, news, on_reply)
         return answer
@@ -187,7 +188,7 @@ class Contacts:
     async def _swap(self, key: bytes, serial: int, addresses: int) -> None:
         try:
             if theirs := await self._ask_for_news(key, serial, addresses):
-                self._follow_up(key, theirs, addresses)
+                self._follow_up(key, theirs)
         finally:
             del self._swaps[key]
 
@@ -195,18 +196,18 @@ class Contacts:
         async with self._fetching if spreading.wants(self.book, serial) else nullcontext():
             if not self._differs(serial, addresses):
                 return None
-            answer = self._send_news(key, spreading.question(self.book), addresses)
+            answer = self._send_news(key, spreading.question(self.book))
             await asyncio.wait([answer], timeout=FETCH_S)
         if not answer.done():
             await asyncio.wait([answer], timeout=NEWS_TIMEOUT_S - FETCH_S)
         return answer.result() if answer.done() else None
 
-    def _follow_up(self, key: bytes, theirs: News, addresses: int) -> None:
+    def _follow_up(self, key: bytes, theirs: News) -> None:
         """Sends what the server's answer shows it to lack, or fetches what that had no room for."""
         if self._offers_to(theirs.serial):
             news = spreading.answer(self.book, theirs)
             if (size := spreading.carried_bytes(news)) <= spreading.FEW_BYTES:
-                self._send_news(key, news, addresses)
+                self._send_news(key, news)
                 return
         elif theirs.changes and theirs.changes.more_bytes and spreading.wants(self.book, theirs.serial):
             size = min(theirs.changes.more_bytes, spreading.MOST_BYTES)
@@ -214,11 +215,9 @@ class Contacts:
             return
         if key not in self._transfers and len(self._transfers) < MAX_SWAPS:
             ahead = list(self._transfers.values())
-            self._transfers[key] = self.spawn(self._transfer(key, theirs, addresses, size, ahead))
+            self._transfers[key] = self.spawn(self._transfer(key, theirs, size, ahead))
 
-    async def _transfer(
-        self, key: bytes, theirs: News, addresses: int, size: int, ahead: list[asyncio.Task[None]]
-    ) -> None:
+    async def _transfer(self, key: bytes, theirs: News, size: int, ahead: list[asyncio.Task[None]]) -> None:
         """Those ahead get the time that this one would need, so a liar gains none by announcing more."""
         turn_s, book = FETCH_S + size / SLOW_BYTES_S, self.book
         try:
@@ -226,9 +225,9 @@ class Contacts:
                 await asyncio.wait(ahead, timeout=turn_s * len(ahead))
             async with self._fetching:  # A server that is yet to be asked may have smaller patches.
                 if spreading.wants(book, theirs.serial):
-                    answer = self._send_news(key, spreading.question(book, spreading.MOST_BYTES), addresses)
+                    answer = self._send_news(key, spreading.question(book, spreading.MOST_BYTES))
                 elif self._offers_to(theirs.serial):
-                    answer = self._send_news(key, spreading.answer(book, theirs), addresses)
+                    answer = self._send_news(key, spreading.answer(book, theirs))
                 else:
                     return
             await asyncio.wait([answer], timeout=turn_s * MAX_SWAPS)

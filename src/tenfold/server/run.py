@@ -27,6 +27,7 @@ from tenfold.server.limits.traffic import TrafficAccount, turn_away
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.membership import found
 from tenfold.server.server import Server
+from tenfold.server.upgrading import with_required_features
 from tenfold.store.disk import FolderDisk, Stalls
 from tenfold.store.errors import DiskFullError, ForgottenError, StoreError
 from tenfold.store.store import Store
@@ -56,6 +57,7 @@ async def _run(folder: ServerFolder, on_listening: Callable[[], None]) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    folder = await with_required_features(folder)
     traffic = TrafficAccount(folder.path, folder.settings)
     while not stop.is_set():
         try:

@@ -29,7 +29,6 @@ from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.membership.view import NO_SLOT
-from tenfold.protocol.wire.features import HISTORY
 from tenfold.protocol.wire.history_messages import MAX_LISTED, KeptLacking, MendKept
 from tenfold.protocol.wire.messages import Done, Message, Pin, Pinned, Refused, Report
 from tenfold.protocol.wire.repair_messages import Hurry, Mend, Mending
@@ -215,8 +214,6 @@ async def check(peers: Peers, index: bytes) -> Health:
 
 async def with_earlier(peers: Peers, index: bytes, health: Health) -> Health:
     """Adds what the servers that answered keep of the file's history, if anything."""
-    if HISTORY not in peers.groups.roster.features:
-        return health
     keys = {bytes.fromhex(key) for key in (*(one.id for one in health.servers), *health.damaged)}
     lists = Lists(peers, index)
     await lists.ask(sorted(keys))

@@ -31,7 +31,6 @@ from tenfold.protocol.file import offers
 from tenfold.protocol.file.offers import Appended, Offer
 from tenfold.protocol.file.quorums import LIARS
 from tenfold.protocol.file.saving import Session
-from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.mailbox_messages import HELD_S, Post, Posted
 from tenfold.protocol.wire.messages import Refused
 
@@ -65,8 +64,7 @@ class Posting:
         if any(_SURROGATE.search(line.once or "") for line in lines):
             return None
         is_small = sum(len(line.data) + 4 * len(line.once or "") for line in lines) <= offers.MAX_OFFERED_BYTES
-        is_on = PROTOCOL_5 in crowd.finder.peers.groups.roster.features
-        return cls(crowd, batch, session, lines) if is_small and is_on else None
+        return cls(crowd, batch, session, lines) if is_small else None
 
     def is_turned_away(self, claim: Survey, *, has_rival: bool) -> bool:
         """Whether a claim has failed because holders have a queue. Liars alone cannot send a device to a mailbox."""

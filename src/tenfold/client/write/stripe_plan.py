@@ -16,7 +16,6 @@ from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.protocol.wire.stripe_messages import (
     LEAST_STRIPE_CHUNKS,
-    SINCE_PROTOCOL,
 )
 
 FAST_BYTES_S = 16e6
@@ -56,8 +55,8 @@ async def is_worth_it(peers: Peers, index: bytes, parts: list[Run]) -> bool:
 
 
 def may_take_stripes(links: Iterable[Link]) -> bool:
-    """A holder whose welcome has yet to come is taken to be far, and of this release."""
-    able = (not link.connected or (link.protocol >= SINCE_PROTOCOL and link.least_s > FAR_S) for link in links)
+    """A holder whose welcome has yet to come is taken to be far."""
+    able = (not link.connected or (link.protocol > 0 and link.least_s > FAR_S) for link in links)
     return sum(able) >= LEAST_TAKERS
 
 

@@ -35,7 +35,6 @@ from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Done, Message
 from tenfold.protocol.wire.stripe_messages import (
     GATHER_S,
     LEAST_STRIPE_CHUNKS,
-    SINCE_PROTOCOL,
     Gather,
     GetSpare,
     Spare,
@@ -283,7 +282,7 @@ class Striper:
                 for other in self._holders:
                     other.failures[holder.share] = 0
                 # What a closed server sends to many would pass through another volunteer's line too.
-                if link.protocol >= SINCE_PROTOCOL and not (link.relayed or introducers_of(link.server)):
+                if not (link.relayed or introducers_of(link.server)):
                     link.send(GetSpare(), partial(note, holder))
 
     def _is_for_a_coder(self, part: Run) -> bool:
@@ -306,7 +305,7 @@ class Striper:
         """Whether it can gather. At first, one whose welcome has yet to come is taken to."""
         if holder.link.down:
             return False
-        return holder.protocol >= SINCE_PROTOCOL if holder.protocol else self._delivery.elapsed_s() < LATE_S
+        return bool(holder.protocol) or self._delivery.elapsed_s() < LATE_S
 
     def _is_in_vain(self, want: _Want, passage: _Passage) -> bool:
         if passage.has_failed or (passage.has_arrived and passage.coder.link is want.holder.link):

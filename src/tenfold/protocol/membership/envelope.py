@@ -1,7 +1,7 @@
 """A roster as it lies in a file: the signed bytes, and what travels with them unsigned.
 
 That is the list of quotas, for which the roster vouches by its hash, and the steps that led to both. A roster with
-nothing to go with it lies bare, as release 0.5.0 expects.
+nothing to go with it lies bare.
 """
 
 import zlib

@@ -18,8 +18,6 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.membership.editions import Edition
 from tenfold.protocol.membership.roster import Roster
 
-QUOTA_LIST = "quota-list"
-"""The feature. Until it is on, quotas stay in the roster, where release 0.5.0 looks for them."""
 SECTION = "quotas"
 """Of the roster. It has the list's hash, unless the list is empty."""
 ID_BYTES = 12

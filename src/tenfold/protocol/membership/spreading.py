@@ -34,7 +34,7 @@ def question(book: AddressBook, room_bytes: int = FEW_BYTES) -> News:
 
 
 def answer(book: AddressBook, theirs: News, room_bytes: int = MOST_BYTES) -> News:
-    """Release 0.5.0 names no editions, and gets the roster whole."""
+    """An asker who names no editions gets the roster whole."""
     serial, asked = book.roster.serial, theirs.changes
     news = News(serial, b"", book.differing(theirs.digests), book.digests)
     has_roster = serial > theirs.serial and bool(book.roster_raw)

@@ -4,30 +4,34 @@ A release names each such addition here. It takes effect only while the name is 
 cooperative sees to once enough servers report it. A new grid has them all from the start.
 """
 
-from collections.abc import Container
+from collections.abc import Collection
 
-from tenfold.protocol.membership.quotas import QUOTA_LIST
-from tenfold.protocol.wire.messages import OLDEST_PROTOCOL
+PROTOCOL = 6
+OLDEST_PROTOCOL = 5
+"""Two ends use the newest that both speak. A request that leaves before they have agreed must be of the oldest."""
 
-PROTOCOL_5 = "protocol-5"
-"""Servers refuse devices before release 0.6.0. They still work with servers of 0.5.0."""
-
-HISTORY = "history"
-"""New files keep their earlier versions. Servers and devices before release 0.6.0 cannot use such files."""
-
-VEILED_MOVES = "veiled-moves"
-"""A move shows its destination nothing until it is done. Devices before release 0.7.0 refuse the row that hides it."""
+REQUIRED = frozenset(["protocol-5", "history", "quota-list", "veiled-moves"])
+"""The features of earlier releases. This one always uses them, so a server does not run under a roster without them."""
 
 PROTOCOL_6 = "protocol-6"
-"""Every change of protocol and format in release 0.8.0."""
+"""Every change of protocol and format in release 0.8.0. It shuts out the servers and devices of earlier releases."""
 
-FEATURES: frozenset[str] = frozenset([PROTOCOL_5, HISTORY, QUOTA_LIST, VEILED_MOVES, PROTOCOL_6])
-
-
-def oldest_device_protocol(switched_on: Container[str]) -> int:
-    return 5 if PROTOCOL_5 in switched_on else OLDEST_PROTOCOL
+FEATURES: frozenset[str] = REQUIRED | {PROTOCOL_6}
 
 
-def may_have_0_6(switched_on: Container[str]) -> bool:
+def oldest_protocol(switched_on: Collection[str]) -> int:
+    """The oldest that a machine with this roster may speak with another.
+
+    Release 0.7.0 is tolerated only in the middle of an upgrade. Under a roster without the required features, a peer
+    of its protocol could as well run 0.6.0 or be unable to store what this release writes.
+    """
+    is_upgrading = REQUIRED.issubset(switched_on) and PROTOCOL_6 not in switched_on
+    return OLDEST_PROTOCOL if is_upgrading else PROTOCOL
+
+
+PROTOCOL_5, HISTORY, VEILED_MOVES = "protocol-5", "history", "veiled-moves"
+
+
+def may_have_0_6(switched_on: Collection[str]) -> bool:
     """Whether over three of a group's servers may still run that release."""
     return VEILED_MOVES not in switched_on

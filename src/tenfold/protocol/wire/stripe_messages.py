@@ -9,7 +9,6 @@ from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.membership.view import Slot
 from tenfold.protocol.wire.message import Message
 
-SINCE_PROTOCOL = 5
 LEAST_STRIPE_CHUNKS = 32
 """A share of fewer could pass for a small message, which no volunteer's limit holds back."""
 MOST_STRIPE_CHUNKS = 256

@@ -11,25 +11,19 @@ from tenfold.peers.kept import Lists
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import handing, keeping, recovery
 from tenfold.protocol.file.handing import Custody, Fate, Spread
-from tenfold.protocol.membership.placement import BUCKET_BITS, Group
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import View
 from tenfold.protocol.wire.history_messages import (
-    BINS,
-    DIGEST_BYTES,
     MAX_LISTED,
-    CompareKept,
-    GetKept,
     KeptCustody,
-    KeptDigests,
     KeptLacking,
-    KeptVersions,
     MendKept,
 )
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.repair_messages import Mend
 from tenfold.protocol.wire.status_messages import Holdup
 from tenfold.server.history.keeper import Keeper
-from tenfold.server.history.lists import KeptList, digest_of
+from tenfold.server.history.lists import KeptList
 from tenfold.server.history.mending import ANSWER_S
 from tenfold.server.membership import Membership
 from tenfold.server.serving.connection import Connection
@@ -148,20 +142,7 @@ class Giver:
         reply = await self._peers.ask(holder, MendKept(index, versions=tuple(own)), ANSWER_S)
         if isinstance(reply, KeptCustody) and reply.share == share:
             return dict(zip(own, reply.verdicts, strict=False))
-        if isinstance(reply, Done):
-            whole = await self._whole_on_older_release(holder, index, share)
-            return {version: Custody.WHOLE if version in whole else Custody.LACKING for version in own}
         return Holdup.COPYING if isinstance(reply, KeptLacking | KeptCustody) else Holdup.SILENT
-
-    async def _whole_on_older_release(self, holder: bytes, index: bytes, share: int) -> set[bytes]:
-        """Release 0.6.0 gives no verdicts, and lists damaged versions too. But its digest covers only whole ones."""
-        compare = CompareKept(Group.of(index, BUCKET_BITS), bytes(BINS * DIGEST_BYTES))
-        requests = MendKept(index, verify=True), GetKept(index), compare
-        _, listed, digests = [await self._peers.ask(holder, request, ANSWER_S) for request in requests]
-        if not (isinstance(listed, KeptVersions) and isinstance(digests, KeptDigests)):
-            return set()
-        versions = {one.id for one in listed.versions if one.share == share}
-        return versions if dict(digests.files).get(index) == digest_of(versions) else set()
 
     async def _fates(self, index: bytes, view: View, verdicts: dict[bytes, Custody]) -> dict[bytes, Fate]:
         current = {copy.header.id for copy in (await self._store.peek(index)).copies}

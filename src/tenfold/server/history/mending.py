@@ -27,7 +27,6 @@ from tenfold.protocol.file.danger import ROUTINE, SAVABLE
 from tenfold.protocol.file.handing import Custody
 from tenfold.protocol.file.quorums import WRITE_QUORUM
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.wire import features
 from tenfold.protocol.wire.history_messages import (
     BINS,
     DIGEST_BYTES,
@@ -155,8 +154,6 @@ class Mender:
 
     @property
     def is_behind(self) -> bool:
-        if features.HISTORY not in self._membership.roster.features:
-            return False
         seats = {seat.group: seat.slot for seat in self._membership.held() if self._can_catch_up(seat)}
         if (
             not self._surveyed.issuperset(seats.items())
@@ -201,9 +198,6 @@ class Mender:
 
     async def run(self) -> None:
         with suppress(StoreError), self._store.working_for(Urgency.REPAIR):
-            while features.HISTORY not in self._membership.roster.features:
-                self._wake.clear()
-                await self._wake.wait()
             await until_one_ends(self._plan(), *(self._work() for _ in range(WORKERS)))
 
     async def _plan(self) -> None:

@@ -13,7 +13,6 @@ from tenfold.net.knock import knock
 from tenfold.net.listener import Listener
 from tenfold.protocol.membership.addresses import NO_WAYS, Ways
 from tenfold.protocol.membership.roster import Identity
-from tenfold.protocol.wire.features import PROTOCOL_5
 from tenfold.protocol.wire.status_messages import ROUTER_OFF, ROUTER_SILENT, Status
 from tenfold.server.membership.introducers import Introducers
 from tenfold.server.membership.local import Local
@@ -108,15 +107,11 @@ class Access:
             outside = ways.outside if ways.outside in seen else seen[0]
             ways = Ways(outside, self._inside(outside), tuple(sorted(chosen)))
         self._whereabouts.set_ways(ways)
-        # Release 0.5.0 knows of no introducers, and its devices must not lose a holder.
-        is_introduced = (chosen or not self._has_searched) and PROTOCOL_5 in local.book.roster.features
+        is_introduced = chosen or not self._has_searched
         is_sure = self.port.failures >= FAILURES or (self.port.failures and chosen)
         was_unreachable, local.unreachable = local.unreachable, bool(is_sure and not is_introduced)
         if local.unreachable and not was_unreachable:
             log.error("not everyone can reach this server, so it hands its slots over; see 'tenfold doctor'")
-
-    def on_roster(self) -> None:
-        self._restate()
 
     def _inside(self, outside: str) -> str:
         """Its own address, if a router shows the internet another."""

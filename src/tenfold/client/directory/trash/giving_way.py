@@ -27,7 +27,6 @@ from tenfold.errors import BygoneError, NotFoundError, TenfoldError, Unavailable
 from tenfold.format.caps import Cap
 from tenfold.format.deed import owner_of
 from tenfold.protocol.file.keeping import DAY_S, is_a_day_old
-from tenfold.protocol.wire.features import HISTORY
 
 _WEIGHED_AT_ONCE = 64
 
@@ -123,7 +122,7 @@ class GivingWay:
         return []
 
     async def _check_history(self, top: Item, items: list[Item]) -> None:
-        if HISTORY in self._session.peers.groups.roster.features and any(await each(items, self._is_guarded)):
+        if any(await each(items, self._is_guarded)):
             entry = top.entry
             is_plain = entry.kind is Kind.FILE and entry.sole_name and not (top.row or entry.next_cap or entry.move)
             if not is_plain or self._bytes[entry.cap] >= self._refused_bytes:
