@@ -47,10 +47,12 @@ class Tag(IntEnum):
     DEPARTED = 152
     OWN_CAPS = 155
     LAST = 156
+    DAY = 160
+    TAKING_BACK = 161
     EARLIER_AUTHORS = 160
 
 
-OF_ONE_VERSION = Tag.HISTORY, Tag.UNCHANGED, Tag.AUTHOR, Tag.APPENDERS
+OF_ONE_VERSION = Tag.HISTORY, Tag.UNCHANGED, Tag.AUTHOR, Tag.APPENDERS, Tag.DAY, Tag.TAKING_BACK
 """The sections that are not copied into the next version."""
 _UNCOUNTED = Tag.EDITORS, Tag.HISTORY
 

@@ -1,6 +1,8 @@
 """A device's or a server's reach into the grid: its links, who holds what, and the statements it has verified."""
 
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
@@ -9,6 +11,7 @@ from tenfold.net.link import Link, Links
 from tenfold.peers import timing
 from tenfold.peers.admission import Admission
 from tenfold.peers.crowding import Crowding
+from tenfold.peers.days import Days
 from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
 from tenfold.peers.window import Window
@@ -33,6 +36,9 @@ class Peers:
         self.crowding = Crowding(host.now)
         self.window = Window(host.now, self.crowding)
         self.delays = Delays(host.now)
+        self.days = Days(host.wall_us)
+        self.takings_back = 0
+        """How many commands are taking caps back."""
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
         self.admission = Admission(lambda: host.uplink.pace.line_bytes_s)
@@ -85,6 +91,15 @@ class Peers:
         if len(self._verified) >= _REMEMBERED_STATEMENTS:
             self._verified_before, self._verified = self._verified, {}
         self._verified[statement.raw] = statement
+
+    @contextmanager
+    def taking_back(self) -> Iterator[None]:
+        """Meanwhile this device's saves may pass their owner's ceiling: see `server/history/ceiling.py`."""
+        self.takings_back += 1
+        try:
+            yield
+        finally:
+            self.takings_back -= 1
 
     def close(self) -> None:
         self.groups.close()

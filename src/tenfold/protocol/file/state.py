@@ -33,6 +33,8 @@ class Copy(msgspec.Struct, frozen=True, gc=False):
     """How many of its chunks it does not have in common with its base."""
     missing: ChunkSet = NO_CHUNKS
     """Chunks that have no sound record here: they rotted, or this server has only taken changes."""
+    day: int = 0
+    """The day on which it came: see `holding.py`. 0 if a release before 0.8.0 stored it."""
 
     def present(self) -> ChunkSet:
         return first_chunks(self.header.chunks) - self.missing
@@ -89,6 +91,8 @@ class _Stored(msgspec.Struct, array_like=True):
     grant: Grant | None = None
     findings: Findings = ()
     fence: Fence | None = None
+    days: list[int] = []
+    """For each copy."""
 
 
 _header = attrgetter("header")
@@ -214,7 +218,7 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts] if self.doubts else []
         gaps = missing if any(missing) else []
-        records = self.votes, self.grant, self.findings, self.fence
+        records = self.votes, self.grant, self.findings, self.fence, [copy.day for copy in self.copies]
         return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, *records))
 
     @classmethod
@@ -233,14 +237,15 @@ def _restored(stored: _Stored, before: FileState) -> FileState:
     notice = parse_statement(stored.notice) if stored.notice else None
     copies: list[Copy] = []
     previous = None
-    for (raw, share, added), packed in zip(stored.copies, stored.missing or [()] * len(stored.copies), strict=True):
+    gaps, days = stored.missing or [()] * len(stored.copies), stored.days or [0] * len(stored.copies)
+    for (raw, share, added), packed, day in zip(stored.copies, gaps, days, strict=True):
         earlier = None
         if len(raw) == len(NO_ID) and not (earlier := before.copy(raw, share)):
             previous = None
             continue
         header = earlier.header if earlier else Header.parse(raw)
         missing = _unpack_missing(packed, earlier or previous, header.chunks) if packed else NO_CHUNKS
-        copies.append(previous := Copy(header, share, added, missing))
+        copies.append(previous := Copy(header, share, added, missing, day))
     return FileState(
         tuple(copies),
         tuple(Header.parse(header) for header in stored.doubts),

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from tenfold.protocol.file.handing import Custody
+from tenfold.protocol.file.holding import NO_NIGHTS, Nights
 from tenfold.protocol.file.keeping import MAX_VERSIONS
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Key
@@ -19,6 +20,8 @@ DIGEST_BYTES = 4
 MAX_DIGESTS = 16384
 
 Amount = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+Proof = Annotated[bytes, msgspec.Meta(max_length=96)]
+"""That the asker has the file's write cap: see `holding.proof_for`. Servers need none."""
 
 
 class GetKept(Message):
@@ -27,11 +30,15 @@ class GetKept(Message):
     index: Key
     with_expired: bool = False
     """Those that it has yet to free. They would return if its date is wrong."""
+    with_held: bool = False
+    """Those that are only held, and the copies that have yet to be replaced."""
+    proof: Proof = b""
 
 
 class GetKeptHeaders(Message):
     index: Key
     versions: Annotated[list[Key], msgspec.Meta(max_length=MAX_HEADERS)]
+    proof: Proof = b""
 
 
 class CompareKept(Message):
@@ -68,6 +75,17 @@ class Listed(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_seen: bool = True
     signed_s: Amount = 0
     """As in `keeping.Ending`. The age is the likely one, and may be too high by `earlier_s`."""
+    nights: Nights = NO_NIGHTS
+    is_only_held: bool = False
+
+
+class Current(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A copy in the file's state. It has been there at every midnight since its day."""
+
+    sequence: Amount
+    id: Key
+    share: Slot
+    day: Amount
 
 
 class KeptVersions(Message):
@@ -80,6 +98,7 @@ class KeptVersions(Message):
     """If it is behind or lists none, the former holders who may have them."""
     arrivals: Annotated[tuple[tuple[int, Amount], ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
     """The signed times that were far out when their saves came, each with how many seconds ago that was."""
+    current: Annotated[tuple[Current, ...], msgspec.Meta(max_length=MAX_LISTED)] = ()
 
 
 class KeptHeaders(Message):

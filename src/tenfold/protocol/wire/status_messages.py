@@ -258,6 +258,8 @@ class Usage(Message):
     """The server's date, since 1970."""
     kept_bytes: tuple[Count, ...] = ()
     """What each one's earlier versions take."""
+    held_bytes: tuple[Count, ...] = ()
+    """How much of that no key can erase. It includes what has been replaced within the last minute."""
 
 
 StatusRequest = GetStatus | GetGroups | GetUsage | GetQuota | Leave | Reach

@@ -66,7 +66,7 @@ class Holds:
         return max(0, self._host.wall_us() // 10**6)
 
     def keep(self, header: Header, ending: Ending) -> None:
-        index, note = header.index, _ENDING.pack(*ending)
+        index, note = header.index, _ENDING.pack(*ending[:4])
         holds = self._store.hold(index, header.id, note[:_LATEST_BYTES])
         if ending != Ending(ending.latest_s):
             self._store.hold(index, header.id, note)

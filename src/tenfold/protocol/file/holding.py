@@ -1,0 +1,165 @@
+"""History that no key can erase. `model/holding.py` checks these rules.
+
+1. A holder frees a copy only on the day (UTC) on which it came. Any other it *holds* for eight days, whatever the
+   header that replaces it says. So what a file contained at each midnight can be restored for a week.
+2. Days go by the holder's clock. Within an hour of midnight the day that the writer signed chooses between the two, so
+   that all holders hold the same version of a busy file. A false day shifts midnight by that hour at most.
+3. A device signs the day of its holders' median time, or a later one that it has just read. So a directory's version
+   never names a file that counts as younger.
+4. A version from before history is held even on the day on which it came, since nothing else would keep it.
+5. Holds never give way, and their owner pays for them. Files and all earlier versions stay under one *ceiling*.
+   `server/history/ceiling.py` refuses the saves that would pass it.
+6. What is only held is shown to nobody but servers and those who prove that they have the file's write cap.
+"""
+
+from collections.abc import Collection
+from statistics import median_low
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tenfold.format.crypto import KEY_BYTES, Signer, is_signed, storage_index
+from tenfold.format.deed import owner_of
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
+from tenfold.protocol.file.quorums import WRITE_QUORUM
+from tenfold.protocol.file.state import Copy, FileState
+
+DAY_S = 86400
+SLACK_S = 3600
+HOLD_DAYS = 8
+HOLD_S = HOLD_DAYS * DAY_S + 2 * SLACK_S
+"""From a midnight. A thief can come 26 hours after it and leave no later one, and the member then has seven days."""
+_DAY_BYTES = 2
+
+
+class Nights(NamedTuple):
+    """The midnights at which a version was on a holder. Midnight N begins day N.
+
+    A version is held if `last` is not 0. If `first` is above `last`, it is held although it saw no midnight.
+    """
+
+    first: int = 0
+    last: int = 0
+
+    @property
+    def ends_s(self) -> int:
+        return self.last and self.last * DAY_S + HOLD_S
+
+    def covers(self, night: int) -> bool:
+        return self.first <= night <= self.last
+
+    def are_held(self, now_s: int) -> bool:
+        """A hold that a clock far ahead has dated is not charged once that clock is right."""
+        return (self.last - 2) * DAY_S <= now_s < self.ends_s
+
+    def joined(self, other: "Nights") -> "Nights":
+        if not (self.last and other.last):
+            return self if self.last else other
+        return Nights(min(self.first, other.first), max(self.last, other.last))
+
+
+NO_NIGHTS = Nights()
+
+
+def ceiling_bytes(quota_bytes: int) -> int:
+    return quota_bytes * 3 // 2
+
+
+def last_copy_goes_s(now_s: int) -> int:
+    """When the hold ends on what is replaced or deleted now."""
+    return Nights(0, now_s // DAY_S).ends_s
+
+
+def nights_held(now_s: int) -> range:
+    """The past midnights whose versions are still held."""
+    return range((now_s - HOLD_S) // DAY_S + 1, now_s // DAY_S + 1)
+
+
+# ---- The writer ----
+
+
+def grid_time_s(own_s: int, leads_s: Collection[int]) -> int:
+    """Rule 3, given how far each holder's clock leads the device's. Among seven, three liars cannot move the median."""
+    return own_s + median_low(leads_s if len(leads_s) >= WRITE_QUORUM else [0, *leads_s])
+
+
+def day_to_sign(time_s: int, read_day: int) -> int:
+    """Rule 3."""
+    return min(max(time_s // DAY_S, read_day), (time_s + SLACK_S) // DAY_S)
+
+
+def day_section(day: int) -> bytes:
+    return min(max(0, day), 256**_DAY_BYTES - 1).to_bytes(_DAY_BYTES)
+
+
+def signed_day(header: Header) -> int:
+    """0 if it has none."""
+    return int.from_bytes(header.section(Tag.DAY)[:_DAY_BYTES])
+
+
+# ---- A holder ----
+
+
+def day_of(header: Header, now_s: int) -> int:
+    """Rule 2: the day on which this version comes, or replaces another."""
+    earliest, latest = (now_s - SLACK_S) // DAY_S, (now_s + SLACK_S) // DAY_S
+    return earliest if earliest == latest else max(earliest, min(signed_day(header) or now_s // DAY_S, latest))
+
+
+def dated(old: FileState, new: FileState, now_s: int) -> FileState:
+    """With a day on each copy that has just come. Another share of the same version passes its day on."""
+    copies = new.copies
+    for at, copy in enumerate(copies):
+        if not (copy.day or old.copy(copy.header.id, copy.share)):
+            day = next((one.day for one in old.copies if one.header.id == copy.header.id), day_of(copy.header, now_s))
+            copies = *copies[:at], replace(copy, day=day), *copies[at + 1 :]
+    return new if copies is new.copies else replace(new, copies=copies)
+
+
+def with_day(state: FileState, version_id: bytes, day: int) -> FileState:
+    """For a copy that repair or a hand-over has brought, and that other holders have had for longer."""
+    copies = tuple(replace(c, day=min(c.day, day)) if c.header.id == version_id else c for c in state.copies)
+    return state if copies == state.copies else replace(state, copies=copies)
+
+
+def replacement(state: FileState) -> Header | None:
+    """The version for whose sake copies have just left this state."""
+    floor = state.floor()
+    return next((header for header in state.headers() if header.version == floor), None) or state.newest()
+
+
+def nights_of(copy: Copy, after: FileState, day: int) -> Nights:
+    """Rules 1 and 4, for a copy that has left its file's state on that day. One that was handed over is not held."""
+    header = copy.header
+    if copy.day in (day, day + 1) and (header.history or Tag.DAY in header.tags):
+        return NO_NIGHTS
+    if header.deleted or not (newer := replacement(after)) or header in after.headers():
+        return NO_NIGHTS
+    if copy.day < day:
+        return Nights(copy.day + 1, day)
+    came_by_a_wrong_clock = copy.day > day + 1
+    return Nights(day + 1, day) if came_by_a_wrong_clock or Tag.DAY in newer.tags else NO_NIGHTS
+
+
+# ---- Signatures ----
+
+
+def proof_for(file_key: Signer, asker: bytes) -> bytes:
+    """Rule 6. It is of no use to another member."""
+    return file_key.key + file_key.sign("held", asker)
+
+
+def is_proof(proof: bytes, index: bytes, asker: bytes) -> bool:
+    key = proof[:KEY_BYTES]
+    return bool(proof) and storage_index(key) == index and is_signed([key], "held", asker, proof[KEY_BYTES:])
+
+
+def taking_back_section(owner: Signer, index: bytes, sequence: int) -> bytes:
+    """The owner's word that a save takes caps back. A colleague, who could otherwise use up its room, cannot sign."""
+    return owner.sign("taking-back", index + sequence.to_bytes(8))
+
+
+def takes_back(header: Header) -> bool:
+    section, signed = header.section(Tag.TAKING_BACK), header.index + header.sequence.to_bytes(8)
+    return bool(section) and is_signed([owner_of(header.deed).key], "taking-back", signed, section)
