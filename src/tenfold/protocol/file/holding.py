@@ -54,8 +54,9 @@ class Nights(NamedTuple):
         return (self.last - 2) * DAY_S <= now_s < self.ends_s
 
     def joined(self, other: "Nights") -> "Nights":
-        if not (self.last and other.last):
-            return self if self.last else other
+        """A span without midnights says nothing about them, and so widens none."""
+        if not all(one.last and one.first <= one.last for one in (self, other)):
+            return max(self, other, key=lambda one: (0 < one.first <= one.last, one.last))
         return Nights(min(self.first, other.first), max(self.last, other.last))
 
 
