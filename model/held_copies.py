@@ -1,0 +1,307 @@
+"""The servers of `holding.py`: one group's seven honest holders, its three liars, and its former holders.
+
+A file's state changes by the product's own rules. So a copy can lack chunks, twins stand side by side, and a final
+deletion can have a lower number than the content that it ends.
+"""
+
+from contextlib import suppress
+from functools import partial
+from operator import attrgetter
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.refusal import Refusal
+from tenfold.protocol.file import accept, deletion, holding, vouching
+from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
+from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, Nights
+from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
+from tenfold.protocol.file.state import Copy, FileState
+
+SKEW_S = 20 * 60
+QUOTA_CHUNKS = 120
+
+
+class Hold(NamedTuple):
+    nights: Nights
+    missing: ChunkSet
+
+    def joined(self, other):
+        return Hold(self.nights.joined(other.nights), self.missing & other.missing) if other else self
+
+
+class Holder:
+    """An honest server. What it has not synced is lost in a crash."""
+
+    def __init__(self, world, slot):
+        self.world, self.slot, self.without = world, slot, world.without
+        self.skew_s = world.random.choice((-SKEW_S, -400, 0, 400, SKEW_S))
+        self.states, self.shelf, self.undated = {}, {}, set()
+        self.is_full = False
+        self.sync()
+
+    @property
+    def now_s(self):
+        return self.world.now_s + self.skew_s
+
+    def sync(self):
+        self.disk = dict(self.states), dict(self.shelf), set(self.undated)
+
+    def crash(self):
+        self.states, self.shelf, self.undated = (part.copy() for part in self.disk)
+        if self.without == "marked":
+            self.undated.clear()
+        if self.without == "logged":
+            for file, state in self.states.items():
+                copies = tuple(replace(copy, day=self.now_s // DAY_S) for copy in state.copies)
+                self.states[file] = replace(state, copies=copies)
+
+    def state(self, file):
+        return self.states.get(file) or FileState()
+
+    def clock_for(self, header):
+        if self.without == "signed-day":
+            return self.now_s // DAY_S * DAY_S + DAY_S // 2
+        return holding.signed_day(header) * DAY_S + DAY_S // 2 if self.without == "slack" else self.now_s
+
+    def change(self, header, rule):
+        """The only way in which a copy comes or goes."""
+        old = self.state(file := header.index)
+        with suppress(Refusal):
+            self.states[file] = holding.dated(old, deletion.upheld(old, rule(old)), self.clock_for(header))
+        new = self.state(file)
+        if any(c.day > holding.signed_day(c.header) and not old.copy(c.header.id, c.share) for c in new.copies):
+            self.undated.add(file)
+        for copy in (copy for copy in old.copies if not new.copy(copy.header.id, copy.share)):
+            newer = holding.replacement(new)
+            nights = holding.nights_of(copy, new, holding.day_of(newer, self.clock_for(newer)))
+            is_spared = self.without == "unconfirmed" and copy.header.version != old.floor()
+            if nights.last and not (is_spared or (self.without == "deletions" and newer.deleted)):
+                self.hold(copy.header, nights, copy.missing)
+
+    def hold(self, header, nights, missing):
+        held = self.shelf.get(header.index, {})
+        self.shelf[header.index] = held | {header: Hold(nights, missing).joined(held.get(header))}
+
+    def expire(self):
+        now_s = self.now_s + (self.without == "eight-days") * DAY_S
+        for file, held in self.shelf.items():
+            self.shelf[file] = {header: hold for header, hold in held.items() if hold.nights.ends_s > now_s}
+
+    def versions(self, file):
+        held, copies = self.shelf.get(file, {}), self.state(file).copies
+        return held | {c.header: Hold(vouching.since(c.day), c.missing).joined(held.get(c.header)) for c in copies}
+
+    def chunks(self, files):
+        found = set()
+        for header, (_, missing) in (one for file in files for one in self.versions(file).items()):
+            content = self.world.contents[header.id]
+            found.update((one for at, one in enumerate(content) if not missing.touches(at, 1)) if missing else content)
+        return found
+
+    def files(self):
+        return {*self.states, *self.shelf}
+
+    def digest(self, file):
+        """A file that has only its saved version adds nothing, so that comparing needs no scan of the disk."""
+        held, state = self.shelf.get(file, {}), self.state(file)
+        if self.without == "compare-unsettled" or [c.header.version for c in state.copies] == [state.floor()]:
+            return held, []
+        return held, [copy.header for copy in state.copies if copy.day < self.now_s // DAY_S]
+
+    def write(self, header, base=None, changed=()):
+        """From a device. With a saved `base`, it takes only the chunks that have `changed`. Whether it acknowledges."""
+        used = self.chunks(self.files())
+        added = set(self.world.contents[header.id]) - used
+        if added and (self.is_full or len(used | added) > holding.ceiling_bytes(QUOTA_CHUNKS)):
+            return False
+
+        def taken(state):
+            if base:
+                state = accept.with_empty_copy(accept.with_notice(state, header), base, self.slot)
+                if not (copy := state.copy(base.id, self.slot)):
+                    return state
+                return accept.with_copy(state, accept.changed_copy(copy, header, self.slot, changed, ()))
+            return accept.with_copy(state, Copy(header, self.slot, header.chunks))
+
+        self.change(header, taken)
+        self.sync()
+        return accept.acknowledges(self.state(header.index), header, self.slot)
+
+    def announce(self, header, notice):
+        if header.deleted:
+            self.change(header, lambda state: deletion.with_final(state, header, notice))
+        self.change(header, lambda state: accept.with_notice(state, notice))
+
+
+class Group:
+    """The liars keep nothing. They list whatever does most harm, and a fourth liar holds no slot."""
+
+    def __init__(self, world):
+        self.world, self.random, self.without = world, world.random, world.without
+        self.holders = [Holder(world, slot) for slot in range(WRITE_QUORUM)]
+        self.givers = []
+
+    @property
+    def servers(self):
+        return [*self.holders, *self.givers]
+
+    def files(self):
+        return sorted(set().union(*(server.files() for server in self.servers)))
+
+    def lists(self, asker, file, silent, lie):
+        """By version, the midnights that each server lists. The liars list every version for `lie`."""
+        liars = LIARS + (self.without in ("four", "only-holders"))
+        found = {}
+        for server in (server for server in self.servers if server is not asker and server not in silent):
+            for header, hold in server.versions(file).items():
+                found.setdefault(header, [lie] * liars).append(hold.nights)
+        return found
+
+    def lost_chunks(self, header, silent=()):
+        """Those of which fewer than three different shares are in reach, under any version."""
+        having = [(server.slot, server.chunks([header.index])) for server in self.servers if server not in silent]
+        shares = [{slot for slot, chunks in having if chunk in chunks} for chunk in self.world.contents[header.id]]
+        return ChunkSet.of((at, 1) for at, slots in enumerate(shares) if len(slots) < NEEDED_SHARES)
+
+    # ---- Repair ----
+
+    def catch_up(self, holder, file, silent):
+        """It takes only the newest version that can be had, and so none that lies beneath an unconfirmed one."""
+        states = [server.state(file) for server in self.servers if server not in silent]
+        proofs = {state.floor(): state.floor_proof() for state in states if state.floor().sequence}
+        for saved in sorted(proofs.keys() - {holder.state(file).floor()}):
+            holder.announce(self.world.headers[saved.id], proofs[saved])
+        state = holder.state(file)
+        wanted = [copy.header for copy in accept.to_fill(state, holder.slot)]
+        newer = {c.header for other in states for c in other.copies if c.header.version > state.high}
+        newer = (one for one in newer if one.version >= state.floor() and not accept.has_lost(state, one))
+        wanted = [header for header in wanted if not self.lost_chunks(header, silent)]
+        newest = max(
+            (one for one in newer if not self.lost_chunks(one, silent)), key=attrgetter("version"), default=None
+        )
+        return all(self.fetch(holder, header) for header in filter(None, (*wanted, newest)))
+
+    def fetch(self, holder, header):
+        def whole(state):
+            copy = Copy(header, holder.slot, 0, day=holding.signed_day(header) * (self.without == "undated-copies"))
+            return accept.with_records(accept.with_copy(state, copy), header.id, holder.slot, [(0, header.chunks)])
+
+        if holder.is_full and self.without == "never-give-way":
+            holder.shelf, holder.is_full = {}, False
+        if not holder.is_full:
+            holder.change(header, whole)
+        return not holder.is_full
+
+    def date(self, holder, header, listed, silent):
+        """Rule 2 of `vouching.py`. Whether it need not ask again."""
+        if self.without == "dating":
+            return True
+        if (nights := vouching.vouched(listed)).last:
+            holder.change(header, partial(holding.with_day, version_id=header.id, day=nights.first - 1))
+        most = vouching.vouched(listed, len(silent) * (self.without != "ask-again"))
+        return not vouching.falls_short(holder.versions(header.index)[header].nights, most, holder.now_s)
+
+    def adopt(self, holder, header, listed, silent):
+        """Rule 1, for a version that ordinary repair will not bring or fill. False if there is no room."""
+        state, own = holder.state(header.index), holder.versions(header.index).get(header)
+        if copy := state.copy(header.id, holder.slot):
+            is_coming = not copy.missing or header.version >= state.floor()
+        else:
+            is_coming = header.version >= max(state.floor(), state.high) and not state.final_deletion()
+        is_barred = {
+            "no-current": all(one.missing or one.header.version < state.floor() for one in state.copies),
+            "any-number": any(header.sequence >= one.header.sequence for one in state.copies),
+        }.get(self.without)
+        nights = vouching.so_far(vouching.vouched(listed), holder.now_s)
+        if header.deleted or is_coming or is_barred or not nights.last:
+            return True
+        if (missing := own.missing if own else first_chunks(header.chunks)) and not holder.is_full:
+            missing &= self.lost_chunks(header, silent)
+        if own or not missing:
+            holder.hold(header, nights, missing)
+        return not (missing and holder.is_full)
+
+    def rebuild(self, holder, file, silent):
+        is_done = True
+        for header, listed in self.lists(holder, file, silent, self.world.lie()).items():
+            if holder.state(file).copy(header.id, holder.slot):
+                is_done &= self.date(holder, header, listed, silent)
+            is_done &= self.adopt(holder, header, listed, silent)
+        if is_done:
+            holder.undated.discard(file)
+        return is_done
+
+    def mend(self, holder, silent=(), files=()):
+        """The current versions, and then the files that a comparison shows to differ. Whether it has caught up."""
+        is_done = True
+        for file in self.files():
+            is_done &= self.catch_up(holder, file, silent)
+            own = holder.digest(file)
+            differs = any(other.digest(file) != own for other in self.holders if other not in silent)
+            if differs or file in holder.undated or file in files:
+                is_done &= self.rebuild(holder, file, silent)
+            if self.random.random() < 0.1:
+                holder.sync()
+        return is_done
+
+    def refill(self, holder):
+        """With some holders out of reach, and perhaps a crash between the copies and their days."""
+        silent = self.some_silent(holder)
+        if self.random.random() < 0.5:
+            for file in self.files():
+                self.catch_up(holder, file, silent)
+            holder.sync()
+            holder.crash()
+        self.mend(holder, silent)
+
+    def some_silent(self, asker):
+        """It still hears seven holders, with the liars and itself."""
+        holders = [one for one in self.holders if one is not asker]
+        givers = [one for one in self.givers if one is not asker]
+        return self.random.choice(((), (*self.random.sample(holders, LIARS), *givers)))
+
+    def is_quiet(self):
+        """Repair runs with all in reach. A keeper replaces a disk only when no server is catching up."""
+        caught_up = [self.mend(holder) for holder in self.holders]
+        for holder in self.holders:
+            holder.sync()
+        return all(caught_up) and not self.givers
+
+    def lose_disk(self, slot):
+        if self.is_quiet():
+            self.holders[slot] = Holder(self.world, slot)
+            self.refill(self.holders[slot])
+
+    # ---- Hand-overs ----
+
+    def move(self, slot, is_full):
+        """To a new server, or back to one that has yet to hand it over."""
+        former = [one for one in self.givers if one.slot == slot]
+        heir = self.random.choice([*former, Holder(self.world, slot)])
+        self.givers = [one for one in (*self.givers, self.holders[slot]) if one is not heir]
+        self.holders[slot], heir.is_full = heir, False
+        for file in self.files():
+            self.catch_up(heir, file, ())
+        heir.is_full = is_full
+        heir.sync()
+
+    def hand_over(self, giver, silent):
+        """Rule 3 of `vouching.py`. The giver leaves for good once it owes nothing."""
+        heir, is_owing = self.holders[giver.slot], False
+        self.mend(heir, [one for one in silent if one is not heir], giver.files())
+        if self.without != "synced":
+            heir.sync()
+        for file in sorted(giver.files()):
+            lists, theirs = self.lists(giver, file, silent, NO_NIGHTS), heir.versions(file)
+            for header, own in giver.versions(file).items():
+                owed = vouching.owed(own.nights, lists.get(header, ()), len(silent) * (self.without != "silence"))
+                taken = theirs[header].nights if header in theirs and not theirs[header].missing else NO_NIGHTS
+                is_excused = {"passed-day": heir.state(file).copy(header.id, heir.slot), "room": heir.is_full}
+                if vouching.falls_short(taken, owed, giver.now_s) and not is_excused.get(self.without):
+                    is_owing |= not (header.deleted or self.lost_chunks(header))
+            is_owing |= not self.catch_up(heir, file, ())
+            is_owing |= heir.disk[0].get(file, FileState()).high < heir.state(file).high
+        if not is_owing:
+            self.givers.remove(giver)
