@@ -5,7 +5,7 @@ Servers check only their framing, and keep whatever they do not know.
 
 import struct
 from collections.abc import Mapping
-from enum import IntEnum
+from enum import IntEnum, unique
 
 from tenfold.format.refusal import Reason, Refusal
 
@@ -17,6 +17,7 @@ FIRST_OPTIONAL = 128
 _FRAME = struct.Struct(">BH")
 
 
+@unique
 class Tag(IntEnum):
     EDITORS = 1
     EXTENTS = 2
@@ -49,7 +50,7 @@ class Tag(IntEnum):
     LAST = 156
     DAY = 160
     TAKING_BACK = 161
-    EARLIER_AUTHORS = 160
+    EARLIER_AUTHORS = 162
     MOVED_OUT = 170
 
 
