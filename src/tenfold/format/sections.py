@@ -48,7 +48,7 @@ class Tag(IntEnum):
     DEPARTED = 152
     OWN_CAPS = 155
     LAST = 156
-    DAY = 162
+    DAY = 160
     TAKING_BACK = 161
     EARLIER_AUTHORS = 162
     MOVED_OUT = 170
