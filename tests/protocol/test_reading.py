@@ -64,11 +64,13 @@ def test_a_version_is_passed_over_on_seven_denials_and_never_on_fewer():
         assert chosen("1 1 1 1 1 1 12", later="1 1 1 1 1 1 12", writing=writing) == Verdict.SHORT
 
 
-def test_a_writer_gives_up_its_own_version_only_if_that_was_refused_and_cannot_be_had():
-    assert chosen("1 1 1 1 1 12 12", writing=True, overdue=True, unconfirmed={V2.id}) == Verdict.SHORT
-    assert chosen("1 1 1 1 1 12 12", writing=True, refused={V2.id}) == V1
-    assert chosen("1 1 1 1 12 12 12", writing=True, refused={V2.id}) == V2
-    assert chosen("1 1 1 1 1 12 12", more=True, writing=True, refused={V2.id}) == Verdict.ASK_AGAIN
+def test_a_writer_does_not_give_up_a_refused_edit_that_liars_have_shown_to_a_watcher():
+    assert is_acknowledged(answers("12 12 12 12 12 12 12"), V2)
+    own = {"writing": True, "unconfirmed": {V2.id}}
+    assert chosen("1 1 1 1 1 12 12", overdue=True, **own) == Verdict.SHORT
+    assert chosen("1 1 1 1 1 12 12", more=True, **own) == Verdict.ASK_AGAIN
+    assert chosen("1 1 1 1 12 12 12", **own) == V2
+    assert chosen("1 1 1 1 1 1 1 12 12", **own) == V1
 
 
 def test_no_number_of_denials_passes_over_a_version_known_to_be_saved():

@@ -49,9 +49,7 @@ class StayWatch:
         async def watched(survey, *arguments, **options):
             start_s = world.clock()
             header = await decide(survey, *arguments, **options)
-            if survey.writing:
-                self._note_given_up(survey, header, options.get("refused", ()))
-            elif header:
+            if header and not survey.writing:
                 self._note_shown(survey, Shown(header, start_s, world.clock(), len(survey.counted)))
             return header
 
@@ -63,15 +61,8 @@ class StayWatch:
         self._shown.append(shown)
         history, version = self._world.history, shown.header.version
         unsure = version != survey.choice.floor and history.liars
-        if unsure or (history.siblings and (history.liars or shown.heard < QUORUM)):
+        if unsure or (history.siblings and history.liars):
             self._excused.add(shown.header.id)
-
-    def _note_given_up(self, survey, base, own):
-        """A writer that cannot fetch its own refused version passes it over."""
-        for header in filter(None, map(self._world.headers.get, own)):
-            denials = sum(header.version not in answer.known for answer in survey.answers.values() if answer.counts)
-            if (not base or base.version < header.version) and denials < QUORUM:
-                self._excused.add(header.id)
 
     def violations(self):
         world, history = self._world, self._world.history

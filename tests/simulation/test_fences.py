@@ -87,8 +87,8 @@ async def test_all_ten_fence_although_eight_will_do(world):
     assert await fenced(world, file) == 10
 
 
-@simulated()
-async def test_a_rival_whose_write_only_two_have_taken_saves_while_two_others_are_down(world):
+async def fenced_out_but_for_two(world):
+    """The sleeper wakes while two of the eight fences are down, and its write reaches the two holders without one."""
     file, holders, wake = await unsure(world)
     unfenced = world.hold(Look, sources=holders[:2])
     await asyncio.sleep(40)
@@ -96,8 +96,18 @@ async def test_a_rival_whose_write_only_two_have_taken_saves_while_two_others_ar
     for server in holders[7:9]:
         server.kill()
     wake()
-    await asyncio.sleep(20)
-    assert len(await read_afresh(world, file.cap)) == 17
+    return file, holders[7:9], unfenced
+
+
+@simulated()
+async def test_a_write_that_is_fenced_out_but_for_two_is_passed_over_once_seven_deny_it(world):
+    file, down, unfenced = await fenced_out_but_for_two(world)
+    await asyncio.sleep(2)
+    down[0].start()
+    await asyncio.sleep(5)
+    assert len(shown := await read_afresh(world, file.cap)) == 9
+    await file.append(b"!")
+    assert await file.read() == shown + b"!"
     unfenced.release()
 
 

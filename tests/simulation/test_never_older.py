@@ -150,7 +150,8 @@ async def test_slowness_does_not_hide_a_save_while_four_holders_are_down(world, 
         always(holders[5], Look, Refused(Reason.OVERLOADED))
     for server in holders if sign == "slow holders" else ():
         server.latency_s = 0.3
-    assert await (await world.device().open(file.cap)).read() == b"_saved"
+    read = await outcome((await world.device().open(file.cap)).read())
+    assert read == b"_saved" if noticed else isinstance(read, UnavailableError)  # Six cannot show that it stays.
 
 
 @simulated(converges=False)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.errors import TenfoldError
-from tenfold.protocol.file.reading import Verdict, choose, is_acknowledged
+from tenfold.protocol.file.reading import Verdict, choose
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.adoption import adopt
 from tenfold.protocol.wire.messages import Announce, Look, Propose, Write
@@ -14,8 +14,9 @@ from tests.protocol.test_reading import V2, answers
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
-from tests.simulation.test_fences import empty
+from tests.simulation.test_fences import empty, fenced_out_but_for_two
 from tests.simulation.test_heavy_load import spread_out
+from tests.simulation.test_refused_edits import taken_by_two_and_refused_by_five
 from tests.simulation.test_staying import unfinished
 from tests.simulation.test_twins import pair, split
 from tests.simulation.world import simulated
@@ -79,18 +80,6 @@ async def test_two_failed_saves_and_an_emptied_holder_do_not_hide_a_file(world, 
     starved.release()
     await asyncio.sleep(2 * CALM_S)
     assert await read_afresh(world, file.cap) is not None
-
-
-@known("six answers cannot show a twin that is on the other four")
-@simulated(converges=False)
-async def test_what_six_holders_show_does_not_lose_to_a_twin_on_the_other_four(world):
-    cap, holders, _ = await split(world, 6, higher=False)
-    for server in holders[6:]:
-        server.pause()
-    shown = await read_afresh(world, cap)
-    world.calm()
-    await asyncio.sleep(30)
-    assert shown in (None, await read_afresh(world, cap))
 
 
 @known("the holders that voted get their slots back one at a time, and each move waits for the undecided file")
@@ -164,38 +153,6 @@ def test_a_joiner_with_six_honest_sources_keeps_no_file_that_a_seventh_has_inven
     assert adopt(FileState(), V2.index, sources) == FileState()
 
 
-@known("six answers cannot show what is on the other four")
-@simulated(converges=False)
-async def test_six_holders_do_not_show_less_than_the_other_four_have_shown(world):
-    file, hand, _, _ = await unfinished(world, 4)
-    for server in hand.holders[4:]:
-        server.pause()
-    shown = await read_afresh(world, file.cap)
-    for server in hand.holders[:4]:
-        server.pause()
-    for server in hand.holders[4:]:
-        server.resume()
-    later = await read_afresh(world, file.cap)
-    assert shown is None or later in (None, shown)
-
-
-@known("one of the four can adopt from six that lack it")
-@simulated(converges=False)
-async def test_what_four_holders_show_stays_although_one_of_them_loses_its_disk(world):
-    file, hand, _, starved = await unfinished(world, 4)
-    for server in hand.holders[4:]:
-        server.kill()
-    shown = await read_afresh(world, file.cap)
-    for server in hand.holders[:4]:
-        server.kill()
-    starved.lift()
-    hand.holders[0].wipe()
-    for server in hand.holders[0], *hand.holders[4:]:
-        server.start()
-    await asyncio.sleep(30)
-    assert shown in (None, await read_afresh(world, file.cap))
-
-
 @pytest.mark.parametrize(
     "power_cut", [True, pytest.param(False, marks=known("nothing shows a save that both folders have lost"))]
 )
@@ -231,8 +188,16 @@ async def test_seven_holders_save_although_the_rest_of_a_larger_grid_is_down(wor
     await assert_saves(world, file.cap)
 
 
-@known("the writer's answers are those of an edit that only two holders took, which must not block its file")
-def test_a_writer_does_not_give_up_a_refused_edit_that_liars_have_shown_to_a_watcher():
-    assert is_acknowledged(answers("12 12 12 12 12 12 12"), V2)
-    base = choose(answers("1 1 1 1 1 12 12"), more=False, overdue=True, writing=True, refused=[V2.id])
-    assert base.header == V2
+@known("two liars among the five and the three that are away could have shown it to a reader")
+@simulated(converges=False)
+async def test_an_edit_that_two_took_and_five_refused_does_not_hide_its_file_while_three_are_away(world):
+    file, _ = await taken_by_two_and_refused_by_five(world)
+    assert await read_afresh(world, file.cap) == b"_"
+
+
+@known("the same holds for a write that eight have fenced out")
+@simulated(converges=False)
+async def test_a_rival_whose_write_only_two_have_taken_saves_while_two_others_are_down(world):
+    file, _, _ = await fenced_out_but_for_two(world)
+    await asyncio.sleep(20)
+    assert len(await read_afresh(world, file.cap) or b"") == 17

@@ -157,8 +157,8 @@ async def test_a_conflict_with_a_saved_version_saves_nothing(world):
     assert await file.stat() == theirs
 
 
-@simulated(converges=False)
-async def test_an_edit_that_two_took_and_five_refused_does_not_hide_its_file_while_three_are_away(world):
+async def taken_by_two_and_refused_by_five(world):
+    """Returns the file, and the three holders that are away."""
     file = await world.device().create(b"_")
     await asyncio.sleep(5)
     holders = world.holders(file)
@@ -167,5 +167,14 @@ async def test_an_edit_that_two_took_and_five_refused_does_not_hide_its_file_whi
     for server in holders[3:8]:
         server.drive.fill()
     await asyncio.sleep(5)
-    await outcome(file.append(bytes(range(256)) * 100))
-    assert await outcome((await world.device().open(file.cap.read_cap())).read()) == b"_"
+    assert isinstance(await outcome(file.append(bytes(range(256)) * 100)), OutcomeUnknownError)
+    return file, holders[:3]
+
+
+@simulated(converges=False)
+async def test_an_edit_that_two_took_and_five_refused_is_passed_over_once_seven_deny_it(world):
+    file, away = await taken_by_two_and_refused_by_five(world)
+    for server in away[:2]:
+        server.start()
+    await asyncio.sleep(5)
+    assert await (await world.device().open(file.cap.read_cap())).read() == b"_"

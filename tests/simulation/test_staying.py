@@ -12,6 +12,7 @@ from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import read_afresh
+from tests.simulation.test_twins import split
 from tests.simulation.world import simulated
 
 
@@ -124,12 +125,57 @@ async def test_two_that_have_only_a_lost_later_version_do_not_count_as_having_th
 
 @pytest.mark.parametrize("left", [4, 6])
 @simulated()
-async def test_a_grid_of_ten_goes_on_reading_what_was_being_saved_when_servers_failed(world, left):
+async def test_what_was_being_saved_when_servers_failed_is_shown_within_seconds_of_a_seventh_holder(world, left):
     file, hand, _, starved = await unfinished(world, left)
     for server in hand.holders[left:]:
         server.kill()
     starved.release()
+    assert await read_afresh(world, file.cap) is None
+    for server in hand.holders[left:7]:
+        server.start()
+    await asyncio.sleep(5)
     assert await read_afresh(world, file.cap) == b"shown"
+
+
+@simulated(converges=False)
+async def test_what_six_holders_show_does_not_lose_to_a_twin_on_the_other_four(world):
+    cap, holders, _ = await split(world, 6, higher=False)
+    for server in holders[6:]:
+        server.pause()
+    shown = await read_afresh(world, cap)
+    world.calm()
+    await asyncio.sleep(30)
+    assert shown in (None, await read_afresh(world, cap))
+
+
+@simulated(converges=False)
+async def test_six_holders_do_not_show_less_than_the_other_four_have_shown(world):
+    file, hand, _, _ = await unfinished(world, 4)
+    for server in hand.holders[4:]:
+        server.pause()
+    shown = await read_afresh(world, file.cap)
+    for server in hand.holders[:4]:
+        server.pause()
+    for server in hand.holders[4:]:
+        server.resume()
+    later = await read_afresh(world, file.cap)
+    assert shown is None or later in (None, shown)
+
+
+@simulated(converges=False)
+async def test_what_four_holders_show_stays_although_one_of_them_loses_its_disk(world):
+    file, hand, _, starved = await unfinished(world, 4)
+    for server in hand.holders[4:]:
+        server.kill()
+    shown = await read_afresh(world, file.cap)
+    for server in hand.holders[:4]:
+        server.kill()
+    starved.lift()
+    hand.holders[0].wipe()
+    for server in hand.holders[0], *hand.holders[4:]:
+        server.start()
+    await asyncio.sleep(30)
+    assert shown in (None, await read_afresh(world, file.cap))
 
 
 @simulated(servers=14, group_bits=0)

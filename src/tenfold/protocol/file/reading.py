@@ -57,7 +57,6 @@ from tenfold.protocol.wire.messages import Report
 
 Source = tuple[bytes, int]
 """A server's key and a share number that it offers."""
-ArePoll = Callable[[Collection[bytes]], bool]
 FENCE_QUORUM = TOTAL_SHARES - NEEDED_SHARES + 1
 """A version that so many refuse is on too few servers for anyone to build on it."""
 
@@ -205,21 +204,18 @@ def choose(
     floor: Version = NO_VERSION,
     writing: bool = False,
     unconfirmed: Container[bytes] = (),
-    refused: Container[bytes] = (),
     returned: Version = NO_VERSION,
     least_sequence: int = 0,
-    are_poll: ArePoll = lambda _: False,
 ) -> Choice:
     """Pick the version to read or build on. `more` says that answers may still come, and `floor` is known to be saved.
 
-    `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved", and `refused`
-    those of them that four holders had no room for, or fenced out. `returned` is what this reader's last read gave: it
-    does not wait again for better evidence of that. The witnesses' era begins at `least_sequence`. Witnesses that
-    `are_poll` cannot be replaced without one of them.
+    `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved". `returned` is
+    what this reader's last read gave: it does not wait again for better evidence of that. The witnesses' era begins at
+    `least_sequence`.
     """
     if end := final_deletion(answers):
         return Choice(Verdict.FOUND, end, end.version)
-    choice = _choose(answers, more, overdue, floor, writing, unconfirmed, refused, returned, are_poll)
+    choice = _choose(answers, more, overdue, floor, writing, unconfirmed, returned)
     if choice.header and choice.header.sequence < least_sequence:
         # Late answers may yet make seven that vouch for its era.
         return Choice(Verdict.WAIT) if more else Choice(Verdict.BYGONE, choice.header)
@@ -246,9 +242,7 @@ def _choose(
     floor: Version,
     writing: bool,
     unconfirmed: Container[bytes],
-    refused: Container[bytes],
     returned: Version,
-    are_poll: ArePoll,
 ) -> Choice:
     first = [answer for answer in answers if not answer.again]
     witnesses = [answer for answer in first if answer.counts]
@@ -283,8 +277,7 @@ def _choose(
             return False
         return stands(version)
 
-    # A writer gives up its own attempt only as a last resort, since those that have yet to answer may have shown it.
-    least = _least_acceptable(first, witnesses, floor, () if more else refused, denying, is_open)
+    least = _least_acceptable(first, witnesses, floor, denying, is_open)
     if least == NO_VERSION:
         return Choice(Verdict.ABSENT)
     for version in sorted(known, reverse=True):
@@ -295,8 +288,8 @@ def _choose(
     if least > floor and stands(least) is None:
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
-        waited = overdue or len(witnesses) < WRITE_QUORUM or least == returned or twins.has_won(header, witnesses)
-        if writing or _stays(answers, header, late(least), len(witnesses), waited, are_poll):
+        waited = overdue or least == returned or twins.has_won(header, witnesses)
+        if writing or _stays(answers, header, late(least), waited):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
     if more or not (overdue or len(first) < len(answers)):
@@ -327,7 +320,6 @@ def _least_acceptable(
     answers: Sequence[Answer],
     witnesses: Sequence[Answer],
     floor: Version,
-    refused: Container[bytes],
     denying: Callable[[Version], set[bytes]],
     stands: Callable[[Version], bool | None],
 ) -> Version:
@@ -336,17 +328,13 @@ def _least_acceptable(
         if version <= floor:
             break
         denials = len(denying(version).union(witness.server for witness in witnesses if version not in witness.known))
-        # Otherwise a write that two servers took and five refused would block its own writer while three are away.
-        given_up = version.id in refused and denials >= READ_QUORUM and not is_spread(sources(answers, version))
-        if denials < WRITE_QUORUM and not given_up and stands(version) is not False:
+        if denials < WRITE_QUORUM and stands(version) is not False:
             return version
     return floor
 
 
-def _stays(
-    answers: Sequence[Answer], header: Header, late: set[bytes], heard: int, waited: bool, are_poll: ArePoll
-) -> bool:
-    """For a version that seven do not acknowledge. `heard` witnesses have answered.
+def _stays(answers: Sequence[Answer], header: Header, late: set[bytes], waited: bool) -> bool:
+    """For a version that seven do not acknowledge.
 
     One liar among four who knew it in time can take that back. So a reader trusts them only once it has `waited` for
     the writer or its rival to finish a save.
@@ -366,8 +354,7 @@ def _stays(
         for key, one in latest.items()
         if twins.backs(one, header, by_verdict=trusts_verdicts or one.claimed <= version.sequence)
     ]
-    # A small grid has no stand-ins to make seven, so there only a twin on the holders that are away could undo it.
-    if len(backers) < WRITE_QUORUM and not (heard < WRITE_QUORUM and are_poll(backers)):
+    if len(backers) < WRITE_QUORUM:
         return False
     knowing = [answer for answer in counted if answer.server in backers and answer.server not in late]
     return len({answer.server for answer in knowing if is_fenced or version.id not in answer.unsure}) >= READ_QUORUM
