@@ -15,7 +15,7 @@ from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.file import accept, deletion, holding, vouching
 from tenfold.protocol.file.chunk_set import ChunkSet, first_chunks
-from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, Nights
+from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, SLACK_S, Nights
 from tenfold.protocol.file.quorums import LIARS, WRITE_QUORUM
 from tenfold.protocol.file.state import Copy, FileState
 
@@ -288,20 +288,30 @@ class Group:
         heir.sync()
 
     def hand_over(self, giver, silent):
-        """Rule 3 of `vouching.py`. The giver leaves for good once it owes nothing."""
-        heir, is_owing = self.holders[giver.slot], False
+        """Rule 3 of `vouching.py`. The giver frees each file of which it owes nothing, and then leaves for good."""
+        heir = self.holders[giver.slot]
         self.mend(heir, [one for one in silent if one is not heir], giver.files())
         if self.without != "synced":
             heir.sync()
         for file in sorted(giver.files()):
             lists, theirs = self.lists(giver, file, silent, NO_NIGHTS), heir.versions(file)
+            is_owing = self.lacks_todays(heir, giver, file)
             for header, own in giver.versions(file).items():
                 owed = vouching.owed(own.nights, lists.get(header, ()), len(silent) * (self.without != "silence"))
                 taken = theirs[header].nights if header in theirs and not theirs[header].missing else NO_NIGHTS
                 is_excused = {"passed-day": heir.state(file).copy(header.id, heir.slot), "room": heir.is_full}
                 if vouching.falls_short(taken, owed, giver.now_s) and not is_excused.get(self.without):
                     is_owing |= not (header.deleted or self.lost_chunks(header))
-            is_owing |= not self.catch_up(heir, file, ())
-            is_owing |= heir.disk[0].get(file, FileState()).high < heir.state(file).high
-        if not is_owing:
+            if not is_owing:
+                giver.states.pop(file, None)
+                giver.shelf.pop(file, None)
+        giver.sync()
+        if not giver.files():
             self.givers.remove(giver)
+
+    def lacks_todays(self, heir, giver, file):
+        """The rule for current versions: the heir has each on disk, or a later one that is saved."""
+        state = heir.disk[0].get(file, FileState())
+        whole = [copy.header.version for copy in state.copies if not copy.missing]
+        young = (c.header.version for c in giver.state(file).copies if c.day >= (giver.now_s - SLACK_S) // DAY_S)
+        return not all(one in whole or (one < state.floor() and state.floor() in whole) for one in young)

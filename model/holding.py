@@ -16,7 +16,8 @@ can be left out, and the model then fails.
 | prolonged | Something is held for a midnight that is still to come |
 | stuck | With every server in reach and room on every disk, a former holder waits for ever |
 
-It leaves out the shelf's format, rot, and uploads that take over an hour.
+It leaves out the shelf's format, rot, and uploads that take over an hour. It assumes that repair has run before a disk
+is lost or the first slot moves. Until then, a chunk's third share may lie in an older copy that nobody has to pass on.
 """
 
 import random
@@ -181,6 +182,8 @@ class World:
             group.lose_disk(slot)
 
     def move_slots(self, group):
+        if not (group.givers or group.is_quiet()):
+            return
         is_full = self.random.random() < 0.3
         for slot in self.random.sample(range(WRITE_QUORUM), self.random.choice((1, WRITE_QUORUM))):
             group.move(slot, is_full)
@@ -270,7 +273,7 @@ def schedule(seed, without=""):
     for day in range(1, 8):
         world.run(theft_s + day * DAY_S, world.attack, (300, 4000))
         world.check(night)
-    world.now_s += (DAY_S // 2 - world.now_s) % DAY_S
+    world.now_s = (world.now_s // DAY_S + 2) * DAY_S + DAY_S // 2
     world.drain()
     return sum(map(len, world.saved.values()))
 

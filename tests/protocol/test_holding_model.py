@@ -6,7 +6,7 @@ from model import holding
 from tenfold.protocol.file import vouching
 from tenfold.protocol.file.holding import DAY_S, NO_NIGHTS, Nights
 
-LATE_SEEDS = {"any-number": 11, "compare-unsettled": 36, "marked": 50, "ask-again": 56}
+LATE_SEEDS = {"any-number": 8, "compare-unsettled": 36, "marked": 50, "ask-again": 56}
 """They are tried first, to save time."""
 NOON_S = 100 * DAY_S + DAY_S // 2
 
