@@ -21,6 +21,7 @@ from tenfold.protocol.wire.status_messages import Status
 from tenfold.store import manifest
 from tests.frozen.archive import store_of
 from tests.live_grid import tenfold
+from tests.operations.test_upgrades import speaking
 from tests.simulation.test_meddling_servers import answer
 from tests.simulation.world import COOPERATIVE, simulated
 
@@ -139,6 +140,7 @@ async def test_a_running_device_and_server_each_say_once_that_they_cannot_read_t
 
 async def test_a_roster_in_a_store(frozen):
     """Membership's other values have no number of their own: the manifest's stands for them."""
+    Layout(frozen.folder).upgrade()
     async with store_of(frozen.folder, 1) as store:
         store.put_meta(b"roster", newer := newer_roster(frozen.folder))
         await store.sync()
@@ -186,8 +188,7 @@ async def test_a_header(world, count):
 
 def test_a_device_that_speaks_a_later_protocol(shared_grid):
     cap = shared_grid.cli("put", "-").text
-    later = mock.patch.multiple("tenfold.net.hello", PROTOCOL=99, OLDEST_PROTOCOL=99)
-    with later, connect_blocking(shared_grid.home) as grid:
+    with speaking(99), connect_blocking(shared_grid.home) as grid:
         for call in grid.open(cap).read, grid.create:
             with pytest.raises(RefusedError, match="run a release of Tenfold that does not understand"):
                 call()

@@ -1,6 +1,7 @@
 """Passphrases, trustees' signatures and bad input: all that is refused before any server is asked."""
 
 import json
+import re
 import shutil
 from unittest import mock
 
@@ -54,6 +55,12 @@ def propose(run, folder, *arguments, theft="--not-stolen"):
     mark = run("coop", "propose", "cooperative/roster", theft, "--dir", folder, *arguments).split()[-1]
     sign = "trustee", "sign", f"{folder}/succession.txt", "--fingerprint", mark
     return lambda at, code=0: run(*sign, "--dir", f"t{at}", code=code)
+
+
+def consents(run, refusal, *trustees):
+    """Their signatures of the request that a keeper's command has made."""
+    sign = "trustee", "sign", "cooperative/request.txt", "--fingerprint", re.search(r"by voice: (\S+)\.", refusal)[1]
+    return [run(*sign, "--dir", f"t{at}") for at in trustees]
 
 
 def contents(folder):
@@ -148,8 +155,11 @@ def test_a_trustee_signs_no_term_that_would_leave_no_room_for_another(run, tmp_p
 def test_an_old_roster_does_not_silently_drop_the_servers_that_now_hold_the_files(run, tmp_path, monkeypatch):
     base = name_trustees(tmp_path / "cooperative").roster
     sign = propose(run, "new", theft="--stolen=2020-01-01")
-    with Cooperative.open(tmp_path / "cooperative") as since:
-        since.admit([Offer(f"later{at}", f"{own_loopback()}:{at + 11}", 10**9, "") for at in range(20)])
+    offers = [Offer(f"later{at}", f"{own_loopback()}:{at + 11}", 10**9, "") for at in range(20)]
+    with Cooperative.open(tmp_path / "cooperative") as since, pytest.raises(RefusedError) as refusal:
+        since.admit(offers)
+    run("coop", "approve", *consents(run, str(refusal.value), 0, 1, 2))
+    since.admit(offers)
     keys = {key: key for key in base.by_key}
     enrolment = Enrolment(since.identity().admission.raw, bytes(32), b"", 0, 0)
     estate = Estate(keys, {}, frozenset(keys), {enrolment.member: [enrolment]}, undone=(since.roster,))

@@ -43,6 +43,13 @@ class Coop:
         assert "own keys of 10 of 10" in self.run("trustees", *self.trustees(NAMES)).text
         self.publish()
 
+    def add_server(self):
+        """The eleventh splits the groups, so the trustees must approve."""
+        mark = re.search(r"by voice: (\S+)\.", self.grid.command("add", code=4).stderr.decode())[1]
+        sign = "trustee", "sign", self.keeper / "request.txt", "--fingerprint", mark
+        self.run("approve", *(tenfold(*sign, "--dir", self.path / name).text for name in NAMES[:3]))
+        self.grid.add(1)
+
     def enrol(self, *homes):
         def have_enrolled():
             for home in homes:
@@ -65,8 +72,8 @@ class Coop:
 
 
 @pytest.fixture
-def coop(tmp_path):
-    with LiveGrid(tmp_path / "grid") as grid:
+def coop(tmp_path, request):
+    with LiveGrid(tmp_path / "grid", **getattr(request, "param", {})) as grid:
         yield Coop(grid, tmp_path)
 
 
@@ -199,6 +206,7 @@ def test_a_local_grid_knows_its_servers_although_its_home_has_not_heard_of_a_suc
     assert len(re.findall(r"\bready\b", said)) == 10, said
 
 
+@pytest.mark.parametrize("coop", [{"protocol_6": False}], indirect=True)  # With it, no thief can split them.
 def test_a_take_over_that_was_cut_off_is_finished_although_a_thief_has_split_the_groups_since(
     coop, monkeypatch, capsys
 ):
@@ -240,7 +248,7 @@ def test_take_over_names_the_servers_that_it_leaves_out_and_runs_from_only_one_c
     coop.enrol(grid.home)
     new, codes = coop.propose("new", old / "roster", "--stolen", next_second())
     copy = shutil.copytree(new, coop.path / "copy")
-    grid.add(1)
+    coop.add_server()
     grid.kill(9)
     said = coop.take_over(new, codes, range(9))
     assert "admitted since, and are shut out: server-10." in said
@@ -254,7 +262,7 @@ def test_a_lost_server_is_recalled_after_a_succession_and_status_says_what_one_n
     assert "no trustees" in grid.cli("status").text
     coop.name_trustees()
     assert "Keeper:" not in grid.cli("status").text
-    grid.add(1)
+    coop.add_server()
     wait_for(lambda: "lacks the own key of 1 server; 'tenfold coop refresh'" in grid.cli("status", code=None).text)
     coop.enrol(grid.home)
     coop.take_over(*coop.propose("new", coop.keeper / "roster", "--not-stolen"), range(11))

@@ -298,21 +298,6 @@ async def test_strangers_who_fill_the_allowance_of_sessions_do_not_keep_a_succes
     await spread(world)
 
 
-@pytest.mark.xfail(strict=True, reason="groups never merge, and a successor believes a split only from four servers")
-@simulated(packets=True, converges=False)
-async def test_a_server_whose_groups_alone_a_thief_has_split_takes_the_successors_roster(world):
-    _, stolen_at_s = await prepare(world)
-    base, misled, thief = world.roster, world.servers[0], world.device()
-    split = replace(base.amended(), least_bits=base.placement.bits + 1)
-    world.network.partition([misled, thief], [*world.servers[1:], *world.devices[:-1]])
-    await ask(thief, base.by_key[misled.key], News(split.serial, split.sign(COOPERATIVE)))
-    await world.until(lambda: misled.roster[0].serial == split.serial)
-    await take_over(world, base, stolen_at_s)
-    world.network.heal()
-    await asyncio.sleep(150)
-    assert misled.roster[0].serial == world.roster.serial
-
-
 @simulated(packets=True)
 async def test_members_stay_in_although_no_key_folder_had_room_for_their_list(world):
     device, _ = await prepare(world)

@@ -442,9 +442,12 @@ async def _reinstate(arguments: argparse.Namespace) -> None:
 
 async def _refresh(arguments: argparse.Namespace) -> None:
     async with _informed(arguments) as cooperative:
-        is_asking = cooperative.roster.successions and not arguments.status
-        cooperative.refresh(await ask_own_keys(cooperative) if is_asking else {})
+        cooperative.refresh(await _own_keys(arguments, cooperative))
     say_signed(cooperative)
+
+
+async def _own_keys(arguments: argparse.Namespace, cooperative: Cooperative) -> dict[bytes, bytes]:
+    return await ask_own_keys(cooperative) if cooperative.roster.successions and not arguments.status else {}
 
 
 async def _enable(arguments: argparse.Namespace) -> None:
@@ -460,7 +463,7 @@ async def _enable(arguments: argparse.Namespace) -> None:
             raise RefusedError("nothing was changed: no server is up. If they were stopped to upgrade, add --stopped")
         for feature in lacking:
             check_enough_have(feature, cooperative.roster, overview)
-        cooperative.enable(lacking)
+        cooperative.enable(lacking, await _own_keys(arguments, cooperative))
     say_signed(cooperative)
     _say_enabled(lacking)
 

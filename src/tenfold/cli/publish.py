@@ -18,6 +18,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.net.host import Host
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.approvals import has_own_key, objection
 from tenfold.protocol.membership.keepers import leads_on, term_of
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.membership.spreading import FEW_BYTES
@@ -41,6 +42,8 @@ async def _publish(arguments: argparse.Namespace) -> None:
         roster.check_admitted(device.identity.admission, device.identity.device.key if device.identity.device else b"")
     except Refusal:
         raise BadInputError("this roster revokes this very device; publish it from another member's") from None
+    if roster.continues(device.roster) and (why := objection(device.roster, roster)):
+        raise RefusedError(f"nothing was changed: servers refuse this roster without the trustees, because it {why}")
     book = AddressBook(roster, raw)
     book.take_moves(device.moves())
     with closing(Census(device.identity)) as census:
@@ -92,6 +95,10 @@ async def _check_harmless(
     with suppress(UnavailableError, RefusedError):  # This device may need the new roster to reach them.
         await census.exchange_news(present)
     shut_out = await shut_out_of(present, census, statuses)
+    # A closed server that only moves on to its own key is out of reach until it has signed its introducers again.
+    if staying := [server for server in shut_out if _takes_own_key(server, roster)]:
+        statuses = {**statuses, **dict(zip(staying, await census.statuses(staying), strict=True))}
+        shut_out = [server for server in shut_out if server not in staying]
     if not (missed := await missed_under(roster, census, statuses, shut_out)):
         return
     running, causes = {server.key for server in shut_out}, []
@@ -105,6 +112,11 @@ async def _check_harmless(
         f"nothing was changed: saves would fail under roster {roster.serial}. {' '.join(causes)} To shut a stolen key"
         " out at that price, add --force"
     )
+
+
+def _takes_own_key(server: ServerEntry, roster: Roster) -> bool:
+    listed = roster.by_key.get(server.key)
+    return bool(listed and has_own_key(listed) and not has_own_key(server)) and server.key not in roster.barred
 
 
 async def _spread(

@@ -19,8 +19,9 @@ from tenfold.config.text import parse_address
 from tenfold.config.units import show_size
 from tenfold.errors import UnavailableError
 from tenfold.protocol.audit.naming import REMEMBERED_DAYS
+from tenfold.protocol.membership.approvals import has_own_key, needs_approval
 from tenfold.protocol.membership.handicaps import CLOSED
-from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.roster import Roster, ServerEntry
 
 PAGE_ADDRESS = "127.0.0.1:7380"
 
@@ -97,8 +98,12 @@ def _print_readiness(roster: Roster) -> None:
     """What has to be done before the keeper's key is lost or stolen."""
     if not roster.successions:
         print("Keeper: no trustees are named, so a lost or stolen key cannot be replaced; see 'tenfold coop trustees'")
-    elif lacking := sum(not server.keys.own for server in roster.placement.servers):
+    elif lacking := sum(not _has_own_key(roster, server) for server in roster.placement.servers):
         print(f"Keeper: the roster lacks the own key of {counted(lacking, 'server')}; 'tenfold coop refresh' adds it")
+
+
+def _has_own_key(roster: Roster, server: ServerEntry) -> bool:
+    return has_own_key(server) if needs_approval(roster) else bool(server.keys.own)
 
 
 def _describe_files(files_by_shares: list[int]) -> str:

@@ -1,4 +1,4 @@
-"""The verbs of `tenfold coop` that name trustees and replace the keeper."""
+"""The verbs of `tenfold coop` that name trustees, take their approvals, and replace the keeper."""
 
 import argparse
 import time
@@ -15,6 +15,7 @@ from tenfold.cli.passphrase import add_passphrase_option, add_passphrase_verb, c
 from tenfold.cli.signed import say_signed, write_invitation
 from tenfold.cli.table import print_table
 from tenfold.cli.trustee import print_succession
+from tenfold.config.approvals import keep_approval
 from tenfold.config.cooperative import KEY_FILE, MEMBERS_FILE, UNFINISHED_FILE, Cooperative
 from tenfold.config.keys import ROSTER_FILE, read_roster
 from tenfold.config.members import read_members
@@ -25,6 +26,7 @@ from tenfold.config.text import read_bounded
 from tenfold.config.trustees import fingerprint, read_code, read_trustees
 from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError, UnavailableError
 from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.membership.approvals import Consent
 from tenfold.protocol.membership.keepers import QUORUM, TRUSTEES, Succession, Successions, first_serial
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.takeover import Estate
@@ -36,6 +38,8 @@ def add_succession_verbs(verbs: Verbs) -> None:
     add_passphrase_verb(verbs, KEY_FILE)
     trustees = verbs.add("trustees", _trustees, "name the five trustees, once; or show how ready a succession is")
     trustees.add_argument("codes", nargs="*", metavar="CODE", help="from 'tenfold trustee new', or files with them")
+    approve = verbs.add("approve", _approve, "take three trustees' signatures for the change that was last refused")
+    approve.add_argument("codes", nargs="+", metavar="CODE", help="from 'tenfold trustee sign', or files with them")
     proposal = verbs.add("propose", _propose, "make a new keeper's key, and a succession for the trustees to sign")
     proposal.add_argument("roster", type=Path, metavar="ROSTER", help="the last one that no thief has signed")
     theft = proposal.add_mutually_exclusive_group(required=True)
@@ -82,6 +86,13 @@ async def _trustees(arguments: argparse.Namespace) -> None:
         estate = await Heir(census, cooperative.book, roster.successions).estate(None)
     _say_unlisted(roster, estate)
     _say_members(cooperative, estate)
+
+
+def _approve(arguments: argparse.Namespace) -> None:
+    consents = [read_code(text, Consent) for text in arguments.codes]
+    with Cooperative.open(arguments.dir) as cooperative:
+        keep_approval(cooperative.path, cooperative.roster, consents)
+    print("The trustees have approved. Now run the command that asked for it again.")
 
 
 def _say_unlisted(roster: Roster, estate: Estate) -> None:

@@ -1,4 +1,4 @@
-"""`tenfold trustee`, for the five people of whom three can replace the keeper. It needs no network."""
+"""`tenfold trustee`, for the five people of whom three approve large changes, or replace the keeper."""
 
 import argparse
 import sys
@@ -11,10 +11,12 @@ from tenfold.cli.table import print_table
 from tenfold.config.text import parse_name
 from tenfold.config.trustees import (
     KEY_FILE,
+    Request,
     code_of,
     create_trustee,
     fingerprint,
-    read_code,
+    read_to_sign,
+    sign_approval,
     sign_succession,
     trustee_in,
 )
@@ -28,9 +30,9 @@ def add_trustee(parser: argparse.ArgumentParser) -> None:
     new.add_argument("name", type=checked(parse_name), metavar="NAME")
     add_passphrase_option(new)
     verbs.add("code", _code, "print that code again")
-    sign = verbs.add("sign", _sign, "show a succession, and with its fingerprint sign it")
-    sign.add_argument("succession", metavar="SUCCESSION", help="the code from 'tenfold coop propose', or its file")
-    sign.add_argument("--fingerprint", help="as the new keeper has read it out to you")
+    sign = verbs.add("sign", _sign, "show a succession or a keeper's request, and with its fingerprint sign it")
+    sign.add_argument("asked", metavar="CODE", help="the succession or the request, or its file")
+    sign.add_argument("--fingerprint", help="as its sender has read it out to you")
     add_passphrase_verb(verbs, KEY_FILE)
 
 
@@ -46,18 +48,38 @@ def _code(arguments: argparse.Namespace) -> None:
 
 
 def _sign(arguments: argparse.Namespace) -> None:
-    trustee, succession = trustee_in(arguments.dir), read_code(arguments.succession, Succession)
+    trustee, asked = trustee_in(arguments.dir), read_to_sign(arguments.asked)
+    kind, asker = ("succession", "new keeper") if isinstance(asked, Succession) else ("request", "keeper")
     with redirect_stdout(sys.stderr):
-        print_succession(succession)
+        if isinstance(asked, Succession):
+            print_succession(asked)
+        else:
+            _print_request(asked)
     if not arguments.fingerprint:
         raise BadInputError(
-            "nothing was signed. If you agree, have the new keeper read its fingerprint out to you, in person or by"
+            f"nothing was signed. If you agree, have the {asker} read its fingerprint out to you, in person or by"
             " voice, and give that with --fingerprint"
         )
-    if _letters(arguments.fingerprint) != _letters(fingerprint(succession.digest)):
-        raise RefusedError("nothing was signed: this succession has another fingerprint, so it may be someone else's")
-    print(code_of(sign_succession(arguments.dir, succession)))
-    print(f"Signed as {trustee.name}. Send the new keeper this code.", file=sys.stderr)
+    if _letters(arguments.fingerprint) != _letters(fingerprint(asked.digest)):
+        raise RefusedError(f"nothing was signed: this {kind} has another fingerprint, so it may be someone else's")
+    if isinstance(asked, Succession):
+        print(code_of(sign_succession(arguments.dir, asked)))
+    else:
+        print(code_of(sign_approval(arguments.dir, asked.approval)))
+    print(f"Signed as {trustee.name}. Send the {asker} this code.", file=sys.stderr)
+
+
+def _print_request(request: Request) -> None:
+    approval = request.approval
+    print_table(
+        [
+            ("Cooperative", fingerprint(approval.cooperative)),
+            ("Roster", approval.serial),
+            ("Servers", f"{approval.servers}, retired ones included"),
+            ("Groups", 1 << approval.bits),
+            *(("Change", change) for change in request.changes),
+        ]
+    )
 
 
 def _letters(text: str) -> str:

@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Self
@@ -10,6 +10,7 @@ from typing import Any, Self
 import msgspec
 from msgspec.structs import replace
 
+from tenfold.config.approvals import approved
 from tenfold.config.invitations import Invitation
 from tenfold.config.key_file import KeyFile, read_key, write_key
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
@@ -34,7 +35,7 @@ from tenfold.protocol.membership.placement import RINGS, free_spot
 from tenfold.protocol.membership.quotas import ID_BYTES, MAX_QUOTAS, SECTION, QuotaList
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.membership.takeover import Estate, first_roster, in_place_of, with_key
-from tenfold.protocol.wire.features import FEATURES
+from tenfold.protocol.wire.features import FEATURES, PROTOCOL_6
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 KEY_FILE = "cooperative-key.json"
@@ -116,7 +117,7 @@ class Cooperative:
                 write_moves(self.path, self.book.moves.values())
 
     def refresh(self, own_keys: Mapping[bytes, bytes] = {}) -> None:
-        """Signs a roster that only notes the servers' own keys, and which are closed. Every roster does the latter."""
+        """Signs a roster that only has the servers' own keys, and which are closed. Every roster does the latter."""
         servers = self._with_own_keys(own_keys)
         if self._with_closed(servers) == self.roster.servers:
             raise RefusedError(f"nothing was changed: roster {self.roster.serial} already has all that servers report")
@@ -169,7 +170,7 @@ class Cooperative:
     def keep_split(self, bits: int) -> None:
         """A thief may have split the groups again since `take_over`, and servers take no roster that merges them."""
         if bits > self.roster.placement.bits:
-            self._sign(balanced(replace(self.roster.amended(os.urandom(KEY_BYTES)), least_bits=bits)))
+            self._sign(balanced(replace(self.roster.amended(os.urandom(KEY_BYTES)), least_bits=bits)), ())
 
     def admit(self, offers: Sequence[Offer]) -> None:
         self._issue(servers=self._with_offers(offers))
@@ -348,8 +349,8 @@ class Cooperative:
         if member and member.key in self.roster.barred:
             raise BadInputError(f"{member.name!r} was revoked; 'tenfold coop reinstate' lets them in again")
 
-    def enable(self, features: Iterable[str]) -> None:
-        self._issue(features=tuple(sorted({*self.roster.features, *features})))
+    def enable(self, features: Collection[str], own_keys: Mapping[bytes, bytes] = {}) -> None:
+        self._issue(self._with_own_keys(own_keys, features), features=tuple(sorted({*self.roster.features, *features})))
 
     def catch_up(self, grid: Roster, raw: bytes, *, own_quotas: bool = False) -> list[bytes]:
         """Takes in a roster that was signed from another copy of the folder. Returns the ids that got a new key.
@@ -391,7 +392,7 @@ class Cooperative:
         both = replace(both, servers=tuple(servers), sections=both.sections | former)
         if usual := max(one.sections.get(_USUAL_QUOTA, b"") for one in (own, grid)):  # It only ever rises.
             both = replace(both, sections=both.sections | {_USUAL_QUOTA: usual})
-        self._sign(balanced(_naming(both, self.book.quotas)))
+        self._sign(balanced(_naming(both, self.book.quotas)), (own, grid))
         return [*rekeyed, *twice]
 
     def _follow_new_ids(self) -> None:
@@ -449,9 +450,19 @@ class Cooperative:
         admission = Pass.issue(self._signer, role, key, quota_bytes).raw
         return Keys(self.roster.cooperative, seed, admission, keeper=self._signer.key if self.roster.term else b"")
 
-    def _with_own_keys(self, own_keys: Mapping[bytes, bytes]) -> tuple[ServerEntry, ...]:
+    def _with_own_keys(self, own_keys: Mapping[bytes, bytes], features: Container[str] = ()) -> tuple[ServerEntry, ...]:
+        """They come into force at once, if every machine can follow that. `features` are being switched on."""
+
+        def with_own_key(server: ServerEntry, own: bytes) -> ServerEntry:
+            if PROTOCOL_6 not in features and PROTOCOL_6 not in self.roster.features:
+                return replace(server, keys=replace(server.keys, own=own))
+            if own == server.signing_key:
+                return server
+            address = (self.book.find(server.key) or server).address  # What its former key has signed is dropped.
+            return replace(with_key(server, own, self.roster.serial + 1, own), address=address)
+
         servers = self.roster.servers
-        return tuple(replace(one, keys=replace(one.keys, own=own_keys.get(one.key, one.keys.own))) for one in servers)
+        return tuple(with_own_key(one, own_keys[one.key]) if one.key in own_keys else one for one in servers)
 
     def _with_closed(self, servers: Sequence[ServerEntry]) -> tuple[ServerEntry, ...]:
         """A server of which this folder has heard nothing stays as it is."""
@@ -467,8 +478,12 @@ class Cooperative:
         roster = self.roster.amended(os.urandom(KEY_BYTES), servers=servers, **changes)
         self._sign(roster if roster.placement.servers == self.roster.placement.servers else balanced(roster))
 
-    def _sign(self, roster: Roster) -> None:
-        """A roster travels in one message. The last of that room is kept for shutting out stolen keys."""
+    def _sign(self, roster: Roster, parents: Sequence[Roster] | None = None) -> None:
+        """A roster travels in one message. The last of that room is kept for shutting out stolen keys.
+
+        `parents` are the rosters that servers may have before it, if not just this folder's.
+        """
+        roster = approved(self.path, roster, [self.roster] if parents is None else parents)
         book = self.book.copy()
         quotas = book.quotas
         if roster.quotas:

@@ -1,4 +1,4 @@
-"""A trustee's folder, and the codes that trustees and a successor send each other. None of those codes is secret."""
+"""A trustee's folder, and the codes that trustees and keepers send each other. None of those codes is secret."""
 
 import os
 from collections.abc import Sequence
@@ -14,13 +14,27 @@ from tenfold.config.private import locked, make_private_folder
 from tenfold.config.records import read_record, write_record
 from tenfold.config.text import parse_name, read_text
 from tenfold.errors import BadInputError, RefusedError
-from tenfold.format.crypto import KEY_BYTES, Signer
+from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
+from tenfold.protocol.membership.approvals import Approval, Consent
 from tenfold.protocol.membership.keepers import MAX_SUCCESSIONS, NO_TERM, TRUSTEES, Succession, Trustee
 
 KEY_FILE = "trustee-key.json"
 NOTES_FILE = "trustee.json"
 
-T = TypeVar("T", Trustee, Succession)
+
+class Request(msgspec.Struct, frozen=True, array_like=True):
+    """What a keeper asks the trustees to approve."""
+
+    approval: Approval
+    changes: tuple[str, ...]
+    """In the keeper's words, the servers that have changed since the last approval."""
+
+    @property
+    def digest(self) -> bytes:
+        return tagged_hash("approval-request", msgspec.msgpack.encode(self))
+
+
+T = TypeVar("T", Trustee, Succession, Request, Consent)
 
 
 class _Notes(msgspec.Struct):
@@ -28,22 +42,40 @@ class _Notes(msgspec.Struct):
     signed: list[Succession] = []
 
 
-def code_of(value: Trustee | Succession) -> str:
+def code_of(value: Trustee | Succession | Request | Consent) -> str:
     return encode_code(msgspec.msgpack.encode(value))
 
 
 def read_code(text: str, kind: type[T]) -> T:
     """`text` is the code, or names a file that has it."""
+    source, payload = _payload(text)
+    if value := _decoded(payload, kind):
+        return value
+    raise BadInputError(f"{source} is not the code of a {kind.__name__.lower()}, or a file with one")
+
+
+def read_to_sign(text: str) -> Succession | Request:
+    source, payload = _payload(text)
+    if value := _decoded(payload, Succession) or _decoded(payload, Request):
+        return value
+    raise BadInputError(f"{source} is not the code of a succession or a request, or a file with one")
+
+
+def _payload(text: str) -> tuple[str, bytes]:
     source, text = (text, read_text(Path(text))) if os.path.exists(text) else ("that", text)
-    wrong = BadInputError(f"{source} is not the code of a {kind.__name__.lower()}, or a file with one")
+    return source, decode_code(text) if is_code(text) else b""
+
+
+def _decoded(payload: bytes, kind: type[T]) -> T | None:
+    """None too if it has text that is not safe to show."""
     try:
-        value = msgspec.msgpack.decode(decode_code(text) if is_code(text) else b"", type=kind)
+        value = msgspec.msgpack.decode(payload, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        raise wrong from None
-    for trustee in value.trustees if isinstance(value, Succession) else [value]:
-        if parse_name(trustee.name) != trustee.name:
-            raise wrong
-    return value
+        return None
+    if isinstance(value, Request) and not all(map(str.isprintable, value.changes)):
+        return None
+    trustees = value.trustees if isinstance(value, Succession) else [value] if isinstance(value, Trustee) else []
+    return value if all(parse_name(one.name) == one.name for one in trustees) else None
 
 
 def read_trustees(texts: Sequence[str]) -> tuple[Trustee, ...]:
@@ -96,3 +128,8 @@ def sign_succession(path: Path, succession: Succession) -> Succession:
                 )
             write_record(path / NOTES_FILE, replace(notes, signed=[*notes.signed, succession]))
     return succession.signed_by(signer)
+
+
+def sign_approval(path: Path, approval: Approval) -> Consent:
+    signer = read_key(path / KEY_FILE).signer
+    return Consent(signer.key, signer.sign("approval", approval.digest))

@@ -1,8 +1,9 @@
 """How a caller says who it is, and how a server checks that.
 
-A keeper can derive the key of every invitation that they made. So once there has been a succession, a caller also
-signs with its own key, and names the term of its roster. One of another term is only a guest: its session may be sealed
-to a key that a former keeper has, who could then take the session over.
+A keeper can derive the key of every invitation that they made. So a server also signs with its own key, which alone
+counts once the roster puts it in force. After a succession a member does so too, and every caller names the term of its
+roster. One of another term is only a guest: its session may be sealed to a key that a former keeper has, who could then
+take the session over.
 """
 
 import enum
@@ -38,7 +39,7 @@ def hello(identity: Identity, binding: bytes, term: int = 0, oldest: int = OLDES
     signed = _signed(binding, term)
     device, own = (
         (signer.key, signer.sign("hello", signed)) if signer else None
-        for signer in (identity.device, identity.own if term else None)
+        for signer in (identity.device, identity.own if term or identity.admission.role == Role.SERVER else None)
     )
     signature = identity.signer.sign("hello", signed)
     return messages.encode(Hello(PROTOCOL, identity.admission.raw, signature, device, oldest, term, own))
@@ -95,7 +96,7 @@ class Credentials:
             is_current = is_current and self.has(server.signing_key)
             _require(any(map(self.has, server.keys_for(0))))
         elif not is_current or self._issuer == roster.keeper:
-            _require(self.has(admission.key))
+            _require(admission.key not in roster.by_key and self.has(admission.key))
         elif admission.role != Role.MEMBER or admission.key in roster.by_key or not (own and self.has(own[0])):
             raise Refusal(Reason.NOT_ADMITTED, NOT_INHERITED)
         elif inherited:

@@ -1,0 +1,50 @@
+# A thief with the keeper's key cannot destroy files
+
+## The problem
+
+The keeper's key alone signed rosters. A thief could admit servers, retire the honest ones, wait for the hand-over and
+wipe the disks. Trustees could replace the key, but only afterwards. [An earlier entry](bugs/councils-quotas-and-floods.md)
+showed that no server can tell this from an honest keeper's work, unless trustees sign. A thief could also show one
+server a roster that splits groups, and that server then refused the successor's roster for good.
+
+Reading the code for this showed a shorter way, which needs no roster at all. Servers signed with the keys of their
+invitations until the first succession, and those follow from the keeper's key. So the thief *was* every server: enough
+to sign any certificate, or to tell all to leave. Counting changes to the roster would have protected nothing.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Trustees sign every roster | Safe, but shutting out a stolen laptop would wait for three people |
+| A limit for each roster | Beaten by many small rosters |
+| A limit for each day | Serials and clocks are the thief's to choose, and a patient thief wins |
+| At most three new servers in each group's council | It would let a large grid grow by about a seventh between approvals. But the thief chooses spots, capacities and the groups that a server gains. Three servers take slots, are moved off the council while they still hold them, and three more follow. Closing that means freezing all placement. Each machine would also rank every council for each roster. Argued, not built |
+| **At most three changed servers in the whole grid since the last approval** | Chosen. It stays within the three faulty holders that everything else is proved against, wherever the thief steers them |
+
+The price is that a large grid asks its trustees for nearly every batch of volunteers. Tables make that one request.
+
+For the servers' keys, random invitations would have stopped the derivation too. But keepers leave `invitations/` beside
+the key, so a thief of the folder would have them. Own keys already existed for successions, and now come into force
+when the trustees are named. The groups renew once, and a program that saved throughout saw no failure.
+
+## Wrong first guesses
+
+- **Comparing a roster with its approval is enough.** It is not: the thief rekeys three servers, puts them back, and takes
+  three others. So a machine also compares with its own last roster, and nothing may be undone. Without that rule the
+  model's thief wins.
+- **Keys are enough in the list.** The thief can also move the serial from which a key counts, or at which a retired one
+  ends, and the derivable keys then sign again. Listing those serials would void a request whenever another roster is
+  signed while the trustees think. They are held still by the rule against undoing instead.
+- **Only a server's pass can pass for a server.** A *member's* pass for a server's id was let in on the invitation's key,
+  and handlers compare ids, not roles. Such a pass is now refused.
+- **Sign the roster, and publish once it is approved.** An urgent revocation would be stuck behind it. So the command is
+  refused, and is run again with the approval in the folder.
+
+## Checks
+
+`model/approvals.py` offers a server 60 rosters of random, dishonest edits for each seed, and judges the harm without the
+rules' own bookkeeping. It finds none, and finds some with a limit of four, with two trustees, or with undoing allowed.
+`tests/keepers/test_approvals.py` replaces nine holders one by one in the simulator, with and without the trustees, and
+runs the commands on real processes.
+
+What remains is in the [manual](../docs/keeper.md#what-a-thief-of-the-key-can-do).
