@@ -128,8 +128,23 @@ async def test_what_was_unshared_and_renamed_gets_its_name_back(world, grid, nam
     for _ in range(2):
         await (root / name).unshare()
     await (root / name).rename(root / "renamed")
-    assert lines(await root.restore_to(then)) == [f"move {name}", f"skip {name}"]
+    assert lines(await root.restore_to(then, partial=True)) == [f"move {name}", f"skip {name}"]
     assert await texts(root) == before
+
+
+@pytest.mark.parametrize("was", ["unshared", "read-only", "still shared"])
+@on_device()
+async def test_a_shares_new_cap_stays_unless_the_old_one_was_as_good(world, grid, was):
+    root, theirs = await tree(grid), await tree(grid, "team/plan", "other/plan")
+    old = await (theirs / "team").cap()
+    await (root / "team").link(grid.path(old.read_cap() if was == "read-only" else old))
+    then = await moment(grid)
+    if was == "unshared":
+        await (theirs / "team").unshare()
+    await (root / "team").remove(recursive=True)
+    await (root / "team").link(grid.path(new := await (theirs / ("other" if was == "still shared" else "team")).cap()))
+    await root.restore_to(then)
+    assert (await (root / "team").entry()).cap == (old if was == "still shared" else new)
 
 
 @on_device()
@@ -218,7 +233,7 @@ async def test_what_was_moved_out_and_unshared_is_not_moved_back_into_the_share(
     await (root / "shared/wages").rename(root / "private/wages")
     await (root / "private/wages").unshare()
     await (root / "private/wages").put(b"secret")
-    await root.restore_to(then)
+    await root.restore_to(then, partial=True)
     assert await texts(sams) == {} and await texts(root) == {"private/wages": b"secret"}
 
 
@@ -229,7 +244,7 @@ async def test_it_goes_to_the_trash_if_it_has_a_name_that_another_is_to_get_back
     await (root / "notes").remove()
     await (root / "shared/wages").rename(root / "notes")
     await (root / "notes").unshare()
-    await root.restore_to(then)
+    await root.restore_to(then, partial=True)
     assert await texts(root) == {"notes": b"notes"} and [one.path for one in await root.trash()] == ["notes"]
 
 
@@ -239,7 +254,7 @@ async def test_so_does_one_that_may_have_been_in_a_directory_that_is_gone(world,
     then = await moment(grid)
     await (root / "d").remove(recursive=True, final=True)
     await (root / "a").rename(root / "c")
-    assert lines(await root.restore_to(then)) == ["create a", "create c", "skip d", "trash c"]
+    assert lines(await root.restore_to(then, partial=True)) == ["create a", "create c", "skip d", "trash c"]
     assert await texts(root) == {"a": b"a", "c": b"c"}
 
 
@@ -271,7 +286,7 @@ async def test_what_a_fast_clock_made_is_dated_by_when_it_got_its_name(world, gr
     await asyncio.sleep(30)
     for name in "made", "saved", "d/f":
         await (root / name).put(b"spoilt")
-    await (root / path).restore_to(then)
+    await (root / path).restore_to(then, partial=True)
     assert await texts(root / path) == before
 
 
@@ -382,7 +397,7 @@ async def test_a_new_file_whose_history_is_forgotten_goes_to_the_trash_although_
     await new.forget_history()
     if is_moved_in:
         await new.rename(root / "new")
-    assert lines(await root.restore_to(then)) == ["skip old", "trash new"]
+    assert lines(await root.restore_to(then, partial=True)) == ["skip old", "trash new"]
 
 
 @pytest.mark.parametrize("names", [["x"], ["x", "y"]])
@@ -395,5 +410,5 @@ async def test_but_not_one_that_an_older_release_has_unshared_under_another_name
     await (root / "x").unshare()
     for name in names[1:]:
         await (root / "x").rename(root / name)
-    await root.restore_to(then)
+    await root.restore_to(then, partial=True)
     assert await texts(root) == {names[-1]: b"old"}

@@ -3,7 +3,10 @@
 import io
 import json
 import os
+import time
 from datetime import UTC, datetime
+
+import pytest
 
 import tenfold
 from tenfold.client.read.reuse import stream_like
@@ -29,6 +32,23 @@ def test_a_file_is_listed_read_and_restored_by_time_and_by_version(shared_grid):
     cli("restore", cap, "--version", new["version"])
     cli("history", cap, "--forget")
     assert [one["size"] for one in json.loads(cli("history", cap, "--json").stdout)] == [10]
+
+
+def test_a_time_whose_version_is_not_kept_fails_unless_partial_is_passed(shared_grid):
+    cli = shared_grid.cli
+    cap = cli("put", "-", stdin=b"one").text
+    cli("append", cap, "-", stdin=b" two")
+    time.sleep(2)  # Holders date the end of a version to the second.
+    then = datetime.now(UTC).isoformat()
+    cli("append", cap, "-", stdin=b" three")
+    if len(json.loads(cli("history", cap, "--json").stdout)) == 3:
+        pytest.skip("an hour ended between the appends, so both are kept")
+    for command in "get", "restore":
+        failed = cli(command, cap, "--at", then, code=3)
+        nearest = failed.stderr.decode().strip().rpartition(" are ")[2].split(" and ")
+        assert not failed.stdout and [cli("get", cap, "--at", one).text for one in nearest] == ["one", "one two three"]
+    assert cli("get", cap, "--at", then, "--partial").text == "one"
+    cli("get", cap, "--partial", code=2)
 
 
 def test_a_tree_is_restored_after_a_dry_run(shared_grid):

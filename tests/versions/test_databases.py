@@ -31,7 +31,7 @@ async def test_a_log_comes_back_only_beside_the_version_that_it_belongs_to(world
     await file.append(b" commits")
     await (root / log).remove()
     await (root / log).create(b"later")
-    skipped = [one.path for one in await (root / path).restore_to(then) if one.action == "skip"]
+    skipped = [one.path for one in await (root / path).restore_to(then, partial=not is_exact) if one.action == "skip"]
     beside = (b"later" if path else b"commits") if start == b"prose" else b"commits" if is_exact else None
     assert ((found := await texts(root))["db"], found.get(log)) == (start, beside)
     assert skipped == [str(root / log)] * (not beside)

@@ -1,16 +1,17 @@
 """Servers that were down must not make a version seem to have lasted until they came back."""
 
 import asyncio
+from contextlib import nullcontext
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from tenfold.client.history.revision import UnlistedError
 from tenfold.protocol.file.keeping import DAY_S
 from tenfold.protocol.wire.history_messages import GetKept, KeptVersions, Listed
 from tenfold.server.history.keeper import REVIEW_S
 from tests.simulation.test_meddling_servers import always
-from tests.simulation.test_server_limits import known
 from tests.versions.helpers import contents, kept_bytes, later, moment, on_device, settled
 from tests.versions.test_full_lists import give_way
 from tests.versions.test_keeping import publish
@@ -94,7 +95,7 @@ async def test_three_liars_and_three_that_were_away_do_not_postdate_a_save_unnot
     for share in 3, 4, 5:
         listed = [Listed(*old.version, share, 0, 0)]
         always(holders[share], GetKept, KeptVersions(listed, grid.peers.host.wall_us() // 10**6))
-    revision = await file.revision(at=time)
+    revision = await file.revision(at=time, partial=True)
     assert await revision.read() == b"new" or "disagree" in revision.doubt
 
 
@@ -105,7 +106,10 @@ async def save_with_skew(world, saving, skew_s):
 
 
 async def read_at(file, time):
-    revision = await file.revision(at=time)
+    """With the doubt, which is an error to whoever has not asked for `partial`."""
+    revision = await file.revision(at=time, partial=True)
+    with pytest.raises(UnlistedError) if revision.doubt else nullcontext():
+        await file.revision(at=time)
     return await revision.read(), revision.doubt
 
 
@@ -321,16 +325,14 @@ async def around_a_later_edit(world, grid, skew_s):
     return found
 
 
-@pytest.mark.parametrize(
-    "skew_s", [-DAY_S, pytest.param(DAY_S, marks=known("holders cannot tell a fast writer from their own slow clocks"))]
-)
 @on_device()
-async def test_a_wrong_clocks_later_edit_is_given_only_for_times_after_it(world, grid, skew_s):
-    assert await around_a_later_edit(world, grid, skew_s) == [(b"0", (b"012", ""))] * 3
+async def test_a_slow_clocks_later_edit_is_given_only_for_times_after_it(world, grid):
+    assert await around_a_later_edit(world, grid, -DAY_S) == [(b"0", (b"012", ""))] * 3
 
 
 @on_device()
-async def test_a_fast_clocks_is_never_given_too_early_nor_left_out_without_a_warning(world, grid):
+async def test_a_fast_clocks_later_edit_is_never_given_too_early_nor_left_out_without_an_error(world, grid):
+    """Holders cannot tell a fast writer from their own slow clocks, so the time of that edit may be in doubt."""
     for before, (after, doubt) in await around_a_later_edit(world, grid, DAY_S):
         assert b"2" not in before and (after == b"012" or doubt)
 

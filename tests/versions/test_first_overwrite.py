@@ -97,7 +97,7 @@ async def test_what_is_overwritten_is_kept(world, kind):
         await overwrite(root, file)
         await settled()
         assert await contents(file) == [OLD, new]
-        assert await (await (root / "f").revision(at=time)).read() == OLD
+        assert await (await (root / "f").revision(at=time, partial=True)).read() == OLD
 
     await play(world, script)
 
@@ -108,7 +108,7 @@ async def test_a_time_before_the_first_overwrite_gives_what_was_there(world):
         await upgrade(world, grid, file := await grid.create(OLD))
         time = await moment(grid)
         await file.replace(b"noise")
-        await file.restore(at=time)
+        await file.restore(await file.revision(at=time, partial=True))
         assert await file.read() == OLD
 
     await play(world, script)

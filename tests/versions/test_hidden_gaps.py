@@ -15,7 +15,7 @@ from tests.versions.test_removed_files import read, two_days_old
 async def test_an_append_that_was_cut_off_again_is_told_of_as_a_gap(world, grid, size):
     file = await grid.create(text := world.random.randbytes(size))
     times = await steps(grid, file.stat(), file.append(b"a line"), file.truncate(size))
-    revision = await file.revision(at=times[1])
+    revision = await file.revision(at=times[1], partial=True)
     assert revision.doubt or await revision.read() == text + b"a line"
 
 
@@ -52,5 +52,5 @@ async def test_a_burst_of_rewrites_leaves_a_version_from_before_it_however_that_
 async def test_a_restore_leaves_what_has_been_unshared_since_in_its_place(world, grid, name):
     root, texts, before = await two_days_old(world, grid, ["d/a", "b"], 100)
     await (root / name).unshare()
-    await root.restore_to(before)
+    await root.restore_to(before, partial=True)
     assert await read(root, texts) == texts

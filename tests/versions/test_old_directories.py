@@ -50,7 +50,7 @@ async def test_a_tree_goes_back_to_before_its_first_change(world, kind):
         await CHANGES[kind](root)
         await settled()
         assert await state(root) != before
-        await root.restore_to(time)
+        await root.restore_to(time, partial=True)
         assert await state(root) == before
 
     await play(world, script)
@@ -67,7 +67,7 @@ async def test_devices_that_change_it_at_once_lose_no_name(world):
     devices = {"x": first, "y": world.device(), "z": world.device()}
     await asyncio.gather(*(device.run(add(device.grid, letter)) for letter, device in devices.items()))
     assert len(await first.run(texts(root))) == len(before[1]) + 9
-    await first.run(root.restore_to(time))
+    await first.run(root.restore_to(time, partial=True))
     assert await first.run(state(root)) == before
 
 

@@ -47,7 +47,7 @@ async def test_each_time_gives_what_the_file_held_then_or_an_earlier_save_with_a
         server.start()
     await asyncio.sleep(400)
     for time, number in held_at.items():
-        revision = await file.revision(at=time)
+        revision = await file.revision(at=time, partial=True)
         found = texts.index(await revision.read())
         assert found == number or (found < number and revision.doubt)
     assert [await shelved(server, file) for server in servers] == [len(await file.history()) - 1] * 10

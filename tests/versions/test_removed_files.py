@@ -327,7 +327,8 @@ async def test_a_directory_that_was_emptied_today_keeps_yesterdays_names(world, 
         await (root / name).remove()
         await (root / f"{name}.locked").create(world.random.randbytes(SIZE))
     await settled()
-    assert [change.path for change in await root.restore_to(before) if change.action == "skip"] == ["home:empty"]
+    changes = await root.restore_to(before, partial=True)
+    assert [change.path for change in changes if change.action == "skip"] == ["home:empty"]
     assert await read(root, texts) == texts
 
 

@@ -123,7 +123,7 @@ async def test_listed_or_not_its_time_gives_no_other_version(world, grid):
     for count in 3, 2:
         assert len(await file.history()) == count
         with pytest.raises(UnavailableError):
-            await (await file.revision(at=time)).told().read()
+            await (await file.revision(at=time)).read()
         await asyncio.sleep(12)
 
 

@@ -10,7 +10,7 @@ import pytest
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.removal.births import MOMENT_US
 from tenfold.client.history.revision import NoSuchVersionError
-from tenfold.errors import BadInputError, RefusedError
+from tenfold.errors import BadInputError, RefusedError, UnavailableError
 from tests.simulation.machines import outcome
 from tests.versions.helpers import moment, on_device
 
@@ -141,7 +141,9 @@ async def test_what_has_left_the_tree_is_copied_and_what_is_deleted_for_good_is_
     await (root / "d/e").rename(root / "e")
     await (root / "d/hard").remove()
     await (root / "d/gone").remove(final=True)
-    assert ("skip", "CAP/d/gone", "it has been deleted for good") in await (root / "d").restore_to(before)
+    with pytest.raises(UnavailableError, match=r"nothing was changed.*deleted for good; --partial"):
+        await (root / "d").restore_to(before)
+    assert ("skip", "CAP/d/gone", "it has been deleted for good") in await (root / "d").restore_to(before, partial=True)
     del good["d", "gone"]
     assert await picture(root / "d") == good and await (root / "e/f").find()
 

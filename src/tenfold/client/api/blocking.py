@@ -135,8 +135,8 @@ def _history(self: _Twin[H]) -> list[Revision]:
     return [Revision(self.thread, one) for one in self.thread.run(self.twin.history)]
 
 
-def _revision(self: _Twin[H], *, at: Time | None = None, version: str | None = None) -> Revision:
-    return Revision(self.thread, self.thread.run(lambda: self.twin.revision(at=at, version=version)))
+def _revision(self: _Twin[H], *, at: Time | None = None, version: str | None = None, partial: bool = False) -> Revision:
+    return Revision(self.thread, self.thread.run(lambda: self.twin.revision(at=at, version=version, partial=partial)))
 
 
 class File(_Twin[file.File]):

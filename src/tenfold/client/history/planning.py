@@ -38,7 +38,7 @@ from tenfold.client.directory.trees.walking import Item, Place, Walk
 from tenfold.client.directory.unshare import ancestry
 from tenfold.client.history.names import Names, is_same
 from tenfold.client.history.reverting import reads_same
-from tenfold.client.history.revision import NoSuchVersionError, Revision, UnlistedError
+from tenfold.client.history.revision import Doubt, NoSuchVersionError, Revision, UnlistedError
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import DeletedError, NotFoundError, RefusedError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
@@ -107,7 +107,7 @@ class Old:
     is_log: bool = False
     logs_change: bool = False
     problem: str = ""
-    doubt: str = ""
+    doubt: Doubt | None = None
 
     @cached_property
     def by_key(self) -> dict[str, "Old"]:
@@ -172,10 +172,7 @@ class Plan:
         top.cap = top.entry.write_cap
 
     async def make(self) -> None:
-        level = [self.top]
-        while level:
-            await each(level, self._read, AT_ONCE)
-            level = [child for old in level for child in old.children]
+        await self._read_tree()
         await self._read_logs()
         await self._match()
         self._leave_unshared()
@@ -195,6 +192,18 @@ class Plan:
     def links(self) -> tuple["GridPath", ...]:
         return tuple(old.path for _, old in self.top.under() if self._leads_out(old))
 
+    async def doubts(self) -> list[Doubt]:
+        """In place of `make`: all that keeps the old tree from being known exactly."""
+        await self._read_tree()
+        olds = self.top, *(old for _, old in self.top.under())
+        return [old.doubt or Doubt(old.problem) for old in olds if old.doubt or old.problem]
+
+    async def _read_tree(self) -> None:
+        level = [self.top]
+        while level:
+            await each(level, self._read, AT_ONCE)
+            level = [child for old in level for child in old.children]
+
     async def _read(self, old: Old) -> None:
         entry = old.entry
         try:
@@ -213,7 +222,8 @@ class Plan:
             if isinstance(error, DeletedError) and old is not self.top:
                 now = await old.path.find()
                 is_unshared = now and entry.mark in now.was
-                old.problem = "its earlier versions were erased" if is_unshared else "it has been deleted for good"
+                why = "its earlier versions were erased" if is_unshared else "it has been deleted for good"
+                self._give_up(old, UnlistedError(why))
             elif entry.state is not State.NEW or not isinstance(error, NoSuchVersionError | NotFoundError):
                 self._give_up(old, error)
 
@@ -256,18 +266,17 @@ class Plan:
         old.logs_change = any(spot_of(item) not in self.matched for item in now)
         old.logs_change |= any(its.revision or not its.is_placed for its in then if its in parent.children)
 
-    def _accept(self, version: Revision) -> str:
-        """Returns its doubt."""
-        self.needs_partial |= version.is_stand_in
-        if version.is_stand_in and not self._terms.is_partial:
+    def _accept(self, version: Revision) -> Doubt | None:
+        self.needs_partial |= bool(version.doubt)
+        if version.doubt and not self._terms.is_partial:
             raise UnlistedError(version.doubt)
-        return version.doubt
+        return version.doubted
 
     def _give_up(self, old: Old, error: Exception) -> None:
         helps = old is not self.top or self.needs_partial
         old.problem, old.revision, self.needs_partial = str(error), None, True
         if old is self.top or not self._terms.is_partial:
-            advice = "; --partial restores the rest" * helps
+            advice = "; --partial restores what can be" * helps
             error.args = (f"nothing was changed, since {old.path} cannot be restored: {error}{advice}",)
             raise error
 
@@ -328,6 +337,7 @@ class Plan:
             if old.match and (first := self._entered.get(old.entry.cap)) and not first.match:
                 first.children, old.children, self._entered[old.entry.cap] = [], first.children, old
         self._match_links()
+        await each([step for step in self.top.under() if not step[1].only], self._match_renewed_link, AT_ONCE)
         for parent, old in self.top.under():  # These only stay, and nothing is saved to them in another's stead.
             here = self._items.get(spot := (parent.cap, fold(old.entry.name)))
             stays = here and (old.only or old.problem) and here.entry.kind is old.entry.kind
@@ -351,6 +361,25 @@ class Plan:
                 link.leads_to, here = target, self._items.get((parent.cap, fold(link.entry.name)))
                 if here and target.match and here.entry.is_link_to(target.match.entry):
                     self.take(link, here)
+
+    async def _match_renewed_link(self, step: tuple[Old, Old]) -> None:
+        """A share's new cap keeps its name, if the old one has been taken back, or only let the member read."""
+        parent, link = step
+        here, old = self._items.get((parent.cap, fold(link.entry.name))), link.entry.cap
+        if not (here and old and here.entry.cap) or link.entry.counted or here.entry.counted or link.leads_to:
+            return
+        if spot_of(here) in self.matched or (link.match and not link.match.removed_us):
+            return
+        if (isinstance(here.entry.cap, WriteCap) and here.entry.cap.read_cap() == old) or await self._has_ended(old):
+            self._unmatch(link)
+            link.entry = here.entry
+            self.take(link, here)
+
+    async def _has_ended(self, cap: Cap) -> bool:
+        with suppress(DeletedError):
+            await self._session.file(cap).stat()
+            return False
+        return True
 
     def _note_shares(self) -> None:
         """Of each match, whether its way back changes who can read it."""
@@ -506,7 +535,7 @@ class Plan:
             yield Change(Action.TRASH, str(parent.path / item.name))
         for old in self.top, *(old for _, old in self.top.under()):
             if old.doubt and not old.problem:
-                yield Change(Action.INEXACT, str(old.path), old.doubt)
+                yield Change(Action.INEXACT, str(old.path), old.doubt.why)
 
     async def mark(self) -> str:
         def state_of(old: Old) -> tuple[object, ...]:

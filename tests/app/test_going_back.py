@@ -1,0 +1,28 @@
+"""Going back to a time from which not everything is kept."""
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.app.test_true_words import a_moment, put
+
+
+def test_going_back_says_so_if_nothing_can_be_put_back(ann):
+    put(ann, {"team/plan": b"old"})
+    then = a_moment()
+    put(ann, {"team/plan": b"new"}), ann.cli("rm", "-r", "--final", "home:team")
+    ann.page.goto(f"{ann.address}rewind?at=home:&when={then}")
+    ann.sees("Nothing can be put back to that time")
+    expect(ann.page.get_by_role("button", name="back")).to_have_count(0)
+
+
+def test_going_back_offers_the_nearest_times_from_which_all_is_kept(ann):
+    put(ann, {"log": b"one"}), a_moment(), ann.cli("append", "home:log", "-", stdin=b" two"), a_moment()
+    then = a_moment()
+    ann.cli("append", "home:log", "-", stdin=b" three")
+    if len(ann.cli("history", "home:log").text.splitlines()) > 3:
+        pytest.skip("an hour ended between the appends, so both are kept")
+    ann.page.goto(f"{ann.address}rewind?at=home:&when={then}")
+    ann.sees("Not everything is kept from that very time")
+    ann.page.locator(".card.warn a.button").first.click()
+    ann.click("Put it back"), ann.sees("have been put back.")
+    assert ann.cli("get", "home:log").stdout == b"one"
