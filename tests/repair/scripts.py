@@ -92,7 +92,8 @@ class Traffic:
             return is_marked
         self._excused[asked := (source, type(request))] += 1
         turns = 1 + (asyncio.get_running_loop().time() - self._began_at) // auditor.GAP_S
-        return self._excused[asked] <= turns and getattr(request, "count", 0) <= auditor.CHUNKS
+        # Each audit covers the current version and an earlier one.
+        return self._excused[asked] <= 2 * turns and getattr(request, "count", 0) <= auditor.CHUNKS
 
     def __call__(self, end, number, body):
         if number and end.local in self._servers and end.remote in self._servers:

@@ -128,11 +128,12 @@ async def test_coders_are_used_again_after_an_outage(world):
     world.patches.enter_context(mock.patch.object(striper, "REST_S", 3.0))
     held, passed = world.hold(TakeShare), listen(world, PassedOn)
     saving = asyncio.create_task(save(world, at_home(world, 2)))
-    await world.until(lambda: len({coder for _, coder, _ in held.caught}) == 10)
-    await asyncio.sleep(10)
+    await world.until(lambda: len({coder for _, coder, _ in held.caught}) >= 7)
+    await asyncio.sleep(30)
+    failed = {coder for _, coder, _ in held.caught}
     held.lift()
     await saving
-    assert passed
+    assert failed & {coder for coder, _, _ in passed}
 
 
 @simulated(packets=True)
