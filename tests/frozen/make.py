@@ -142,6 +142,21 @@ def make_trash_and_counts(grid):
     grid.path("bin:tree").remove(recursive=True)
 
 
+def make_versions(grid):
+    """A file that was saved whole, edited and renamed over, and a name that has left its directory since."""
+    grid.aliases.add("past", grid.create(directory=True).cap)
+    (path := grid.path("past:minutes")).create(b"first draft")
+    grid.path("past:agenda").create(b"gone since")
+    path.put(b"second draft")
+    path.put(b"third draft")
+    path.open().append(b", amended")
+    grid.path("past:draft").create(b"final")
+    grid.path("past:draft").rename(path)
+    grid.path("past:agenda").remove()
+    versions = [{"version": one.version, "author": one.author, "text": one.read().decode()} for one in path.history()]
+    return {"versions": versions, "directory_versions": [one.version for one in grid.path("past:").history()]}
+
+
 def make_synced_folder(servers):
     """Leaves a directory with a change log, and its local folder with a database."""
     (folder := servers.folder / "synced" / "inner").mkdir(parents=True)
@@ -216,12 +231,12 @@ def fill(servers):
     expected |= {"invitation": change_the_roster(servers), "recovery_code": servers.cli("recovery-code").text}
     with tenfold.connect_blocking(servers.home) as grid:
         contents, expected["symlinks"] = make_files(grid)
-        expected |= make_names(grid) | make_spliced_files(grid) | make_pointers(grid)
+        expected |= make_names(grid) | make_spliced_files(grid) | make_pointers(grid) | make_versions(grid)
         make_trash_and_counts(grid)
         make_synced_folder(servers)
         (deleted := grid.create(b"gone")).delete()
         expected["deleted"] = str(deleted.cap)
-        for alias in "home:", "names:", "saves:", "synced:", "bin:":
+        for alias in "home:", "names:", "saves:", "synced:", "bin:", "past:":
             servers.cli("repair", "-r", alias)
         leave_a_receipt(servers, "home:empty")
         time.sleep(QUIET_S)
