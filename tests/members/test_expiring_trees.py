@@ -9,7 +9,7 @@ from model import expiring as model
 from tenfold.client.directory.trash.trashed import KEPT_S, trash_cap
 from tenfold.client.directory.trees.walking import listing
 from tenfold.errors import TenfoldError
-from tenfold.server.limits.quota import OVERDRAFT_BYTES
+from tenfold.protocol.file.accounting import OVERDRAFT_BYTES
 from tests.members.household import Household
 from tests.members.test_keeping_every_name import a_month_later
 from tests.names.stages import Simulated

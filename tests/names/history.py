@@ -17,7 +17,7 @@ from tenfold.client.directory.trash import restoring
 from tenfold.client.directory.trash.trashed import KEPT_S
 from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.caps import WriteCap
-from tenfold.server.limits.quota import OVERDRAFT_BYTES
+from tenfold.protocol.file.accounting import OVERDRAFT_BYTES
 from tests.names.commands import WEIGHTS, Command, draw, perform
 from tests.names.judge import Judge
 from tests.names.stages import InMemory, Simulated

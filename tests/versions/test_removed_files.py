@@ -14,8 +14,8 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.trash.fingerprints import stamps_under
 from tenfold.client.directory.trash.member_trash import MemberTrash
 from tenfold.errors import DeletedError, RefusedError
+from tenfold.protocol.file import accounting
 from tenfold.protocol.file.keeping import DAY_S, next_history
-from tenfold.server.limits import quota
 from tests.operations.test_cooperative import Member
 from tests.versions.helpers import kept_bytes, later, moment, on_device, settled, tree
 from tests.versions.test_keeping import publish
@@ -141,7 +141,7 @@ async def test_a_restore_makes_its_room_from_what_was_added(world, grid, into):
 async def test_a_restore_at_a_full_quota_makes_a_directory_before_what_was_added_can_go(world, grid, more, monkeypatch):
     root, texts, before = await two_days_old(world, grid, ["d/a", "b"])
     if more:
-        monkeypatch.setattr(quota, "OVERDRAFT_BYTES", 40_000)
+        monkeypatch.setattr(accounting, "OVERDRAFT_BYTES", 40_000)
         for number in range(more):
             await (root / f"d/{number}").mkdir()
         before = await moment(root.grid)

@@ -157,7 +157,8 @@ class Inquiry(Survey):
 
 async def unsaved_charges(peers: Peers, index: bytes) -> dict[bytes, int]:
     """By holder, what it charges for a new file that is not saved yet. Others may have refused that."""
-    await (inquiry := Inquiry(peers, index)).take(inquiry.holders.servers)
+    inquiry = Inquiry(peers, index)
+    await inquiry.take(inquiry.holders.servers, lambda: len(inquiry.answers) >= reading.WRITE_QUORUM)
     return {
         key: max(header.chunks for header, _ in answer.copies) * RECORD_BYTES + FILE_OVERHEAD_BYTES
         for key, answer in inquiry.answers.items()

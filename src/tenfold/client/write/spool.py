@@ -64,10 +64,18 @@ class Spool:
         self._recent: dict[tuple[int, int], asyncio.Task[dict[int, bytes]]] = {}
         self._read_before: set[tuple[int, int]] = set()
         self._sealing: deque[asyncio.Task[None]] = deque()
+        self._drawn: dict[int, tuple[tuple[bytes, bytes, int], bytes]] = {}
 
     def build_on(self, seed: bytes, base: bytes) -> None:
         """Call this before adding. With the base's id in the salts, servers cannot see old content come back."""
         self._secret = tagged_hash("salts", seed + base)
+
+    def random_salts(self, first: int, plaintext: bytes, history_key: bytes, padding: int) -> bytes:
+        """For a run that is sealed in memory. Another attempt gets the same records, which servers store only once."""
+        run, drawn = (plaintext, history_key, padding), self._drawn.get(first)
+        if not drawn or drawn[0] != run:
+            drawn = self._drawn[first] = run, self._host.random.randbytes(len(plaintext) // CHUNK_BYTES * SALT_BYTES)
+        return drawn[1]
 
     async def add(self, first: int, plaintext: bytes, history_key: bytes = b"") -> int:
         """Start sealing whole chunks. Returns the first of their consecutive slots."""

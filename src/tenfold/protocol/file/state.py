@@ -175,6 +175,14 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         copy = self.copy(version_id, share)
         return copy.header if copy else None
 
+    def with_content_of(self, header: Header, share: int) -> Copy | None:
+        """A complete copy that has all the records of this version."""
+        for copy in self.copies:
+            is_same = copy.header.root == header.root and copy.header.chunks == header.chunks
+            if is_same and copy.share == share and not copy.missing:
+                return copy
+        return None
+
     def held(self, share: int) -> Header | None:
         """The newest version of which this share number is held."""
         return next((copy.header for copy in reversed(self.copies) if copy.share == share), None)

@@ -16,6 +16,7 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.inquiry import unsaved_charges
 from tenfold.peers.peers import Peers
+from tenfold.peers.timing import MOMENT_S
 from tenfold.protocol.file.accounting import grid_total, over_quota_detail
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.status_messages import GetUsage, Usage
@@ -112,9 +113,14 @@ class Audits:
         return grid_total(reports, scale), sample.scale * sum(reports) / TOTAL_SHARES
 
     async def _reports(self, member: bytes, keys: list[bytes], less: dict[bytes, int]) -> list[int]:
-        replies = await asyncio.gather(*(self._peers.ask(key, GetUsage([member]), ASK_S) for key in keys))
+        replies = await asyncio.gather(*(self._peers.ask(key, GetUsage([member]), self._wait_s(key)) for key in keys))
         reports = (sum(self._reported(reply)[:1]) if isinstance(reply, Usage) else 0 for reply in replies)
         return [max(0, report - less.get(key, 0)) for key, report in zip(keys, reports, strict=True)]
+
+    def _wait_s(self, key: bytes) -> float:
+        """Saves may be waiting, and the other answers age, so a silence that has been waited for counts."""
+        link = self._peers.link(key)
+        return max(MOMENT_S, 0.0 if link.down else ASK_S - link.silent_s())
 
     def _can_afford(self, servers: int, *, is_refused: bool) -> bool:
         now = self._peers.host.now()
