@@ -171,6 +171,8 @@ def test_a_closed_standard_stream_fails_only_the_commands_that_need_it(start, gr
     assert run("truncate", cap, 4) == (b"", 0)
     if closed < 2:
         assert run(*(["put", "-", cap], ["get", cap])[closed]) == (b"tenfold: Bad file descriptor\n", 1)
+        said, code = run(*(["put", "/dev/stdin", cap], ["get", cap, "/dev/stdout"])[closed])
+        assert code and said.count(b"\n") == 1
     assert grid.open(cap).read() == DATA[:4]
 
 

@@ -13,6 +13,7 @@ import importlib
 import io
 import os
 import signal
+import socket
 import sys
 from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -134,6 +135,9 @@ def _start() -> argparse.Namespace:
 
 def _fill_closed_streams() -> None:
     """A socket would take a closed stream's number. These stand-ins fail when used for input or output."""
+    for stream in sys.stdin, sys.stdout:
+        if stream is None and sys.platform != "win32":
+            socket.socket(socket.AF_UNIX).detach()  # Unlike the null device, /dev/stdin or /dev/stdout cannot open it.
     for name, access, mode in (("stdin", os.O_WRONLY, "r"), ("stdout", os.O_RDONLY, "w"), ("stderr", os.O_WRONLY, "w")):
         if getattr(sys, name) is None:
             setattr(sys, name, os.fdopen(os.open(os.devnull, access), mode))
