@@ -35,6 +35,53 @@ async def test_a_port_that_only_tcp_can_have_is_given_back():
     assert set(granted.values()) == {12345}
 
 
+def mapper_of(granted, *, tcp_port=None):
+    """Its router refuses UDP. `granted` has the forwards, by protocol."""
+
+    async def forward(protocol, wished, lease_s):
+        if protocol == socket.IPPROTO_UDP:
+            return None
+        deletions.extend([wished] * (not lease_s))
+        port = granted.setdefault(protocol, tcp_port or wished)
+        return Mapping("PCP", port if lease_s else granted.pop(protocol), lease_s)
+
+    mapper, deletions = Mapper(Host(), GATEWAY, 7310, bytes(12)), []
+    mapper._by_pcp, mapper._by_nat_pmp, mapper._by_upnp = forward, *[mock.AsyncMock(side_effect=OSError)] * 2
+    return mapper, deletions
+
+
+async def test_a_refused_renewal_for_udp_leaves_the_forward_for_tcp():
+    mapper, deletions = mapper_of({socket.IPPROTO_TCP: 7310})
+    renewed = await mapper.ask(7310, is_renewal=True)
+    assert (renewed.port, deletions) == (7310, []) and renewed.lease_s < LEASE_S
+
+
+async def test_the_port_that_is_granted_for_tcp_alone_is_reported():
+    mapper, _ = mapper_of(granted := {}, tcp_port=4444)
+    assert (await mapper.ask(7310)).port == granted[socket.IPPROTO_TCP] == 4444
+
+
+@pytest.mark.parametrize("is_permanent", [True, False])
+async def test_a_forward_that_would_never_lapse_ends_with_the_server(router, monkeypatch, is_permanent):
+    def add(port, protocol, host, own_port, name, remote, lease_s):
+        if lease_s and is_permanent:
+            raise Exception("OnlyPermanentLeasesSupported")
+        forwards[port, protocol] = host, own_port
+
+    forwards, ask = {}, Mapper.ask
+    upnp = mock.Mock(addportmapping=add, getspecificportmapping=lambda *key: forwards[key])
+    upnp.deleteportmapping = lambda *key: forwards.pop(key)
+    started, task = router(Host(), "198.18.0.1:7310", [])
+    monkeypatch.setattr(Mapper, "ask", ask)
+    monkeypatch.setattr(Mapper, "_exchange", mock.AsyncMock(side_effect=OSError))
+    monkeypatch.setattr(Mapper, "_discover", lambda _: upnp)
+    while not started.was_asked:
+        await asyncio.sleep(0.01)
+    assert len(forwards) == 2 and task.cancel()
+    await asyncio.wait([task])
+    assert len(forwards) == (0 if is_permanent else 2)
+
+
 @pytest.fixture
 def router(monkeypatch):
     def start(wire, address, answers):

@@ -13,7 +13,7 @@ from tests.net.wire import wired
 
 
 def start(wire, monkeypatch, own="192.168.1.2", listen="0.0.0.0:7", address="192.0.2.1:7", lease_s=600):
-    async def ask(_, wished):
+    async def ask(_, wished, is_renewal):
         asked_at.append(round(wire.now() - began_at))
         return Mapping("PCP", wished, lease_s)
 

@@ -29,8 +29,10 @@ _PCP_VERSION, _PCP_MAP, _REPLY = 2, 1, 0x80
 class Mapping(NamedTuple):
     method: str
     port: int
-    """On the router's outside, for both UDP and TCP."""
+    """On the router's outside, for TCP, and for UDP unless the router refuses that."""
     lease_s: int
+    is_permanent: bool = False
+    """The router has no leases, so the forward stays until it is given back."""
 
 
 class Gateway(NamedTuple):
@@ -59,14 +61,26 @@ class Mapper:
         self._host, self._gateway, self._port, self._nonce = host, gateway, port, secret[:12]
         self._upnp: Any = None
 
-    async def ask(self, wished: int) -> Mapping | None:
+    async def ask(self, wished: int, *, is_renewal: bool = False) -> Mapping | None:
         """Another machine in the home may have that outside port, so a few others are tried too."""
         ports = wished, *(self._host.random.randrange(10_000, 30_000) for _ in range(_OTHER_PORTS))
+        answering = []
         for forward in self._by_pcp, self._by_nat_pmp, self._by_upnp:
             with contextlib.suppress(OSError):
-                if mapping := await _for_both(forward, ports):
+                if mapping := await _for_both(forward, ports, is_renewal=is_renewal):
                     return mapping
+                answering.append(forward)
+        for forward in answering:  # TCP alone is better than nothing.
+            with contextlib.suppress(OSError):
+                if (tcp := await forward(socket.IPPROTO_TCP, wished, LEASE_S)) and tcp.port:
+                    return tcp
         return None
+
+    async def give_back(self, mapping: Mapping) -> None:
+        """Only UPnP has permanent forwards. Others are left to lapse, so that a restart finds them working."""
+        for protocol in _PROTOCOLS if mapping.is_permanent else ():
+            with contextlib.suppress(OSError):
+                await self._by_upnp(protocol, mapping.port, 0)
 
     async def _by_pcp(self, protocol: int, wished: int, lease_s: int) -> Mapping | None:
         own, anywhere = _IPV4_MAPPED + socket.inet_aton(self._gateway.own_host), _IPV4_MAPPED + bytes(4)
@@ -119,7 +133,7 @@ class Mapper:
             with contextlib.suppress(Exception):
                 self._upnp.addportmapping(wished, protocol, self._gateway.own_host, self._port, "Tenfold", "", lease_s)
                 if self._upnp.getspecificportmapping(wished, protocol)[:2] == (self._gateway.own_host, self._port):
-                    return Mapping("UPnP", wished, LEASE_S)
+                    return Mapping("UPnP", wished, LEASE_S, is_permanent=not lease_s)
         return None
 
     def _delete_by_upnp(self, protocol: str, port: int) -> None:
@@ -127,17 +141,16 @@ class Mapper:
             self._upnp.deleteportmapping(port, protocol)
 
 
-async def _for_both(forward: _Forward, ports: Sequence[int]) -> Mapping | None:
+async def _for_both(forward: _Forward, ports: Sequence[int], *, is_renewal: bool = False) -> Mapping | None:
     """Asked again, a router gives the port that it gave before. So one that UDP cannot get is given back."""
-    has_tcp = False
     for wished in ports:
         if (tcp := await forward(socket.IPPROTO_TCP, wished, LEASE_S)) and tcp.port:
-            has_tcp, udp = True, await forward(socket.IPPROTO_UDP, tcp.port, LEASE_S)
+            udp = await forward(socket.IPPROTO_UDP, tcp.port, LEASE_S)
+            if is_renewal and not udp:  # Peers are using it. UDP is asked for again before its own lease ends.
+                return tcp._replace(lease_s=tcp.lease_s // 2)
             if udp and udp.port == tcp.port:
                 return min(tcp, udp)
             await forward(socket.IPPROTO_TCP, tcp.port, 0)
             if udp:
                 await forward(socket.IPPROTO_UDP, udp.port, 0)
-    if has_tcp:  # That alone is better than nothing.
-        await forward(socket.IPPROTO_TCP, ports[0], LEASE_S)
     return None

@@ -30,12 +30,21 @@ class Router:
         self.was_asked = False
         self._local, self._bound, self._whereabouts, self._on_port = local, bound, whereabouts, on_port
         self._wake = asyncio.Event()
+        self._granted: tuple[Mapper, Mapping] | None = None
 
     def renew_soon(self) -> None:
         """A router that restarts forgets."""
         self._wake.set()
 
     async def run(self) -> None:
+        try:
+            await self._keep_forwarded()
+        finally:
+            if self._granted:
+                mapper, granted = self._granted
+                await mapper.give_back(granted)
+
+    async def _keep_forwarded(self) -> None:
         host, port = self._local.host, self._bound.address[1]
         secret = tagged_hash("router", self._local.identity.signer.seed)
         granted_port, lapses_at = 0, host.now()
@@ -43,9 +52,11 @@ class Router:
             self._wake.clear()
             if gateway := await self._gateway():
                 before, wished = self.mapping, names.split_address(self._whereabouts.address)[1]
-                self.mapping = await Mapper(host, gateway, port, secret).ask(granted_port or wished)
+                mapper = Mapper(host, gateway, port, secret)
+                self.mapping = await mapper.ask(granted_port or wished, is_renewal=bool(granted_port))
                 self.was_asked = True
                 if self.mapping:
+                    self._granted = mapper, self.mapping
                     granted_port, lapses_at = self.mapping.port, host.now() + min(self.mapping.lease_s, LEASE_S)
                 if self.mapping and not (before and before.port == self.mapping.port):
                     log.info("the router forwards a port", extra={"by": self.mapping.method, "port": self.mapping.port})
