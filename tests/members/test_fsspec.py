@@ -311,7 +311,7 @@ def test_the_caching_file_systems(filesystem, alias, shared_grid, tmp_path, cach
 
 
 def test_too_old_a_release_of_fsspec_is_refused(shared_grid, monkeypatch):
-    monkeypatch.setattr(fsspec, "__version__", "2026.6.0")
+    monkeypatch.setattr(fsspec, "__version__", "2026.12.0")
     with pytest.raises(tenfold.TenfoldError, match="can lose changes"):
         fsspec.filesystem("tenfold", home=str(shared_grid.home), skip_instance_cache=True)
 

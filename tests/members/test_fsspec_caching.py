@@ -142,7 +142,7 @@ def test_parts_that_were_fetched_by_name_do_not_reach_an_open_file(fs, path):  #
         assert file.read(1) + file.read() == b"new"
 
 
-@pytest.mark.parametrize("release", ["2026.9.0", "2027.2.0", "2031.1.0rc1"])
+@pytest.mark.parametrize("release", ["2027.2.0", "2031.1.0rc1"])
 def test_an_untested_release_reads_one_version_and_writes_through_a_cache(fs, cache, path, monkeypatch, release):  # noqa: F811
     monkeypatch.setattr(fsspec, "__version__", release)
     plain = fsspec.filesystem("tenfold", skip_instance_cache=True, **fs.storage_options)

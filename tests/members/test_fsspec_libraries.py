@@ -219,19 +219,6 @@ def test_rsync_deletes_nothing_after_a_copy_has_failed(fs, top, tmp_path):  # no
     assert fs.cat(f"{top}/old") == b"old"
 
 
-def test_rsync_is_refused_on_a_release_that_would_hide_a_failed_copy(fs, top, tmp_path, shared_grid):  # noqa: F811
-    (tmp_path / "new").write_bytes(b"new")
-    fs.pipe(f"{top}/old", b"old")
-    program = """
-import fsspec.generic, sys
-fsspec.__version__ = '2026.9.0'
-generic = fsspec.generic.GenericFileSystem('options', {'tenfold': {'home': sys.argv[1]}})
-generic.rsync(sys.argv[2], 'tenfold://' + sys.argv[3], delete_missing=True)
-"""
-    ended = subprocess.run([sys.executable, "-c", program, shared_grid.home, tmp_path, top], capture_output=True)
-    assert b"--upgrade fsspec" in ended.stderr and fs.ls(top, detail=False) == [f"{top}/old"]
-
-
 def test_cat_of_a_tree_gives_its_files(fs, top):  # noqa: F811
     fs.pipe(files := {f"{top}/a": b"1", f"{top}/deep/b": b"2"})
     assert fs.cat(top, recursive=True) == files

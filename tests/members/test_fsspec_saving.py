@@ -225,14 +225,7 @@ with fsspec.open('tenfold://' + sys.argv[2], 'wb', home=sys.argv[1]).open() as f
     assert fs.cat(path)[4 << 20 :].rstrip(b"c") == b"b"
 
 
-def test_a_transaction_that_cannot_be_saved_holds_back_no_later_file(fs, path, monkeypatch):
-    def complete_as_2026_7(transaction, commit=True):
-        while commit and transaction.files:
-            transaction.files.popleft().commit()
-        complete(transaction, commit)
-
-    complete = fsspec.transaction.Transaction.complete
-    monkeypatch.setattr(fsspec.transaction.Transaction, "complete", complete_as_2026_7)
+def test_a_transaction_that_cannot_be_saved_holds_back_no_later_file(fs, path):
     own = fsspec.filesystem("tenfold", skip_instance_cache=True, **fs.storage_options)
     with pytest.raises(NotADirectoryError), own.transaction:
         for name in (f"{path}/under a file", path):

@@ -9,12 +9,10 @@ import functools
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-import fsspec.generic
 from fsspec.compression import compr, register_compression
 from fsspec.core import OpenFile, OpenFiles
 from fsspec.mapping import FSMap
 
-from tenfold.frontends.fsspec import release
 from tenfold.frontends.fsspec.caches import adapt_caches, leads_to_grid
 from tenfold.frontends.fsspec.cancelling import adapt_generic
 from tenfold.frontends.fsspec.closing import closed_at_exit, is_ours
@@ -50,8 +48,6 @@ def adapt_classes() -> None:
     adapt_caches()
     adapt_generic()
     refuse_transactions_in_front()
-    if release.hides_failed_copies():
-        fsspec.generic.copy_file_op = _not_on_grid(fsspec.generic.copy_file_op)
 
 
 def _passing_failures_on(plain_exit: Callable[..., None]) -> Callable[..., None]:
@@ -78,15 +74,3 @@ def _keeping_the_top(plain_clear: Callable[[FSMap], None]) -> Callable[[FSMap], 
             system.mkdir(top)
 
     return clear
-
-
-def _not_on_grid(plain_copy: Callable[..., Any]) -> Callable[..., Any]:
-    """`rsync` would pass over a file that it has failed to copy, and go on to delete."""
-
-    @functools.wraps(plain_copy)
-    async def copy(fs1: Any, url1: Any, fs2: Any, *arguments: Any, **options: Any) -> Any:
-        if leads_to_grid(fs1) or leads_to_grid(fs2):
-            raise release.too_old()
-        return await plain_copy(fs1, url1, fs2, *arguments, **options)
-
-    return copy

@@ -2,7 +2,7 @@
 
 Left to themselves, they send a local copy however its writer has ended, replace a file in modes `a` and `x`, fetch the
 blocks of an open file by its name, and keep a whole file whatever becomes of it. A file that is handed on is one of
-ours, with all their promises. Only public methods are wrapped, and in front of other file systems they do as they did.
+ours, with all their promises. Only documented methods are wrapped. In front of other file systems they do as before.
 """
 
 import functools

@@ -1,7 +1,8 @@
 """Which releases of fsspec can do what.
 
-Plain files need only its public interface. Whatever rests on its insides asks `is_tested` first. pip keeps to a bound
-only while it installs Tenfold's extra, and many programs bring an fsspec of their own, so this is checked at run time.
+pip keeps to a bound only while it installs Tenfold's extra, and many programs bring an fsspec of their own, so the
+release is checked at run time. Only fsspec's caches of blocks are used through their insides, and those ask `is_tested`
+first. What `adapting.py` wraps, it wraps in every release: without that, a change could be lost.
 """
 
 import re
@@ -10,26 +11,16 @@ import fsspec
 
 from tenfold.errors import TenfoldError
 
-_OLDEST, _TESTED = (2026, 7), (2027, 1)
-_COPIES_RAISE = (2027, 1)
-"""From this release on, `fsspec.generic` raises if it fails to copy a file."""
+_OLDEST = _TESTED = (2027, 1)
 
 
 def check_release() -> None:
     if _release() < _OLDEST:
-        raise too_old()
+        raise TenfoldError(f"fsspec {fsspec.__version__} can lose changes here: pip install --upgrade fsspec")
 
 
 def is_tested() -> bool:
     return _release() == _TESTED
-
-
-def hides_failed_copies() -> bool:
-    return _release() < _COPIES_RAISE
-
-
-def too_old() -> TenfoldError:
-    return TenfoldError(f"fsspec {fsspec.__version__} can lose changes here: pip install --upgrade fsspec")
 
 
 def _release() -> tuple[int, ...]:

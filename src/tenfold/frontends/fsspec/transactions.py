@@ -50,11 +50,7 @@ class WholeFiles(Transaction):  # type: ignore[misc]
             self._has_ended = True
         # A text wrapper or a compressor may still hold the end of a file that has not been closed.
         unfinished = commit and not all(file.is_whole for file in (*self._taken, *self.files))
-        try:
-            super().complete(commit and not unfinished)
-        finally:
-            if self.fs:  # After a failed save, fsspec 2026.7 would stay in the transaction, and save no later file.
-                super().complete(False)
+        super().complete(commit and not unfinished)
         if unfinished:
             raise BadInputError("a file of this transaction failed or was not closed, so none was saved")
 
