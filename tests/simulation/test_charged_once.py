@@ -1,13 +1,15 @@
 """A save costs its member once however often it is tried, and a silent server changes nothing about the quota."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from tenfold.client.api import usage
 from tenfold.errors import OutcomeUnknownError, RefusedError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.file.accounting import over_quota_detail, over_quota_numbers, share_bytes
+from tenfold.protocol.file.accounting import grid_total, over_quota_detail, over_quota_numbers, share_bytes
 from tenfold.protocol.wire.messages import Commit, Look, Part, Write
 from tenfold.server.limits.audit import TRUST_NEAR_S
 from tests.operations.test_quotas import MEMBER, set_quota
@@ -81,6 +83,14 @@ async def test_the_quota_is_named_if_three_refuse_and_one_is_silent(world):
         await device.run(file.create(world.random.randbytes(6 * PART), None, new_key=True))
     assert isinstance(raised.value, RefusedError) or isinstance(raised.value.__cause__, RefusedError)
     assert len(await device.run(root.trash())) == 1
+
+
+@simulated(servers=14, group_bits=3, converges=False)
+async def test_the_trash_gives_way_although_the_devices_own_count_is_a_little_low(world):
+    device, root, file = await split_verdict(world, 8)
+    with mock.patch.object(usage, "grid_total", lambda *counted: 0.95 * grid_total(*counted)):
+        await device.run(file.create(world.random.randbytes(PART // 2), None, new_key=True))
+    assert len(await device.run(root.trash())) == 7
 
 
 @simulated(servers=14, group_bits=3, converges=False)
