@@ -27,6 +27,13 @@ def cpu_s(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) * _TICK_S
 
 
+def machine_cores_s() -> dict[str, float]:
+    """How all of this machine's cores have spent their time so far."""
+    user, nice, system, idle, disk, irq, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    ticks = {"user": user + nice, "kernel": system + irq + soft, "idle": idle + disk, "stolen": stolen}
+    return {name: count * _TICK_S for name, count in ticks.items()}
+
+
 def memory_mib(pid: int) -> float:
     """Resident memory, counting in full the pages that are shared with other processes."""
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
@@ -38,6 +45,9 @@ class LocalGrid:
         self.up_s = 0.0
 
     def command(self, verb: str, *arguments: object) -> str:
+        if os.environ.get("TENFOLD_TRACE"):
+            command = [sys.executable, "-m", "bench.scale.traced_server", "grid", verb, "--dir", self.folder]
+            return subprocess.check_output(list(map(str, [*command, *arguments])), text=True).strip()
         return tenfold("grid", verb, "--dir", self.folder, *arguments)
 
     @property

@@ -21,6 +21,8 @@ from bench.scale.plan import MOST_SPLIT, Plan
 from bench.scale.scenarios import Phase
 from bench.scale.shares import shares_of
 from bench.scale.tally import Tally
+from bench.scale.timeline import Timeline
+from bench.scale.traced_server import TRACE_FOLDER
 from tenfold import File, Grid, TenfoldError
 from tenfold.base.waiting import together
 from tenfold.config.keys import Keys
@@ -75,6 +77,7 @@ class Devices:
         self._recorder = Recorder(time.monotonic, lambda call: None)
         self._sessions = itertools.count()
         self._start = 0.0
+        self._timeline: Timeline | None = None
         self._last_saved: Any = _shared_last_saved if plan.is_split(process) else defaultdict(int)
         self._cold = asyncio.Semaphore(MOST_COLD)
 
@@ -111,6 +114,9 @@ class Devices:
 
     async def load(self, phases: list[Phase], start: float) -> None:
         self._start = start
+        if TRACE_FOLDER:
+            self._timeline = Timeline(self.tally, start)
+            self._timeline.install()
         shares = [self.plan.popularity(subject.number) for subject in self.subjects]
         subjects, share, rng = Weighted(self.subjects, shares), sum(shares), self._rng
         stormy = any(phase.fault == "vanish" for phase in phases)
@@ -121,7 +127,7 @@ class Devices:
         async def save(due: float) -> None:
             subject = subjects.pick(rng)
             async with self._opened(subject, subject.writers, due) as (file, session):
-                wait_s = await self._write(subject, file, session, EDIT_BYTES.pick(rng)) - due
+                wait_s = await self._write(subject, file, session, EDIT_BYTES.pick(rng), due) - due
                 kind = "cold" if session.startswith("cold") else "two_writers" if subject.writers[1:] else "warm"
                 kept = [f"save_{'keeps' if subject.keeps_seven else 'loses'}_seven"] if stormy else []
                 self._note(["save", f"save_{kind}", f"save_{_popularity(subject.number)}", *kept], due, wait_s)
@@ -199,7 +205,7 @@ class Devices:
             file = self._rng.choice(files)
             yield file, f"warm/{id(file)}"
 
-    async def _write(self, subject: Subject, file: File, session: str, length: int) -> float:
+    async def _write(self, subject: Subject, file: File, session: str, length: int, due: float = 0) -> float:
         """When it was confirmed."""
         data = os.urandom(min(length, subject.history.size))
         offset = self._rng.randrange(subject.history.size - len(data) + 1)
@@ -212,6 +218,8 @@ class Devices:
             self._note_failure("save", error, call.start_s)
             return FAILED
         self._last_saved[subject.number] = offset
+        if self._timeline and due:
+            self._timeline.note(file, due, call.start_s, (stat.saved_in or stat).version)
         return float(call.end_s)
 
     async def _read(self, subject: Subject, file: File, session: str, offset: int, length: int) -> bytes | None:

@@ -13,7 +13,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from bench.localgrid import LocalGrid, memory_mib, tenfold
+from bench.localgrid import LocalGrid, machine_cores_s, memory_mib, tenfold
+from bench.scale import traced_server
 from bench.scale.scenarios import Phase
 from bench.scale.tally import Tally
 from tenfold.config.cooperative import ROSTER_FILE, Cooperative
@@ -56,6 +57,7 @@ class Faults:
                 self._grid.signal([index], signal.SIGCONT)
 
     def run(self, start: float) -> None:
+        began = start
         with ThreadPoolExecutor(1) as pool:
             watching = pool.submit(self._watch, start, int(sum(phase.length_s for phase in self._phases)))
             for phase in self._phases:
@@ -64,6 +66,7 @@ class Faults:
                     getattr(self, phase.fault)(phase)
                 start += phase.length_s
             watching.result()
+        traced_server.collect(self.tally, began)
 
     def vanish(self, phase: Phase) -> None:
         """A stopped process closes nothing and answers nothing."""
@@ -126,7 +129,7 @@ class Faults:
 
     def _watch(self, start: float, seconds: int) -> None:
         sleep_until(start)
-        before = self._grid.cpu_s()
+        before, ticks = self._grid.cpu_s(), machine_cores_s()
         for second in range(seconds):
             sleep_until(start + second + 1)
             after = self._grid.cpu_s()
@@ -136,4 +139,6 @@ class Faults:
             for pid in after:
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                     self.tally.peak("largest_server_mib", second, memory_mib(pid))
-            before = after
+            before, earlier, ticks = after, ticks, machine_cores_s()
+            for name, spent_s in ticks.items():
+                self.tally.add(f"machine_cores_{name}", second, spent_s - earlier[name])
