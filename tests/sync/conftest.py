@@ -3,6 +3,7 @@ import functools
 import json
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -40,6 +41,14 @@ class Device:
                 with contextlib.suppress(FileNotFoundError):
                     if path.is_file() and not path.is_symlink():
                         found[str(path.relative_to(self.top))] = path.read_bytes()
+        return found
+
+    def binned(self):
+        """The contents that the bin has of each path, oldest first."""
+        found = {}
+        for hour in sorted((self / ".tenfold-sync/bin").glob("*")):
+            for file in filter(Path.is_file, hour.rglob("*")):
+                found.setdefault(str(file.relative_to(hour)), []).append(file.read_bytes())
         return found
 
     def once(self, *options, code=0):

@@ -130,8 +130,8 @@ def test_what_was_removed_before_an_unshare_does_not_come_back(a, team, on_grid,
     team.unshare(), team.unshare()
     a.cap = str(team.cap()) if by_cap else a.cap
     a.write({"plan": b"mine"})
-    a.once(code=1 if by_cap else 0)  # A folder that starts at a cap keeps and reports its last copy.
-    assert a.files() == {"plan": b"mine", "other": b"theirs"} | ({"new": NEW["new"]} if by_cap else {})
+    a.once()
+    assert a.files() == {"plan": b"mine", "other": b"theirs"} and a.binned()["new"] == [NEW["new"]]
     assert on_grid() == {"team/plan": b"mine", "team/other": b"theirs"}
 
 

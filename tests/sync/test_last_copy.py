@@ -16,11 +16,9 @@ from tenfold.client.directory.table import Table
 from tenfold.client.directory.trash import emptying
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.client.read.finder import DELETED
-from tenfold.frontends.app.needs import needs_of
 from tenfold.frontends.sync.acting.steps import Steps
 from tenfold.frontends.sync.choices import changing_choices
 from tenfold.frontends.sync.planning.planner import Do
-from tenfold.frontends.sync.reporting.status import read_status
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.sync.conftest import files_under
@@ -28,6 +26,11 @@ from tests.sync.test_races import Killed, planned
 
 THEIRS = {"sums": b"sums", "2026/old": b"old"}
 ALL = {"notes": b"notes"} | {f"ledgers/{path}": content for path, content in THEIRS.items()}
+
+
+def kept_by(device):
+    """In its folder or in its bin."""
+    return {path: contents[-1] for path, contents in device.binned().items()} | device.files()
 
 
 @pytest.fixture
@@ -84,7 +87,7 @@ async def test_its_files_stay_while_the_owners_trash_is_being_freed(a, live, sha
         walk = await Walk(grid).through([Place.of(work)])
         await emptying.discard(grid, [item for item in walk.items if item.label], judged_by=has_expired and walk)
     a.once(code=3)
-    assert passes and a.files() == ALL
+    assert passes and (a.files() if is_told else kept_by(a)) == ALL
 
 
 @pytest.mark.parametrize("is_running", [False, True])
@@ -138,7 +141,9 @@ def untold(monkeypatch):
 
 @pytest.mark.parametrize("stage", STAGES)
 @pytest.mark.parametrize("by", ["link", "read link", "cap", "read cap"])
-async def test_they_stay_at_each_stage_of_a_freeing_that_gives_no_notice(a, b, live, root, shared, untold, by, stage):
+async def test_a_shares_files_are_kept_at_each_stage_of_a_freeing_that_gives_no_notice(
+    a, b, live, root, shared, untold, by, stage
+):
     cap = shared.read_cap() if "read" in by else shared.cap()
     if "cap" in by:
         b.cap = str(cap)
@@ -147,24 +152,22 @@ async def test_they_stay_at_each_stage_of_a_freeing_that_gives_no_notice(a, b, l
     b.once()
     await free_untold(live, shared.cap(), stage)
     b.once(code=None)
-    assert b.files() == (THEIRS if "cap" in by else ALL) and b.status()["state"] != "synced"
-
-
-async def test_they_stay_however_much_is_added_afterwards(a, live, shared, untold):
-    await free_untold(live, shared.cap(), "dropped")
-    a.write(new := {f"ledgers/{number}": b"new" for number in range(3)}), a.once(code=1), a.once(code=1)
-    assert a.files() == ALL | new
+    assert kept_by(b) == (THEIRS if "cap" in by else ALL)
+    assert b.status()["state"] != "synced" or b.status()["bin"]["files"] == len(THEIRS)
 
 
 @pytest.mark.parametrize("survivor", ["sums", "2026"])
-async def test_they_stay_beside_a_file_that_a_late_save_has_spared(a, live, shared, untold, survivor):
+async def test_a_freed_shares_files_are_kept_beside_a_file_that_a_late_save_has_spared(
+    a, live, shared, untold, survivor
+):
     await free_untold(live, shared.cap(), "dropped", spared=[survivor])
-    a.once(code=1)
-    assert a.files() == ALL
+    assert "cannot give back" in a.once() and kept_by(a) == ALL
 
 
 @pytest.mark.parametrize("stage", STAGES)
-async def test_they_stay_if_the_plan_saw_only_the_first_of_them_go(a, live, shared, untold, monkeypatch, stage):
+async def test_a_freed_shares_files_are_kept_if_the_plan_saw_only_the_first_of_them_go(
+    a, live, shared, untold, monkeypatch, stage
+):
     async def free_and_run(steps, step):
         if step.do is Do.REMOVE_LOCAL and stages:
             await free_untold(live, cap, stages.pop())
@@ -175,37 +178,22 @@ async def test_they_stay_if_the_plan_saw_only_the_first_of_them_go(a, live, shar
     carry_out, stages = Steps.run, [stage]
     monkeypatch.setattr(Steps, "run", free_and_run)
     await a.once_in_process()
-    assert not stages and a.files() == ALL | later
-
-
-async def test_they_stay_if_the_freeing_spares_most_of_the_share(a, live, shared, untold):
-    a.write(late := {f"ledgers/{name}": b"late" for name in "xyz"}), a.once()
-    await free_untold(live, shared.cap(), "dropped", spared="xyz")
-    assert "may be the last" in a.once(code=1) and a.files() == ALL | late
-
-
-async def test_a_last_copy_can_be_deleted_or_saved_again(a, live, shared, untold):
-    await free_untold(live, shared.cap(), "dropped")
-    assert "may be the last" in a.once(code=1)
-    assert {need.title for need in needs_of(a.top, read_status(a.top))} > {"“ledgers/sums” may be gone for good"}
-    a.shell("rm ledgers/2026/old && mv ledgers/sums ledgers/kept"), a.once()
-    assert files_under(shared.parent.parent) == {"work/ledgers/kept": b"sums"}
+    assert not stages and kept_by(a) == ALL | later
 
 
 @pytest.mark.parametrize("is_seen", [False, True])
-def test_of_a_shares_deleted_files_only_those_stay_that_the_grid_has_lost(a, root, shared, is_seen):
+def test_of_a_shares_deleted_files_only_those_go_to_the_bin_that_the_grid_has_lost(a, root, shared, is_seen):
     (shared / "final").create(b"final"), (shared / "empty").create(b""), a.once()
     (shared / "final").remove(final=True), (shared / "empty").remove(final=True), (shared / "sums").remove()
     if is_seen:
-        a.once(code=1)
-        assert a.files().keys() == {"notes", "ledgers/2026/old", "ledgers/final"}
-    (root / "ledgers").remove(recursive=True), a.once(code=1)
-    assert a.files().keys() == {"notes", "ledgers/final"}
+        a.once()
+        assert a.files().keys() == {"notes", "ledgers/2026/old"}
+    (root / "ledgers").remove(recursive=True), a.once()
+    assert a.files().keys() == {"notes"} and a.binned() == {"ledgers/final": [b"final"]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file that the folder knew has ended")
 @pytest.mark.parametrize("removed", ["2026/old", "2026"])
-def test_a_file_that_gets_a_new_key_and_then_goes_to_the_trash_is_no_last_copy(a, shared, removed):
+def test_a_file_that_gets_a_new_key_and_then_goes_to_the_trash_leaves_the_folder(a, shared, removed):
     (shared / "2026").unshare(), (shared / removed).remove(recursive=True), a.once()
     assert "ledgers/2026/old" not in a.files()
 
@@ -213,19 +201,18 @@ def test_a_file_that_gets_a_new_key_and_then_goes_to_the_trash_is_no_last_copy(a
 @pytest.mark.parametrize("namesake", [b"new", b"old"])
 def test_a_namesake_in_the_trash_does_not_stand_for_it(a, shared, namesake):
     (old := shared / "2026/old").remove(final=True), old.create(namesake), old.remove()
-    assert "may be the last" in a.once(code=1) and a.files() == ALL
+    assert "cannot give back" in a.once() and a.binned() == {"ledgers/2026/old": [b"old"]}
 
 
 @pytest.mark.parametrize("is_linked", [True, False])
-def test_nor_does_the_members_own_former_directory(a, root, shared, is_linked):
+def test_a_namesake_in_the_members_own_former_directory_does_not_stand_for_it(a, root, shared, is_linked):
     (link := root / "ledgers").rename(root / "aside")
     link.mkdir(), (link / "sums").create(b"sums"), link.remove(recursive=True), (root / "aside").rename(link)
     (shared / "sums").remove(final=True), is_linked or link.remove(recursive=True)
-    assert "may be the last" in a.once(code=1) and "ledgers/sums" in a.files()
+    assert "cannot give back" in a.once() and a.binned() == {"ledgers/sums": [b"sums"]}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file's copy does not say which key it had")
-def test_nor_is_a_file_that_gets_a_new_key_and_then_a_new_name(a, shared):
+def test_a_file_that_gets_a_new_key_and_then_a_new_name_leaves_its_old_name(a, shared):
     (shared / "2026").unshare(), (shared / "2026/old").rename(shared / "2026/new"), a.once(code=None)
     assert "ledgers/2026/old" not in a.files()
 
@@ -263,10 +250,10 @@ def record_no_link(a):
             record.execute("REPLACE INTO synced VALUES (?, ?)", (path, msgspec.msgpack.encode([local, remote[:6]])))
 
 
-def test_so_does_one_that_had_ended_before_links_were_recorded(a, root, shared):
+def test_the_copy_of_a_share_outlasts_its_link_if_it_had_ended_before_links_were_recorded(a, root, shared):
     record_no_link(a)
     shared.unshare(), a.once(code=3), (root / "ledgers").remove(recursive=True), a.once()
-    assert a.files() == ALL
+    assert kept_by(a) == ALL
 
 
 @pytest.mark.parametrize("how", ["unshared", "deleted", "in the trash"])
@@ -274,13 +261,13 @@ def test_an_ended_shares_copy_outlasts_a_link_that_is_removed_before_links_were_
     record_no_link(a)
     shared.unshare() if how == "unshared" else shared.remove(recursive=True, final=how == "deleted")
     (root / "ledgers").remove(recursive=True), a.once()
-    assert a.files() == ALL and a.status()["kept_out"].keys() == {"ledgers"}
+    assert kept_by(a) == ALL
 
 
-def test_or_replaced_by_a_directory(a, root, shared):
+def test_an_ended_shares_copy_outlasts_a_directory_that_replaces_an_unrecorded_link(a, root, shared):
     record_no_link(a)
     shared.unshare(), (root / "ledgers").remove(recursive=True), (root / "ledgers").mkdir(), a.once(code=None)
-    assert a.files() == ALL
+    assert kept_by(a) == ALL
 
 
 def test_other_deletions_from_before_links_were_recorded_are_followed(a, root, shared):

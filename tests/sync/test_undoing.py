@@ -130,12 +130,13 @@ async def test_nor_does_one_that_pauses_halfway_through_a_file(a, on_grid, backu
     assert a.files() == on_grid() == NEW
 
 
-def test_a_restore_brings_back_nothing_that_its_backup_has(a, on_grid, backup):
+def test_a_deleted_file_that_a_restore_brings_back_leaves_the_trash_with_its_cap(a, root, on_grid, backup):
+    cap = (root / "other").entry().cap
     a.shell("rm other")
     a.once()
     restore(backup, a.top, "by renaming")
     a.once()
-    assert "other" not in on_grid()
+    assert a.files() == on_grid() == NEW and (root / "other").entry().cap == cap and not trashed(root)
 
 
 def test_a_copy_of_the_folder_as_it_is_brings_back_nothing(a, on_grid, half_emptied):

@@ -23,7 +23,7 @@ from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.releasing import release
 from tenfold.frontends.sync.reporting.health import LOST_S, State
 from tenfold.frontends.sync.reporting.progress import Progress
-from tenfold.frontends.sync.reporting.status import STRANDED, Status, is_running, read_status
+from tenfold.frontends.sync.reporting.status import STRANDED, Status, about_bin, is_running, read_status
 from tenfold.frontends.sync.running import check_top, sync, sync_once
 from tenfold.frontends.sync.trees import TOP
 from tenfold.net.cap import LEAST_BYTES_S
@@ -87,7 +87,7 @@ def add_sync(parser: argparse.ArgumentParser) -> None:
         if arguments.release:
             release(arguments.release)
         elif arguments.status:
-            _show(read_status(_synced_folder(arguments.status)), arguments)
+            _show(top := _synced_folder(arguments.status), read_status(top), arguments)
         else:
             _pause(_synced_folder(arguments.pause or arguments.resume), is_paused=bool(arguments.pause))
         return 0
@@ -122,9 +122,9 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
     with _progress_line() as show:
         status, code = await sync_once(grid, place, top, choose, show)
     if arguments.json:
-        _show(status, arguments)
+        _show(top, status, arguments)
     else:
-        for line in _details(status, left_out=False):
+        for line in _details(top, status, left_out=False):
             print(line, file=sys.stderr)
     return code
 
@@ -180,7 +180,7 @@ def _pause(top: Path, *, is_paused: bool) -> None:
         choices.is_paused = is_paused
 
 
-def _show(status: Status, arguments: argparse.Namespace) -> None:
+def _show(top: Path, status: Status, arguments: argparse.Namespace) -> None:
     if arguments.json:
         return print(msgspec.json.encode(status).decode())
     state = "all synced" if status.state is State.SYNCED else f"{status.state}: {shown(status.cause)}"
@@ -194,7 +194,7 @@ def _show(status: Status, arguments: argparse.Namespace) -> None:
     print(f"last contact {_when(status.last_contact_s)}, last full check {_when(status.last_check_s)}")
     if status.running and (progress := str(status.progress)):
         print(progress)
-    for line in _details(status, left_out=True):
+    for line in _details(top, status, left_out=True):
         print(line)
 
 
@@ -202,7 +202,7 @@ def _when(time_s: int) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(time_s)) if time_s else "never"
 
 
-def _details(status: Status, *, left_out: bool) -> Iterator[str]:
+def _details(top: Path, status: Status, *, left_out: bool) -> Iterator[str]:
     def by_path(texts: dict[str, str]) -> list[str]:
         return [f"{shown(path or '.')}: {shown(text)}" for path, text in texts.items()]
 
@@ -221,3 +221,6 @@ def _details(status: Status, *, left_out: bool) -> Iterator[str]:
     for kind, lines in kinds.items():
         more = [f"and {len(lines) - MOST_LINES} more"] if len(lines) > MOST_LINES else []
         yield from (f"{kind:9}{line}" for line in lines[:MOST_LINES] + more)
+    if (binned := status.bin).files:
+        yield f"{'warning':9}{shown(about_bin(top))} ({binned.files:,} in all, {show_size(binned.size_bytes)})"
+        yield from (f"{'in bin':9}{shown(path)}" for path in binned.latest)

@@ -1,7 +1,6 @@
 """All that the app holds while it runs: its settings, a connection for the pages, and the synced folders."""
 
 import asyncio
-import itertools
 import secrets
 from collections.abc import AsyncIterator, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
@@ -23,9 +22,10 @@ from tenfold.config.records import read_record, write_record
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.frontends.app.folder import RunningFolder
 from tenfold.frontends.app.listings import Listings
-from tenfold.frontends.app.needs import Notifier, needs_of
+from tenfold.frontends.app.needs import Notifier, needs_of, news_of_bin
 from tenfold.frontends.app.space import Space
 from tenfold.frontends.sync.choices import changing_choices, choices_file, read_choices
+from tenfold.frontends.sync.reporting.status import is_running
 from tenfold.frontends.sync.trees import TOP
 
 _SETTINGS_FILE = "app.json"
@@ -133,6 +133,8 @@ class RunningDevice:
         self.settings.skipped.pop(str(folder.top), None)
         self.save()
         await folder.close()
+        with suppress(TenfoldError, OSError), changing_choices(folder.top) as choices:  # Its disk may be unplugged.
+            choices.merges |= not is_running(folder.top)  # A command may go on syncing it.
 
     @asynccontextmanager
     async def stopped(self, folder: RunningFolder) -> AsyncIterator[None]:
@@ -188,4 +190,5 @@ class RunningDevice:
             with suppress(TenfoldError, OSError):
                 await self.connect()
             self.note_skipped()
-            notifier.tell(itertools.chain(*(needs_of(one.top, one.status()) for one in self.folders.values())))
+            statuses = [(one.top, one.status()) for one in self.folders.values()]
+            notifier.tell(need for pair in statuses for need in (*needs_of(*pair), news_of_bin(*pair)) if need)

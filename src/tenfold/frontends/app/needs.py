@@ -13,7 +13,7 @@ from tenfold.client.read.finder import DELETED
 from tenfold.frontends.app import desktop
 from tenfold.frontends.app.rendering import link, sentence
 from tenfold.frontends.app.wording import UNSHARE
-from tenfold.frontends.sync.acting.following import DELETED_FOR_GOOD
+from tenfold.frontends.sync.disk.bin import DAYS
 from tenfold.frontends.sync.grid.share import REMOVED
 from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY, MAY_BE
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER, original_of
@@ -77,6 +77,15 @@ def needs_of(top: Path, status: Status) -> Iterator[Need]:
         yield Need(f"Have you deleted “{path}”?", advice, why.removesuffix(MAYBE_MOVED), "I have", address)
 
 
+def news_of_bin(top: Path, status: Status) -> Need | None:
+    """It is shown and notified, but all is saved in spite of it."""
+    advice = (
+        "They were deleted or replaced elsewhere, and Tenfold cannot give them back."
+        f" So this computer keeps them for {DAYS} days. To keep one for good, move it out of the bin."
+    )
+    return Need(f"The bin of “{top.name}” has files that may be the last copies", advice) if status.bin.files else None
+
+
 def unsharing(warning: str) -> str:
     """The address of the page that does what this warning advises, if it has one."""
     with suppress(ValueError, IndexError):  # A name may hold anything.
@@ -98,8 +107,6 @@ def _of_problem(top: Path, path: str, cause: str) -> Need:
         return Need(
             f"“{path}” has been deleted by its owner", f"{keeping} Or ask them to put it back, and share it again."
         )
-    if cause == DELETED_FOR_GOOD:
-        return Need(f"“{path}” may be gone for good", f"{keeping} Or delete it there.")
     if cause == HOLDS_CODE:
         advice = "Whoever gets that can read and change all your files. So it is not sent. Move it out of this folder."
         return Need(f"“{path}” has a recovery code in it", advice, "", "Sync it all the same", release)

@@ -35,6 +35,10 @@ class Choices(msgspec.Struct):
     """When directories were put back to an earlier time, until a pass has taken that up. See `engine.py`."""
     codes: list[str] = []
     """The files that the member wants synced though they hold a recovery code."""
+    merges: bool = False
+    """The folder has been added or stopped since its last pass, so the next one follows no deletion."""
+    added_to: str = ""
+    """Until that pass, the identity of the directory that the member has chosen, even if the record is another's."""
     retries: int = 0
     """Each rise has all that has failed tried again at once."""
     is_paused: bool = False

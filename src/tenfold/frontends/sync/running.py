@@ -153,6 +153,8 @@ async def _bind(folder: Folder, grid: Grid, cap: Cap) -> None:
     if is_another:
         header = await grid.file(cap).own_header()
         is_another = not ancestry.descends(header.section(Tag.ANCESTORS), cap, index)
+    if is_another and read_choices(folder.top).added_to == cap.index.hex():
+        record.move(TOP, None)
     if is_another and record.synced:
         raise BadInputError(
             f"{folder.top} is synced with another directory. To merge it with this one, delete {record.path} first"

@@ -119,8 +119,8 @@ class Remote(msgspec.Struct, frozen=True, gc=False):
     skip: str = ""
     is_link: bool = False
     """What it leads to lives elsewhere, and can end without passing through this member's trash."""
-    may_be_last: bool = False
-    """Only in the record: it was in a link that has gone, or may be or lie in a link that is not marked."""
+    is_unproven: bool = False
+    """Only in a record that was copied, restored or left behind. If the grid lacks it, that proves no deletion."""
 
 
 class Synced(msgspec.Struct, frozen=True, gc=False):

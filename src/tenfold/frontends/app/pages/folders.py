@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,12 +11,14 @@ from aiohttp import web
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.names import fold, split_path
+from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, ConflictError
 from tenfold.frontends.app import desktop
 from tenfold.frontends.app.device import provide_home
 from tenfold.frontends.app.rendering import link, mark_of, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.choices import changing_choices, choices_file, directory_in, read_choices
+from tenfold.frontends.sync.disk.bin import bin_of, count_binned
 from tenfold.frontends.sync.grid.grid_tree import node_of
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.memory.copies import MissingError, check_not_bare
@@ -84,11 +87,12 @@ async def add(visit: Visit) -> web.Response:
         )
     if place.root == HOME:
         await provide_home(visit.grid)
-    await place.entry()
+    directory = node_of(await place.entry()).identity
     _check_new(visit, top)
     _make(top)
     with changing_choices(top) as choices:
         choices.is_paused |= bool(visit["choose"])
+        choices.merges, choices.added_to = True, directory
     visit.device.add_folder(place, top)
     if visit["choose"]:
         return visit.go("keep", folder=top)
@@ -144,6 +148,35 @@ def _local(visit: Visit) -> Path:
 async def open_folder(visit: Visit) -> web.Response:
     desktop.show(visit.folder.top)
     return visit.go("")
+
+
+@pages("POST", "open-bin")
+async def open_bin(visit: Visit) -> web.Response:
+    desktop.show(bin_of(visit.folder.top))
+    return visit.go("")
+
+
+@pages("GET", "empty-bin")
+async def ask_to_empty_bin(visit: Visit) -> web.Response:
+    binned = await asyncio.to_thread(count_binned, top := visit.folder.top)
+    return visit.page(
+        "ask",
+        question=f"Empty the bin of “{top.name}”?",
+        effect=f"That frees {show_size(binned.size_bytes)}. Tenfold cannot give these files back.",
+        answer="Empty the bin",
+        action=link("empty-bin", folder=top, meant=mark_of(binned)),
+        back="./",
+    )
+
+
+@pages("POST", "empty-bin")
+async def empty_bin(visit: Visit) -> web.Response:
+    async with visit.device.stopped(folder := visit.folder):
+        if visit["meant"] != mark_of(await asyncio.to_thread(count_binned, folder.top)):
+            raise ConflictError("the bin has changed since you looked, so nothing was done")
+        with suppress(FileNotFoundError):
+            await asyncio.to_thread(shutil.rmtree, bin_of(folder.top))
+    return visit.go("", "The bin is empty.")
 
 
 @pages("POST", "pause")

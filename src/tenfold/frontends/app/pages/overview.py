@@ -3,7 +3,7 @@
 from aiohttp import web
 
 from tenfold.frontends.app import login
-from tenfold.frontends.app.needs import needs_of, unsharing
+from tenfold.frontends.app.needs import needs_of, news_of_bin, unsharing
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.reporting.health import State
 from tenfold.frontends.sync.reporting.status import SKIPPED
@@ -27,6 +27,7 @@ def _now(visit: Visit) -> dict[str, object]:
     return {
         "folders": folders,
         "states": states,
+        "news_of_bin": news_of_bin,
         "unsharing": unsharing,
         "reasons": {SKIPPED: "you have taken it off this computer"},
         "needs": list(dict.fromkeys(need for one, status in folders.items() for need in needs_of(one.top, status))),

@@ -1,11 +1,11 @@
-"""What a folder makes sure of before it follows a deletion, since its copy may be the last within its member's reach.
+"""What a folder makes sure of before it removes or replaces a file for the grid's sake.
 
 An entry of a trash has a fingerprint of what its remover saw (`client/directory/trash/fingerprints.py`). If it differs
 from that, an edit has gone with it. The remover would put it back, but may have died. So any folder that has the
 version in the trash does that, instead of deleting its own.
 
-The end of a share can look just like the deletion of its files: release 0.6.0 gives no notice of it, and files that are
-saved meanwhile are spared. So a file of a share is deleted here only while the grid still has it, as in a trash.
+The folder's copy may also be the last within its member's reach. It is erased only if the grid has that very version
+where this member can get it: under another name, in a trash, or in history. Otherwise it goes to the bin.
 """
 
 import asyncio
@@ -18,31 +18,27 @@ from typing import Any, TypeVar
 from tenfold.base.waiting import ignore_failure
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State, stored_state
-from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.removal.notices import is_removed
-from tenfold.client.directory.stored.btree import scan
 from tenfold.client.directory.trash.fingerprints import UNKNOWN, has_new_work
 from tenfold.client.directory.trash.listing import put_back
 from tenfold.client.directory.trash.trashed import How, is_bound_for_trash
 from tenfold.client.directory.trees.walking import Item, Place, Walk, listing, unfiled_item
-from tenfold.client.read.snapshot import Snapshot
-from tenfold.errors import DeletedError, NotFoundError
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format import pointer
-from tenfold.format.caps import VerifyCap, WriteCap
+from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.sections import Tag
-from tenfold.frontends.sync.disk.content import ChangedError
-from tenfold.frontends.sync.grid.grid_tree import node_of
+from tenfold.format.statements import Header
+from tenfold.frontends.sync.grid.grid_tree import identity_of, node_of
 from tenfold.frontends.sync.grid.remote import OutdatedError, RemoteTree
-from tenfold.frontends.sync.trees import DELETED, TOP, Remote, above, name_of, parent_of
+from tenfold.frontends.sync.trees import DELETED, Remote, above, name_of, parent_of
+from tenfold.frontends.sync.trees import UNKNOWN as UNKNOWN_CONTENT
+from tenfold.peers.kept import Lists
+from tenfold.protocol.file.quorums import LIARS
 
 log = logging.getLogger(__name__)
 
-DELETED_FOR_GOOD = (
-    "it has been deleted for good, or unshared and then moved or removed, so this copy may be the last."
-    " Delete it here too, or rename it to have it saved"
-)
 _T = TypeVar("_T")
 _MOST_READS = 512
 
@@ -52,26 +48,32 @@ async def _put_back(holder: Directory, item: Item) -> None:
     log.warning("%r was changed as it was deleted, so it has been put back", item.name)
 
 
+async def _header_of(grid: Grid, node: Remote) -> Header:
+    """Its index is enough to ask."""
+    return await grid.file(VerifyCap(bytes.fromhex(node.identity), directory=node.kind is Kind.DIRECTORY)).own_header()
+
+
 async def has_ended(grid: Grid, node: Remote) -> bool:
-    """Whether it has been deleted, unshared or moved to a trash. Its index is enough to ask."""
+    """Whether it has been deleted, unshared or moved to a trash."""
     try:
-        cap = VerifyCap(bytes.fromhex(node.identity), directory=node.kind is Kind.DIRECTORY)
-        header = await grid.file(cap).own_header()
+        header = await _header_of(grid, node)
     except NotFoundError:
         return True
-    is_own = not node.is_link and header.section(Tag.EMPTIED)  # Most likely, and its files are in its trash.
-    return (is_removed(header) and not is_own) or pointer.is_closed(header)
-
-
-async def _is_freeing(snapshot: Snapshot) -> bool:
-    """Whether something that has lost its name in a directory is yet to be freed. Any cap will do."""
-    return any(HIDDEN in key and stored_state(raw) is State.DISCARDED for key, raw in await scan(snapshot))
+    return is_removed(header) or pointer.is_closed(header)
 
 
 def _may_have_been_conditional(item: Item) -> bool:
     """`rm -r` removes a tree whatever it has, and colleagues may go on working in that."""
     is_tree = item.entry.kind is Kind.DIRECTORY
-    return item.entry.counted and item.entry.fingerprint > UNKNOWN and (item.how is How.EMPTIED or not is_tree)
+    is_checked = item.label and item.entry.counted and item.entry.fingerprint > UNKNOWN
+    return bool(is_checked) and (item.how is How.EMPTIED or not is_tree)
+
+
+async def _is_listed(grid: Grid, was: Remote, version: bytes) -> bool:
+    """Whether enough holders keep that version of the file. It takes one round trip, unlike a whole history."""
+    await (lists := Lists(grid.peers, bytes.fromhex(was.identity))).ask(lists.holders.servers)
+    offer = lists.offers.get(bytes.fromhex(version.decode()))
+    return offer is not None and sum(listed.is_whole for listed in offer.by_server.values()) > LIARS
 
 
 class Following:
@@ -85,8 +87,7 @@ class Following:
             parent = self._remote.entries.get(parent_of(at))
             if not (parent and isinstance(cap := parent.cap, WriteCap) and cap.directory):
                 continue
-            listed = self._remote.tree.open.get(parent_of(at))
-            for item in (await self._shared((cap, listed), partial(self._removed_from, cap))).get(name_of(at), ()):
+            for item in filter(_may_have_been_conditional, await self._named(cap, parent_of(at), name_of(at))):
                 is_edited = partial(has_new_work, self._grid, item.entry, item.since_us)
                 if await self._has(item.entry, path[len(at) + 1 :], was) and await self._shared(item, is_edited):
                     with self._remote.changing(holder := self._grid.directory(cap)):
@@ -94,33 +95,53 @@ class Following:
                         await self._shared(item.entry, partial(_put_back, holder, item))
                     raise OutdatedError
 
-    async def check_not_last(self, path: str, was: Remote) -> None:
-        """For a file. A row is dropped only once all under it is freed, so rows are read first."""
-        shares = self._remote.shares.intersection(above(path))
-        if TOP in shares:
-            with suppress(NotFoundError):  # What was made for an alias is the member's own, and can be in no trash.
-                shares -= {TOP} if self._remote.top in await self._shared(TOP, self._grid.aliases.tops) else set()
-        if shares or was.may_be_last:
-            freeing = [await self._is_freeing(share) for share in shares]
-            if await has_ended(self._grid, was):
-                raise PathError(DELETED_FOR_GOOD)
-            if any(freeing):
-                raise ChangedError("it may be being deleted for good")
+    async def can_give_back(self, path: str, was: Remote) -> bool:
+        """Whether the grid has the version of a file that was synced at this path. False if that cannot be told."""
+        version, now = was.content.removeprefix(DELETED), self._remote.entries.get(path)
+        if version in (b"", UNKNOWN_CONTENT):
+            return False
+        with suppress(TenfoldError):
+            if now and node_of(now).identity == was.identity:
+                cap = now.cap
+            elif cap := self._remote.tree.cap_of(was.identity) or await self._find_removed(path, was.identity):
+                if (await self._grid.file(cap).stat()).last_change.encode() == version:
+                    return True
+            elif now and (await _header_of(self._grid, was)).section(Tag.SUCCESSOR):
+                cap = now.cap  # That was renamed over it, and its history goes back to it.
+            return isinstance(cap, WriteCap) and await _is_listed(self._grid, was, version)
+        return False
 
-    async def _is_freeing(self, share: str) -> bool:
-        if not ((entry := self._remote.entries.get(share)) and entry.cap):
-            raise ChangedError
-        with self._remote.doubting(node_of(entry).identity):
-            return await self._grid.chores.looks.look(self._grid.file(entry.cap), "freeing", _is_freeing)
+    async def _find_removed(self, path: str, identity: str) -> Cap | None:
+        """Follows the path's names from the top, both through directories and through their trashes."""
+        caps = {self._remote.top}
+        for at in reversed([path, *above(path)][:-1]):
+            holders, caps = [cap for cap in caps if cap.directory], set()
+            for holder in holders:
+                if isinstance(holder, WriteCap):
+                    entries = [item.entry for item in await self._named(holder, parent_of(at), name_of(at))]
+                else:
+                    entries = list(filter(None, await self._remote.find([(holder, name_of(at))])))
+                for entry in entries:
+                    if entry.cap and (entry.counted or not await self._has_ended(node_of(entry))):
+                        caps.add(entry.cap)
+        return next((cap for cap in caps if identity_of(cap) == identity), None)
 
-    async def _removed_from(self, directory: WriteCap) -> dict[str, list[Item]]:
+    async def _has_ended(self, link: Remote) -> bool:
+        return await self._shared(link, partial(has_ended, self._grid, link))
+
+    async def _named(self, directory: WriteCap, path: str, name: str) -> list[Item]:
+        """What has that name in a directory that had this path, or in its trash."""
+        listed = self._remote.tree.open.get(path)
+        return (await self._shared((directory, listed), partial(self._items_in, directory))).get(name, [])
+
+    async def _items_in(self, directory: WriteCap) -> dict[str, list[Item]]:
         """By name. A row is dropped only once it is filed, so this order misses none."""
         place, found = Place.of(directory), dict[str, list[Item]]()
-        _, _, hidden = await listing(self._grid, directory)
-        rows = filter(is_bound_for_trash, hidden)
-        for item in [*(unfiled_item(place, row) for row in rows), *await Walk(self._grid).in_trash(place)]:
-            if item and _may_have_been_conditional(item):
-                found.setdefault(fold(item.name), []).append(item)
+        _, entries, hidden = await listing(self._grid, directory)
+        named = (Item(place, directory, entry, entry.name) for entry in entries)
+        unfiled = (unfiled_item(place, row) for row in hidden if is_bound_for_trash(row))
+        for item in filter(None, [*named, *unfiled, *await Walk(self._grid).in_trash(place)]):
+            found.setdefault(fold(item.name), []).append(item)
         return found
 
     async def _has(self, removed: Entry, inside: str, was: Remote) -> bool:

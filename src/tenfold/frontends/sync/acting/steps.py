@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from tenfold.base import system
 from tenfold.base.system import attributes
+from tenfold.base.tasks import stop
 from tenfold.base.waiting import together
 from tenfold.client.directory.adding.copier import SMALL_BYTES, Copier
 from tenfold.client.directory.adding.resuming import create_resumably
@@ -535,7 +536,9 @@ class Steps:
             raise _taken(self._local.kind_now(step.path))
         else:
             databases.check_no_stray_log(place)
-        async with self._fetched(step.path, entry, place if mine else None) as (incoming, theirs, remote):
+        fetched = self._fetched(step.path, entry, place if mine else None)
+        async with self._asking_for_old(step) as is_on_grid, fetched as (incoming, theirs, remote):
+            is_last = bool(mine and not await is_on_grid and not await _starts_with(incoming, mine))
             if theirs.size and databases.may_be_database(databases.start_of(incoming)):
                 # It was fetched between transactions if none is under way now, and it has not changed since.
                 await self._check.idle_on_grid(step.path, entry)
@@ -549,9 +552,23 @@ class Steps:
                 attributes.inherit(incoming, os.path.dirname(place), entry.mode & 0o777 | 0o600)
             theirs = replace(theirs, executable=bool(os.lstat(incoming).st_mode & stat.S_IXUSR))
             mtime_ns = os.lstat(incoming).st_mtime_ns
-            await self._install(step, place, incoming, theirs, remote)
+            await self._install(step, place, incoming, theirs, remote, is_last=is_last)
             if not os.path.lexists(incoming):  # It has been put in place.
                 self._record.put_times({step.path: Times(mtime_ns, mtime_ns)})
+
+    @asynccontextmanager
+    async def _asking_for_old(self, step: Step) -> AsyncIterator[Awaitable[bool]]:
+        """Around a fetch, so that asking whether the grid can give back what that replaces takes no extra time."""
+
+        async def ask() -> bool:
+            if not (step.local and step.synced) or has_changed(step.local, step.synced.local):
+                return True  # Nothing is replaced.
+            return await self._following.can_give_back(step.path, step.synced.remote)
+
+        try:
+            yield (task := asyncio.create_task(ask()))
+        finally:
+            await stop([task])
 
     @asynccontextmanager
     async def _fetched(self, path: str, entry: Entry, like: str | None) -> AsyncIterator[tuple[str, Local, Remote]]:
@@ -589,7 +606,9 @@ class Steps:
             with suppress(FileNotFoundError):
                 os.unlink(incoming)
 
-    async def _install(self, step: Step, place: str, incoming: str, theirs: Local, remote: Remote) -> None:
+    async def _install(
+        self, step: Step, place: str, incoming: str, theirs: Local, remote: Remote, *, is_last: bool
+    ) -> None:
         mine, was = step.local, step.synced.local if step.synced else None
         if step.synced and is_revived(remote, step.synced.remote):
             raise ChangedError
@@ -616,7 +635,7 @@ class Steps:
         self._check.unmounted(step.path)
         if mine and step.synced and not has_changed(mine, was) and not is_half:
             with self._forgetting(step, _agreement(step, mine, step.synced.remote), _agreement(step, theirs, remote)):
-                self._folder.replace(place, mine, incoming, theirs.content)
+                self._folder.replace(place, mine, incoming, theirs.content, is_last=is_last)
             await _make_durable(place)
             return self._agree(step, theirs, remote)
         if mine:
@@ -633,7 +652,7 @@ class Steps:
         is_known = step.synced and step.synced.remote.identity == remote.identity
         if is_known or not self._folder.origin.unfinished.has(step.path, remote.identity, theirs.content):
             return False
-        return await asyncio.to_thread(digest_of, place, theirs.size) == theirs.content
+        return await _starts_with(place, theirs)
 
     async def _may_be_half_restored(self, step: Step, place: str, theirs: Local, remote: Remote) -> bool:
         """Whether the grid has a new file that is only the start of one which a restore has brought back.
@@ -641,9 +660,9 @@ class Steps:
         An earlier try at that restore may have left it, or someone may have made it so. Both are kept.
         """
         mine, was = step.local, step.synced
-        if not (mine and was and self._folder.origin.is_only_backed_up(was)) or was.remote.identity == remote.identity:
+        if not (mine and was and was.remote.is_unproven) or was.remote.identity == remote.identity:
             return False
-        return theirs.size < mine.size and await asyncio.to_thread(digest_of, place, theirs.size) == theirs.content
+        return theirs.size < mine.size and await _starts_with(place, theirs)
 
     async def _add_local(self, step: Step) -> None:
         assert step.remote
@@ -665,16 +684,17 @@ class Steps:
 
     async def _remove_local(self, step: Step) -> None:
         assert step.local
+        is_last = False
         if step.do is Do.REMOVE_LOCAL and step.synced:
-            await self._following.check(step.path, step.synced.remote)
-            if step.local.size and step.synced.remote.kind is Kind.FILE:  # An empty one may skip the trash.
-                await self._following.check_not_last(step.path, step.synced.remote)
+            checks: list[Awaitable[bool | None]] = [self._following.check(step.path, step.synced.remote)]
+            checks += [self._following.can_give_back(step.path, step.synced.remote)] if step.local.size else []
+            is_last = False in await together(checks, 2)  # Side by side, they share their reads.
         await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
             self._folder.check_free(place, step.local)
             databases.remove_spent_side_files(place)
-            self._folder.replace(place, step.local)
+            self._folder.replace(place, step.local, is_last=is_last)
         elif step.local.kind is Kind.DIRECTORY:
             for path in (child_of(step.path, name) for name in LITTER):
                 if is_litter(path, self._local.nodes.get(path)):
@@ -783,19 +803,13 @@ class Steps:
         self._record.put({step.path: after_comparing(step.synced, theirs.content, remote)})
 
     async def _leave_link(self, step: Step) -> None:
-        """Unless its share has ended, the link's files then go as any that were deleted."""
+        """Unless its share has ended, or the record proves no deletion, its files then go as any that were deleted."""
         assert step.synced
-        was = replace(step.synced.remote, is_link=False, may_be_last=False)
-        if not self._remote.tree.is_heir(step.path, was.identity) and await has_ended(self._grid, step.synced.remote):
+        was = replace(link := step.synced.remote, is_link=False)
+        is_succeeded = self._remote.tree.is_heir(step.path, was.identity)
+        if not is_succeeded and (was.is_unproven or await has_ended(self._grid, link)):
             was = replace(was, content=ENDED)
-        below = (
-            (at, self._record.synced[at])
-            for at in self._record.synced.under(step.path)
-            if at not in self._record.attempts
-        )
-        files = {at: one for at, one in below if one.remote.kind is Kind.FILE and step.synced.remote.is_link}
-        marked = {at: Synced(one.local, replace(one.remote, may_be_last=True)) for at, one in files.items()}
-        self._record.put({**marked, step.path: Synced(step.synced.local, was)})
+        self._record.put({step.path: Synced(step.synced.local, was)})
 
     async def _move_record(self, step: Step) -> None:
         self._record.move(step.path, step.to)
@@ -862,6 +876,10 @@ def _finish(out: IO[bytes], mtime_ns: int) -> Local:
         os.utime(out.name, ns=(mtime_ns, mtime_ns))
     found = os.lstat(out.name)
     return Local(Kind.FILE, digest, local_identity_of(out.name, found), bool(found.st_mode & stat.S_IXUSR), size)
+
+
+async def _starts_with(place: str, start: Local) -> bool:
+    return await asyncio.to_thread(digest_of, place, start.size) == start.content
 
 
 async def _make_durable(*places: str) -> None:

@@ -18,7 +18,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError, preparing
-from tenfold.client.directory.names import split_path
+from tenfold.client.directory.names import fold, split_path
 from tenfold.client.directory.stored.rows import Rows
 from tenfold.client.directory.trash.restoring import Restoring
 from tenfold.client.directory.trees.walking import Item, Place, Walk
@@ -139,6 +139,10 @@ async def bring_back(
         place = grid.path(remote.top) / "/".join(item.place.names)
         return grid.directory(await place.mkdir(parents=True, exist_ok=True))
 
+    def is_owed(item: Item) -> bool:
+        note, path = owed.get(_key_in_trash(item)), fold(item.path)
+        return bool(note and (not note.only_if_here or (path in local.nodes and path not in remote.nodes)))
+
     async def restore(item: Item) -> None:
         note = owed[_key_in_trash(item)]
         if note.backed_up and await _put_back(remote, local, item.entry, note, folder.new_incoming()):
@@ -153,7 +157,7 @@ async def bring_back(
     places = (Place.of(cap)._replace(names=split_path(at, ())) for at, cap in tops.items() if isinstance(cap, WriteCap))
     walk = await Walk(grid := remote.grid).through(places)
     by_age = sorted((item for item in walk.items if item.label), key=lambda item: item.removed_us)
-    latest = {(*item.place.names, item.name): item for item in by_age if _key_in_trash(item) in owed}
+    latest = {(*item.place.names, item.name): item for item in by_age if is_owed(item)}
     for depth in sorted({len(names) for names in latest}):
         await each([item for names, item in latest.items() if len(names) == depth], restore, _AT_ONCE)
     if latest:

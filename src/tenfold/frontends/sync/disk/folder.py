@@ -2,7 +2,7 @@
 
 Nothing is overwritten or deleted in place. The old file is renamed into the folder's own directory, and is deleted
 from there only once no program has it open and it is seen to hold what was last synced. If a program got a write in
-after all, the file comes back under a conflict name.
+after all, the file comes back under a conflict name. If the grid cannot give it back, it goes to the bin.
 """
 
 import getpass
@@ -21,6 +21,7 @@ from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync.disk import databases
+from tenfold.frontends.sync.disk.bin import Bin
 from tenfold.frontends.sync.disk.content import ChangedError, stamp_of
 from tenfold.frontends.sync.disk.identities import Identities
 from tenfold.frontends.sync.disk.replaced import Replaced
@@ -55,7 +56,10 @@ class Folder:
             self.record = Record(self.own / RECORD_FILE)
             stack.callback(self.record.close)
             self._incoming.mkdir(exist_ok=True)
-            self.replaced = Replaced(self.own / "replaced", self.record, self.is_being_written, self.set_aside)
+            self.bin = Bin(top)
+            self.replaced = Replaced(
+                self.own / "replaced", self.record, self.bin, self.is_being_written, self.set_aside
+            )
             for unfinished in self._incoming.iterdir():
                 unfinished.unlink()
             (ignore := self.own / ".gitignore").write_text("*\n")
@@ -112,10 +116,15 @@ class Folder:
             return os.rename(source, place)  # On a disk that ignores case, it has the new name already.
         self._rename(source, place)
 
-    def replace(self, place: str, seen: Local, incoming: str | None = None, digest: bytes = b"") -> None:
-        """Removes the file that was `seen`, and puts the `incoming` one with this digest in its place."""
+    def replace(
+        self, place: str, seen: Local, incoming: str | None = None, digest: bytes = b"", *, is_last: bool = True
+    ) -> None:
+        """Removes the file that was `seen`, and puts the `incoming` one with this digest in its place.
+
+        The old file goes to the bin if it `is_last`, which means that the grid cannot give it back.
+        """
         self.check_free(place, seen)
-        kept = self.replaced.place_for(place, [seen.content, digest] if incoming else [seen.content])
+        kept = self.replaced.place_for(place, [seen.content, digest] if incoming else [seen.content], is_last=is_last)
         if incoming:
             os.rename(incoming, kept)
             with self._watching_database(place) as is_opened:

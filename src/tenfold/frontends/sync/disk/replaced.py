@@ -1,9 +1,13 @@
-"""Files that the folder has replaced or removed, kept until it is sure that no program wrote to them."""
+"""Files that the folder has replaced or removed, kept until it is sure that no program wrote to them.
+
+A last copy then goes to the bin, and any other is deleted.
+"""
 
 import asyncio
 import hashlib
 import math
 import os
+import shutil
 import stat
 import time
 from collections.abc import Callable, Iterator
@@ -13,14 +17,17 @@ from pathlib import Path
 import msgspec
 
 from tenfold.base import system
+from tenfold.frontends.sync.disk.bin import Bin
 from tenfold.frontends.sync.disk.content import digest_of, stamp_of
-from tenfold.frontends.sync.disk.system import uptime_s
+from tenfold.frontends.sync.disk.system import make_durable, uptime_s
 from tenfold.frontends.sync.memory.record import Record
 
 LINGER_S = 0.25
 """How long a replaced file is kept for a program that was opening it at that very moment."""
 UNSURE_S = 30 * 86400
 """How long one is kept that may be open, for all the system tells, unless the machine restarts before that."""
+_LAST = "-last"
+"""How the name of a last copy ends."""
 
 
 class _Note(msgspec.Struct, array_like=True):
@@ -37,11 +44,12 @@ class Replaced:
         self,
         directory: Path,
         record: Record,
+        last_copies: Bin,
         is_being_written: Callable[[str], bool | None],
         rescue: Callable[[str, str], str],
     ) -> None:
         self._top, self._directory, self._record = directory.parent.parent, directory, record
-        self._is_being_written, self._rescue = is_being_written, rescue
+        self._bin, self._is_being_written, self._rescue = last_copies, is_being_written, rescue
         self._lingering: dict[str, float] = {}
         self._unchanged: dict[str, str] = {}
         """By name, the stamps with which those that may be open were seen to hold nothing new."""
@@ -51,9 +59,9 @@ class Replaced:
     def is_lingering(self) -> bool:
         return system.now() < max(self._lingering.values(), default=0)
 
-    def place_for(self, place: str, spare: list[bytes]) -> Path:
+    def place_for(self, place: str, spare: list[bytes], *, is_last: bool = False) -> Path:
         """Where the file from `place` is to go. It can be deleted from there if it has one of these digests."""
-        name = "-".join([os.urandom(8).hex(), *map(_short, spare)])
+        name = "-".join([os.urandom(8).hex(), *map(_short, spare)]) + _LAST * is_last
         self._record.note(name, msgspec.msgpack.encode(_Note(os.fsencode(os.path.relpath(place, self._top)), spare)))
         self._lingering[name] = system.now() + LINGER_S
         return self._directory / name
@@ -95,14 +103,36 @@ class Replaced:
             can_take_it = is_there and os.access(place.parent, os.W_OK | os.X_OK)
             rescued = self._rescue(str(kept), str(place if can_take_it else self._top / place.name))
         elif may_be_open or stamp_of(kept.lstat()) != stamp_of(found):
-            self._unchanged[kept.name] = stamp_of(found)
+            if may_be_open and kept.name.endswith(_LAST):
+                await self._copy_to_bin(kept, was)
+            else:
+                self._unchanged[kept.name] = stamp_of(found)
             return ""
+        elif kept.name.endswith(_LAST):
+            self._put_in_bin(kept, was)
         else:
             kept.unlink()
         self._record.note(kept.name, None)
         self._lingering.pop(kept.name, None)
         self._unchanged.pop(kept.name, None)
         return rescued
+
+    def _put_in_bin(self, file: Path, was: _Note) -> None:
+        self._bin.take(file, os.fsdecode(was.place), was_replaced=len(was.spare) > 1)
+
+    async def _copy_to_bin(self, kept: Path, was: _Note) -> None:
+        """One that may be open stays here for weeks, where the member would not find it."""
+        copy = self._directory.with_name("incoming") / kept.name
+        try:
+            await asyncio.to_thread(shutil.copy2, kept, copy)
+            await asyncio.to_thread(make_durable, [str(copy)])
+            self._put_in_bin(copy, was)
+        finally:
+            copy.unlink(missing_ok=True)
+        self._record.note(name := kept.name.removesuffix(_LAST), msgspec.msgpack.encode(was))
+        kept.rename(kept.with_name(name))
+        self._record.note(kept.name, None)
+        self._lingering.pop(kept.name, None)
 
 
 def _short(digest: bytes) -> str:

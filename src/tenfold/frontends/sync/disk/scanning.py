@@ -175,6 +175,12 @@ class LocalTree:
         times = next(filter(None, map(self.directory_times.get, above(path))), None)
         return min(time.time(), max(times) / 1e9 + _TICK_S) if times else time.time()
 
+    def is_checkout(self, has_new_files: bool) -> bool:
+        """Whether the folder is a repository that has changed its branch. Git writes `HEAD` after all other files."""
+        with suppress(OSError):
+            return os.stat(self.top / ".git/HEAD").st_mtime_ns >= os.stat(self.top).st_mtime_ns or has_new_files
+        return False
+
     def check_movable(self, place: str) -> None:
         """The device would lose its own folder."""
         if any(Path(at).is_relative_to(place) and os.path.exists(at) for at in self._private):

@@ -11,7 +11,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.hints.change_log import KEPT_RECORDS
-from tenfold.client.directory.moves.leaving import HOME, share_left, still_shared
+from tenfold.client.directory.moves.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.register import Register
@@ -111,12 +111,6 @@ class RemoteTree:
     def stats(self) -> Mapping[str, Stat]:
         """By identity."""
         return ChainMap(self.tree.stats, self._above_stats)
-
-    @property
-    def shares(self) -> set[str]:
-        """The directories whose own names are out of this member's sight: the links, and perhaps the top."""
-        is_home = self._place.root == HOME and not self._place.names
-        return self.tree.links | (set() if is_home or identity_of(self.top) in self._named_above else {TOP})
 
     def cap_of(self, identity: str) -> Cap | None:
         return self.tree.cap_of(identity) or self._above.get(identity)

@@ -3,10 +3,14 @@
 A backup takes the files and the record at different moments, and a restore puts them back one at a time. After either,
 a file that differs from the record may be an older version and not an edit, and one that is missing may never have
 arrived. Such paths are forgotten, so that the two sides are compared, and nothing is overwritten or deleted.
+What the grid lacks is sent again, since it may be just what the backup was restored for.
 
 - A copy has another lock file, and a restore by renaming gives it another database. The record notes both.
 - A restore that writes in place brings back an earlier *turn*. That is a count of the record's changes, which is also
   kept in the file `turn`, for the running process to check, and in the device's mark, for the next one.
+
+A record that this device has never used was *left behind*, as by an earlier installation. It is right about edits, but
+the folder is being added, and that is always a merge.
 """
 
 import hashlib
@@ -23,17 +27,19 @@ from msgspec.structs import replace
 
 from tenfold.base import system
 from tenfold.client.directory.entry import Kind
+from tenfold.config.keys import KEYS_FILE
 from tenfold.errors import TenfoldError
+from tenfold.frontends.sync.choices import changing_choices
 from tenfold.frontends.sync.disk.content import modified_ns
 from tenfold.frontends.sync.disk.identities import have_one_birth
-from tenfold.frontends.sync.disk.system import identity_of, write_in_place
+from tenfold.frontends.sync.disk.system import identity_at, identity_of, write_in_place
 from tenfold.frontends.sync.leaving_out.exclusions import Spare
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.memory.recent import PAUSE_S, Recent
 from tenfold.frontends.sync.memory.record import Record
 from tenfold.frontends.sync.memory.unfinished import Sent, Unfinished
 from tenfold.frontends.sync.planning.planner import has_changed
-from tenfold.frontends.sync.trees import MOUNTED, TOP, UNKNOWN, Local, Remote, Synced
+from tenfold.frontends.sync.trees import MOUNTED, TOP, UNKNOWN, Local, Synced
 
 MISSING_S, OLDER_S = 10.0, 600.0
 """For so long after the last sign of a restore, any file that goes or gets an old time is its doing."""
@@ -94,12 +100,16 @@ class Origin:
         mark = _read(self._mark) if self._mark else _Mark()
         is_behind = mark.lock == self._identities[1] and mark.turn > self._turn
         self._is_copy = is_behind or bool(differ & {"folder", "database"} and not self._is_renumbered)
+        if home and self._mark:
+            self._notes |= {(device := f"device {identity_at(str(home / KEYS_FILE))}"): b"1"}
+            self._notes["mark"] = self._mark.name.encode()
+            if record.synced and device not in record.notes and not self._mark.exists():
+                with changing_choices(top) as choices:
+                    choices.merges = True
         self._restored_turn = self._turn
         self._turn = max(self._turn, mark.turn) if is_behind else self._turn
         self._backed_up: dict[str, bytes] = {}
         """What a restored record had, by its identity on the grid. The content is forgotten once it is edited here."""
-        self._unseen: set[str] = set()
-        """Those of its identities that have not been found on the grid since."""
         self._made_since: set[str] = set()
         """The paths that the folder had then, and the record did not."""
         self._added: set[str] = set()
@@ -133,16 +143,6 @@ class Origin:
         self._made_since.discard(path)
         self._added.update([identity] if self._is_copy else [])
 
-    def note_grid(self, remote: Mapping[str, Remote]) -> None:
-        """Call this whenever the grid has been read."""
-        if self._unseen:
-            self._unseen &= {was.remote.identity for was in self._record.synced.values()}
-            self._unseen -= {node.identity for node in remote.values()}
-
-    def is_only_backed_up(self, was: Synced) -> bool:
-        """Whether the record was restored with just that, and the grid has not had the file since."""
-        return was.remote.identity in self._unseen and self._backed_up[was.remote.identity] == was.local.content
-
     def check(self) -> None:
         """Raises if the record has gone or been replaced since it was opened."""
         with suppress(FileNotFoundError):
@@ -168,12 +168,13 @@ class Origin:
         if self._last_sign_at is None:
             self._last_sign_at = system.now() if synced else -math.inf
             self._backed_up = {was.remote.identity: was.local.content for was in synced.values()}
-            self._unseen = set(self._backed_up)
             self._made_since = local.keys() - synced.keys()
             if synced:
                 self.recent.note_restored(self._restored_turn, synced)
+                if self._mark and (original := notes.get("mark", b"").decode()) not in ("", self._mark.name):
+                    self.recent.note_moved(self._mark.with_name(original).with_suffix(".recent"))
             self._record.put(dict.fromkeys([*self._record.attempts, *self._differing(local)]))
-            self._record.forget_missing(local)
+            self._record.doubt_deletions(local)
         elif self._is_renumbered and notes.get("folder") != self._notes["folder"]:
             self._record.forget_missing(local)
         elif self._is_copy and (since_s := system.now() - self._last_sign_at) < PAUSE_S:

@@ -10,11 +10,12 @@ the last. The trash then still has what they stood for.
 
 import hashlib
 import time
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from tenfold.base import system
 from tenfold.client.directory.entry import Kind
@@ -41,6 +42,8 @@ class Note(msgspec.Struct, array_like=True):
     is_before_work: bool = False
     copy: str = ""
     """The identity of the file in the trash that has the version, or of a directory that a new one has replaced."""
+    only_if_here: bool = False
+    """It is owed only if the folder has its path. It then keeps its caps, and need not be sent again."""
 
 
 def key_of(path: str, node: Remote) -> str:
@@ -58,21 +61,25 @@ def _target(node: Remote) -> bytes:
     return b"" if node.identity else node.content
 
 
+def _read(file: Path) -> Iterator[Note]:
+    with suppress(OSError, msgspec.DecodeError):
+        for line in file.read_bytes().splitlines():
+            yield msgspec.json.decode(line, type=Note)
+
+
 class Recent:
     def __init__(self, file: Path | None) -> None:
         self._file = file
         self._run: list[Note] = []
         self._owed: list[Note] = []
         self._worked_s = 0.0
-        with suppress(OSError, msgspec.DecodeError):
-            for line in file.read_bytes().splitlines() if file else ():
-                note = msgspec.json.decode(line, type=Note)
-                (self._owed if note.is_owed else self._run).append(note)
+        for note in _read(file) if file else ():
+            (self._owed if note.is_owed else self._run).append(note)
         self._save()  # The last line may be unfinished.
 
     @property
     def owed(self) -> dict[str, Note]:
-        return {note.key: note for note in self._owed}
+        return {note.key: note for note in sorted(self._owed, key=lambda note: not note.only_if_here)}
 
     def deletions_up_to(self, time_s: float, pause_s: float) -> dict[str, Note]:
         """Those that left the folder before that time, with no longer pause since."""
@@ -130,6 +137,15 @@ class Recent:
             if note.version_of and note.version_of in contents and not note.is_before_work:
                 note.backed_up = mark_of(contents[note.version_of])
         self._owe(note for note in self._run if note.turn >= turn and note.key not in had)
+        self._owe_if_here(self._run)
+
+    def note_moved(self, original: Path) -> None:
+        """The folder is a copy of one with these notes. A slow move out of that was followed as deletions."""
+        self._owe_if_here(_read(original))
+
+    def _owe_if_here(self, notes: Iterable[Note]) -> None:
+        self._owed += [replace(note, is_owed=True, only_if_here=True) for note in notes if not note.version_of]
+        self._save()
 
     def note_brought_back(self, keys: Container[str]) -> None:
         self._owed = [note for note in self._owed if note.key not in keys]

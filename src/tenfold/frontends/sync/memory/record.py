@@ -55,8 +55,7 @@ def _decode(raw: bytes) -> Synced:
     (kind, *local), (remote_kind, *remote), *checksum = row = msgspec.msgpack.decode(raw)
     if checksum not in ([], [zlib.crc32(msgspec.msgpack.encode(row[:2]))]):
         raise ValueError
-    on_grid = Remote(_KINDS[remote_kind], *remote)
-    return Synced(Local(_KINDS[kind], *local), on_grid if checksum else replace(on_grid, may_be_last=True))
+    return Synced(Local(_KINDS[kind], *local), Remote(_KINDS[remote_kind], *remote))
 
 
 def _decode_times(raw: bytes) -> Times:
@@ -233,6 +232,12 @@ class Record:
     def forget_missing(self, present: Container[str]) -> None:
         """So that what the folder lacks is fetched, and not taken for deleted."""
         self.put({path: None for path in (*self.synced, *self.attempts) if path not in present})
+
+    def doubt_deletions(self, present: Container[str]) -> None:
+        """So that what either side lacks is copied to it. A path's doubt ends when the two sides next agree on it."""
+        self.forget_missing(present)
+        rows = ((path, was) for path, was in self.synced.items() if path)
+        self._write({path: Synced(was.local, replace(was.remote, is_unproven=True)) for path, was in rows}, {})
 
     def begin(self, path: str, attempt: Attempt) -> None:
         """If the outcome is never recorded, this lets the device tell its own change from a colleague's."""

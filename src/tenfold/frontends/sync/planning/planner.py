@@ -15,6 +15,7 @@ A side has *changed* a path if its node differs from the one that it had when th
 
 The rules for removing and moving also hold with the sides swapped. A directory counts as changed if anything under it
 is. It leaves the grid whole if all that it holds is to go, and otherwise, as in the folder, only once it is empty.
+A record that was copied, restored or left behind proves no deletion: what the grid then lacks counts as changed here.
 
 A file whose old name is in use again has been saved, as editors do it. A directory has been moved or removed all the
 same, and *vacates* that name first. Otherwise the new one would take over its cap, and be shown to all who hold that.
@@ -148,6 +149,7 @@ def plan(
     unskipped: Collection[str] = (),
     deleted: Collection[str] = (),
     keeps_modes: bool = True,
+    is_checkout: Callable[[bool], bool] = lambda _: False,
     paths: Collection[str] | None = None,
 ) -> list[Step]:
     """`arrivals` have only just been fetched, so they do not show that the folder has not been emptied.
@@ -156,6 +158,7 @@ def plan(
     `is_same` says whether it must be the old one. `is_shared` says whether someone may have been given a cap of the
     grid's directory at a path, or of one of its files. `is_heir` says whether it may have the work on the one with an
     identity. The `unskipped` were skipped at some time since the last plan. The `deleted` are meant to go all the same.
+    `is_checkout` says whether git has taken the missing files away, given whether the folder has new ones.
     `paths` has at least those at which the trees differ.
     """
 
@@ -172,7 +175,7 @@ def plan(
         return followed
     if forgotten := planning.missing_from({*skipped, *unskipped}, {*deleted}):
         return [Step(Do.FORGET, path) for path in forgotten]
-    if planning.is_emptied(arrivals):
+    if planning.is_emptied(arrivals, is_checkout):
         return [Step(Do.REFILL, TOP)]
     # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
     steps = planning.steps(hopeless=())
@@ -383,6 +386,8 @@ class _Planning:
         self._local, self._remote, self._synced, self._attempts = local, remote, synced, attempts
         self._here = _Side(local, synced, paths, is_local=True)
         self._there = _Side(remote, synced, paths, is_local=False)
+        lost = (at for at in paths if at in local and at in synced and synced[at].remote.is_unproven)
+        self._here.kept |= with_all_above(at for at in lost if at not in remote or remote[at].kind != local[at].kind)
         self._sides = (self._here, self._there), (self._there, self._here)
         skips = [(path, side.tree[path].skip) for side, _ in self._sides for path in side.unlike]
         self._skipped = {path for path, skip in skips if skip}
@@ -412,7 +417,7 @@ class _Planning:
         tried = {move for move in begun if move[1]}
         return [self._step(Do.MOVE_RECORD, *move) for move in self._here.moves() if move in tried] if tried else []
 
-    def is_emptied(self, arrivals: Container[str]) -> bool:
+    def is_emptied(self, arrivals: Container[str], is_checkout: Callable[[bool], bool]) -> bool:
         """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them.
 
         Nor do those that the scan could not see, or that were moved to where it cannot.
@@ -444,6 +449,8 @@ class _Planning:
             if path in here.tree:
                 return False
             had += 1
+        if is_checkout(any(path not in here.was and path not in arrivals for path in shown(here.tree))):
+            return False
         return had > 1 or (had == 1 and not has_any and not any(is_within(at, unseen) for at in here.was))
 
     def missing_from(self, skipped: Collection[str], deleted: set[str]) -> list[str]:
@@ -570,8 +577,7 @@ class _Planning:
         there, steps = self._there, []
         for path in sorted({*there.gone, *there.unlike}):
             was = self._synced[path].remote if path in self._synced else None
-            may_be_link = was and was.may_be_last and was.kind is Kind.DIRECTORY and path in there.gone
-            if was and (was.is_link or may_be_link) and was.identity not in there.identities:
+            if was and was.is_link and was.identity not in there.identities:
                 steps += [self._step(Do.LEAVE_LINK, path)] * (path in self._local and not is_within(path, held))
         held.update(step.path for step in steps)
         return steps

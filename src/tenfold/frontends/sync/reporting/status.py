@@ -13,6 +13,7 @@ from tenfold.base import system
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync.disk import databases, fingerprint
+from tenfold.frontends.sync.disk.bin import DAYS, Binned, bin_of, count_binned
 from tenfold.frontends.sync.disk.folder import LOCK_FILE
 from tenfold.frontends.sync.disk.scanning import LocalTree
 from tenfold.frontends.sync.disk.system import identity_at
@@ -66,6 +67,7 @@ class Status(msgspec.Struct):
     progress: Progress = Progress()
     fingerprint: int = 0
     """Of the folder, if nothing waits."""
+    bin: Binned = Binned()
 
 
 def write_status(top: Path, status: Status) -> None:
@@ -81,7 +83,7 @@ def read_status(top: Path) -> Status:
         status.kept_directories = [
             path for path in status.kept_out if os.path.isdir(top / path) and not os.path.islink(top / path)
         ]
-    status.running = is_running(top)
+    status.running, status.bin = is_running(top), count_binned(top)
     if status.fingerprint and not _is_as_left(top, status):
         status.waiting = {TOP: UNSEEN}
     return with_health(status, read_health(top, running=status.running))
@@ -197,6 +199,10 @@ def describe(
         sorted(printable(path) for path in kept if out[path] is Kind.DIRECTORY),
         fingerprint=0 if waits or problems else tree.fingerprint,
     )
+
+
+def about_bin(top: Path) -> str:
+    return f"removed or replaced files that the grid cannot give back stay in {bin_of(top)} for {DAYS} days"
 
 
 def in_doubt(place: str) -> str:
