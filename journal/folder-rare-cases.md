@@ -104,3 +104,7 @@ never replaced, renamed or deleted. To get the grid's version, close its program
 | On FAT, exFAT, NFS or overlayfs, or in a copy of the folder, something that was left out vanishes | It may have been renamed. What is new and resembles it, such as a directory beside it, is kept out |
 | A file loses one of the temporary names above, as when a download ends | It is synced. One that your own line named needs `--release` |
 | A directory that holds something left out is deleted elsewhere | It stays here, unless that is only a `.DS_Store` or `Thumbs.db` |
+
+## A directory in doubt that is renamed
+
+A member who was asked whether a directory is the shared one of its name, and who renamed theirs, moved the colleague's files along on the grid. They had been fetched into it meanwhile. Fetching nothing while the question is open is not enough: a file that both sides had, with equal contents, may be recorded before there is anything to ask. So a directory that leaves the folder while in doubt is also forgotten, with all under it. The grid's is then fetched, and the renamed one is sent as new.

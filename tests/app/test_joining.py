@@ -5,8 +5,13 @@ from contextlib import suppress
 
 import pytest
 
+from tenfold.client.api.grid import connect
+from tenfold.client.api.joining import join
+from tenfold.config.invitations import Invitation
 from tenfold.errors import TenfoldError
+from tenfold.format.deed import Role
 from tenfold.frontends.app.device import provide_home
+from tenfold.frontends.app.first_use import finish_joining
 from tests.app.member import invite
 from tests.live_grid import tenfold
 from tests.members.household import Household
@@ -20,6 +25,19 @@ async def test_a_folder_can_be_chosen_while_a_joining_that_was_cut_off_is_finish
     await asyncio.gather(provide_home(home.session()), provide_home(home.session()))
     await home.do("put home:note text")
     assert await home.shown(await home.cap("home:note")) == "text"
+
+
+async def test_of_two_devices_that_join_with_one_invitation_at_once_only_one_becomes_the_members(shared_grid, tmp_path):
+    async def finish(home, anew=False):
+        async with connect(home) as grid:
+            return await finish_joining(grid, home, anew=anew)
+
+    invitation, homes = Invitation.parse(invite(shared_grid), Role.MEMBER), [tmp_path / "desk", tmp_path / "laptop"]
+    for home in homes:
+        await join(home, invitation)
+    outcomes = await asyncio.gather(*map(finish, homes))
+    assert sorted(outcomes) == [False, True] and [await finish(home) for home in homes] == outcomes
+    assert await finish(homes[outcomes.index(False)], anew=True)
 
 
 def test_a_joining_that_fails_advises_no_command(make_grid, computer):

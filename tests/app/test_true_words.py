@@ -157,7 +157,8 @@ def test_a_joining_that_was_cut_off_does_not_split_a_member(shared_grid, compute
     create_device(laptop.home, Invitation.parse(code, Role.MEMBER).keys, load_device(shared_grid.home).roster_raw)
     if is_overtaken:
         put(desk := computer("desk", code), {"note": b"note"})
-        laptop.start(), choose(laptop, laptop.top), laptop.click("Join with my recovery code")
+        laptop.start(), laptop.sees("has been used on another computer", "h1")
+        laptop.page.goto(f"{laptop.address}recovery"), laptop.click("Join with my recovery code")
         laptop.join(desk.cli("recovery-code").text), laptop.click("Start syncing"), laptop.has("note", b"note")
     else:
         laptop.start(), wait_for(lambda: "home" in laptop.cli("alias", "list").text, PATIENCE_S)

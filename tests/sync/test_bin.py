@@ -35,6 +35,12 @@ def test_a_file_goes_to_the_bin_if_the_trash_was_emptied_before_the_folder_looke
     assert a.binned() == {"letter": [b"letter"]}
 
 
+def test_a_namesake_does_not_stand_for_a_file_that_was_deleted_for_good(a, root, synced):
+    (root / "letter").put(b"second"), (root / "letter").remove(final=True), (root / "letter").create(b"another")
+    a.once()
+    assert a.files()["letter"] == b"another" and a.binned() == {"letter": [b"letter"]}
+
+
 def test_a_file_that_was_moved_out_of_the_members_reach_goes_to_the_bin(a, live, root, synced):
     with tenfold.connect_blocking(live.home) as grid:
         live.cli("mv", f"{a.cap}/letter", f"{grid.create(directory=True).cap}/letter"), a.once()

@@ -68,9 +68,19 @@ def test_renaming_one_that_is_in_doubt_sends_nothing_to_its_namesakes_inner_dire
     assert "mine" not in doubted
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they were fetched into it, and so moved with it")
-def test_nor_does_that_move_the_namesakes_files(doubted):
-    assert "theirs" in doubted
+def test_renaming_one_that_is_in_doubt_moves_none_of_its_namesakes_files(a, doubted):
+    assert "theirs" in doubted and not [path for path in a.files() if path.endswith("mine/q1/theirs")]
+
+
+@pytest.mark.parametrize("answer", ["mv 2027 mine", "rm -r 2027"])
+def test_one_that_is_in_doubt_gets_no_files_and_takes_none_along_that_both_have(a, root, on_grid, answer):
+    (root / "2027").mkdir(), (root / "2027/same").create(b"same"), (root / "2027").read_cap()
+    a.write({"2027/same": b"same", "notes": b"notes"}), a.once()
+    a.shell("rm -r .tenfold-sync/* && echo > 2027/mine")
+    (root / "2027/theirs").create(b"theirs"), a.once(code=1)
+    assert "2027/theirs" not in a.files()
+    a.shell(answer), a.once()
+    assert a.files() == on_grid() and {"2027/same", "2027/theirs"} == {at for at in on_grid() if "2027" in at}
 
 
 def test_a_read_only_one_refuses_only_its_own_changes(a, theirs, link, on_grid):

@@ -13,6 +13,7 @@ import pytest
 import tenfold
 from tenfold.client.directory.hints.change_log import change_log_cap
 from tenfold.frontends.sync import engine
+from tenfold.frontends.sync.memory.record import DamagedError, Record
 from tests.live_grid import tenfold as run
 from tests.members.test_collisions import caseless, needs_fuse  # noqa: F401
 
@@ -126,10 +127,9 @@ def test_a_deletion_that_was_cut_off_before_its_name_went_is_finished(a, root):
     assert not (a / "a.txt").exists() and not (own / "a.txt").find()
 
 
-def test_in_a_share_it_is_finished_once_the_last_copy_is_deleted(a, root, synced):
+def test_a_deletion_by_cap_in_a_share_is_finished_and_the_last_copy_goes_to_the_bin(a, root, synced):
     (root / "a.txt").open().delete()
-    assert "may be the last" in a.once(code=1) and a.files() == TREE
-    (a / "a.txt").unlink(), a.once()
+    assert "cannot give back" in a.once() and a.binned() == {"a.txt": [TREE["a.txt"]]}
     assert not (a / "a.txt").exists() and not (root / "a.txt").find()
 
 
@@ -160,6 +160,26 @@ def test_a_damaged_database_is_reported_and_changes_nothing(a, on_grid, synced):
     database.unlink()
     a.once()
     assert a.files() == on_grid() == TREE
+
+
+@pytest.mark.parametrize("script", ["ALTER TABLE notes DROP COLUMN value", "REPLACE INTO synced VALUES ('x', 1)"])
+def test_a_record_whose_tables_make_no_sense_is_damaged(tmp_path, script):
+    Record(path := tmp_path / "synced.db").close()
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript(script)
+    with pytest.raises(DamagedError):
+        Record(path).close()
+
+
+def test_a_programming_error_does_not_pass_for_a_damaged_record(tmp_path):
+    with closing(Record(tmp_path / "synced.db")) as record:
+        with pytest.raises(sqlite3.ProgrammingError):
+            record.note("key", object())
+        with pytest.raises(AttributeError):
+            record.begin("path", object())
+        with pytest.raises(sqlite3.OperationalError), record._explaining():
+            record._run("SELECT misspelt FROM notes")
+        assert not record.is_replaced
 
 
 def test_a_newer_database_is_refused_untouched(a, synced):

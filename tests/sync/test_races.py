@@ -124,9 +124,9 @@ async def test_a_write_survives_the_replacing_of_its_file_at_any_moment(a, root,
     held = []
 
     class Meddling(Folder):
-        def replace(self, *arguments):
+        def replace(self, *arguments, **options):
             self.replacing = True
-            super().replace(*arguments)
+            super().replace(*arguments, **options)
 
         def check_free(self, place, seen):
             super().check_free(place, seen)
@@ -225,9 +225,9 @@ def dying(moment):
     """A folder whose device is killed just before or just after it puts a fetched file in place."""
 
     def cut_off(method):
-        def call(*arguments):
+        def call(*arguments, **options):
             if moment == "after":
-                method(*arguments)
+                method(*arguments, **options)
             raise Killed
 
         return call

@@ -1,5 +1,6 @@
 """`tenfold sync --status` says "all synced" only when that is true."""
 
+import asyncio
 import json
 import os
 import shlex
@@ -11,7 +12,8 @@ from pathlib import Path
 
 import pytest
 
-from tenfold.frontends.sync.reporting.health import LOST_S, SILENT_S
+from tenfold.frontends.sync.acting.steps import Steps
+from tenfold.frontends.sync.reporting.health import LOST_S, SILENT_S, read_health
 from tests.live_grid import TENFOLD, wait_for
 from tests.live_grid import tenfold as run
 
@@ -88,6 +90,20 @@ def test_a_process_that_has_stopped_reporting_is_not_believed(a):
     health = json.loads((file := a / ".tenfold-sync/health.json").read_text())
     file.write_text(json.dumps(health | {"time_s": health["time_s"] - int(SILENT_S) - 1}))
     assert "behind: the process that syncs it has stopped reporting" in said(a.top)
+
+
+async def test_a_single_pass_stays_in_contact_during_a_long_upload(a, monkeypatch):
+    async def slowly(steps, step):
+        began = int(time.time())
+        async with asyncio.timeout(LOST_S):
+            while read_health(a.top, running=True).contact_s <= began + 1:
+                await asyncio.sleep(0.2)
+        await run_step(steps, step)
+
+    run_step = Steps.run
+    monkeypatch.setattr(Steps, "run", slowly)
+    a.write({"film": b"film"})
+    assert (await a.once_in_process()).state == "synced"
 
 
 class TestOnAGridOfItsOwn:

@@ -7,6 +7,7 @@ import math
 from pathlib import Path
 
 import pytest
+from inotify_simple import Event, flags
 
 from tenfold.frontends.sync.disk import notifiers, scanning, watching
 from tenfold.frontends.sync.disk.notifiers import Inotify, WholeTree
@@ -67,6 +68,17 @@ async def test_changes_are_heard_in_new_renamed_and_replaced_directories(tmp_pat
         await edit("c/b/x"), await edit("a/b/x")
         (tmp_path / "a/b/x").unlink()
         await until(lambda: "a/b/x" not in tree.nodes)
+
+
+async def test_renames_are_paired_even_if_they_interleave_and_an_arrival_is_no_departure(tmp_path, monkeypatch):
+    renames = []
+    with contextlib.closing(notifier := Inotify(tmp_path, lambda _: None, lambda *ends: renames.append(ends))):
+        notifier.enter("", str(tmp_path))
+        left, came, watch = flags.MOVED_FROM, flags.MOVED_TO, notifier._watches[""]
+        events = (left, 1, "a"), (left, 2, "b"), (came, 3, "from outside"), (came, 1, "A"), (came, 2, "B")
+        monkeypatch.setattr(notifier._inotify, "read", lambda timeout: [Event(watch, *event) for event in events])
+        notifier._read()
+    assert renames == [("a", notifiers.ELSEWHERE), ("b", notifiers.ELSEWHERE), ("a", "A"), ("b", "B")]
 
 
 async def test_exactly_what_is_synced_is_watched(tmp_path):

@@ -1,6 +1,7 @@
 """What the members' commands share: naming a place on the grid, and connecting to it."""
 
 import argparse
+import re
 import signal
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
@@ -17,6 +18,8 @@ PLACE = "a cap, CAP/sub/name, or alias:sub/name"
 TIME = "as it was at this time, such as 2027-01-08T14:30 (ISO 8601; local unless it has a zone)"
 VERSION = "this version, from 'tenfold history'"
 SALVAGE = "take what any three servers have, even if it is old"
+_STEERING = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069\ud800-\udfff]")
+"""Control characters, line separators, what reverses the text that follows, and bytes that are not UTF-8."""
 
 Command = Callable[["Grid", argparse.Namespace], Awaitable[int | None]]
 
@@ -78,4 +81,4 @@ async def source_at(grid: "Grid", place: str, *, salvage: bool) -> "GridPath":
 
 def shown(name: str) -> str:
     """A name that anyone may have chosen, on one line and unable to steer the terminal."""
-    return name if name.isprintable() else repr(name)
+    return repr(name) if _STEERING.search(name) else name

@@ -11,15 +11,13 @@ import msgspec
 
 from tenfold.base.tasks import Tasks
 from tenfold.client.api.grid import Grid, connect
-from tenfold.client.api.joining import begin_as_member
-from tenfold.client.api.usage import own_usage
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.moves.leaving import HOME
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.stored.asking import is_unmade
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.records import read_record, write_record
-from tenfold.errors import BadInputError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, TenfoldError
+from tenfold.frontends.app import first_use
 from tenfold.frontends.app.folder import RunningFolder
 from tenfold.frontends.app.listings import Listings
 from tenfold.frontends.app.needs import Notifier, needs_of, news_of_bin
@@ -67,12 +65,17 @@ class RunningDevice:
         self._stack, self._tasks = AsyncExitStack(), Tasks[str]()
         self._connecting = asyncio.Lock()
         self._keys: bytes | None = None
+        self.is_first: bool | None = None
+        """Whether the member's files are those of this device's secret. None until the servers have told."""
+        self._joining, self._has_tried = asyncio.Lock(), asyncio.Event()
 
     async def start(self) -> None:
         await self.connect()
         self._tasks.start("looking", self._keep_looking())
         if self.has_joined:
             self._tasks.start("joining", self._keep_joining())
+        else:
+            self._has_tried.set()
 
     async def connect(self) -> None:
         """Starts all anew if the device has joined or got a new key since the last call. A command may do either."""
@@ -82,22 +85,21 @@ class RunningDevice:
                 return
             self.grid = await self._stack.enter_async_context(connect(self.home))
             await self._stop_folders()
-            self.has_joined, self._keys = True, keys
+            self.has_joined, self._keys, self.is_first = True, keys, None
             self.folders = {top: self._started(top) for top in self.settings.folders}
 
-    async def finish_joining(self) -> bool:
-        """Makes a new member's first saves, if those were cut off.
+    async def finish_joining(self, *, anew: bool = False) -> bool:
+        """Returns False if the invitation has been used on another device. Raises if the servers cannot tell."""
+        async with self._joining:
+            if not self.is_first:
+                self.is_first = await first_use.finish_joining(self.grid, self.home, anew=anew)
+            return self.is_first
 
-        Returns False if the member stores something, but not under this device's secret. Another device may then have
-        joined with the same invitation meanwhile.
-        """
-        if not await is_unmade(self.grid.aliases.directory.file):
-            return True
-        if (await own_usage(self.grid.peers)).used_bytes:
-            return not await is_unmade(self.grid.aliases.directory.file)
-        if not await begin_as_member(self.home):
-            raise UnavailableError("joining is not finished, because the servers do not answer")
-        return True
+    async def is_second(self) -> bool:
+        """Whether that is known, after one try. A device that has folders is past the question."""
+        if not self.settings.folders:
+            await self._has_tried.wait()
+        return self.is_first is False and not self.settings.folders
 
     async def leave(self) -> None:
         """So that the device can join again. Its keys are only put aside."""
@@ -178,9 +180,12 @@ class RunningDevice:
     async def _keep_joining(self) -> None:
         """Until that is finished, the invitation would work on another device."""
         while True:
-            with suppress(TenfoldError):
-                await self.finish_joining()
-                return
+            try:
+                with suppress(TenfoldError):
+                    await self.finish_joining()
+                    return
+            finally:
+                self._has_tried.set()
             await asyncio.sleep(_JOIN_S)
 
     async def _keep_looking(self) -> None:

@@ -34,11 +34,11 @@ class RunningFolder:
         work = until_one_ends(self._keep_syncing(), self._stop.wait())
         self._ended = asyncio.run_coroutine_threadsafe(work, self._thread.loop)
 
-    def status(self) -> Status:
-        """What an earlier run left never passes for all being saved."""
+    def status(self, *, scanning: bool = False) -> Status:
+        """What an earlier run left never passes for all being saved. `scanning` is slow, but misses no late write."""
         try:
             check_not_bare(self.top, self._home)
-            status, is_paused = read_running_status(self.top), read_choices(self.top).is_paused
+            status, is_paused = read_running_status(self.top, scanning=scanning), read_choices(self.top).is_paused
         except (TenfoldError, OSError) as error:
             return with_health(Status(), _health_after(error))
         if is_paused:  # The folder itself says so only a moment later.

@@ -19,8 +19,8 @@ from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY, MAY_
 from tenfold.frontends.sync.leaving_out.ignoring import OWN_FOLDER, original_of
 from tenfold.frontends.sync.memory.copies import MissingError
 from tenfold.frontends.sync.reporting.health import State
-from tenfold.frontends.sync.reporting.status import IN_DOUBT, MAYBE_MOVED, STRANDED, Status, is_running
-from tenfold.frontends.sync.trees import HOLDS_CODE, TOP
+from tenfold.frontends.sync.reporting.status import IN_DOUBT, MAYBE_MOVED, STRANDED, Hindrance, Status, is_running
+from tenfold.frontends.sync.trees import HOLDS_CODE, HOLDS_KEYS, TOP
 
 _MOST = 20
 """Of each kind, in one folder. Further ones show as these are settled."""
@@ -49,9 +49,12 @@ def needs_of(top: Path, status: Status) -> Iterator[Need]:
             address=link("conflict", folder=top, copy=copy),
         )
     if status.state not in (State.PAUSED, State.OFFLINE):
-        for path, cause in islice(status.problems.items(), _MOST):
-            if path != TOP:
-                yield _of_problem(top, path, cause)
+        for hindrance in Hindrance:
+            if paths := [path for path, one in status.hindrances.items() if one is hindrance]:
+                yield _of_hindrance(hindrance, paths)
+        others = (pair for pair in status.problems.items() if pair[0] != TOP and pair[0] not in status.hindrances)
+        for path, cause in islice(others, _MOST):
+            yield _of_problem(top, path, cause)
     doubted = Counter(path.partition("/")[0] for path, rule in status.kept_out.items() if rule.startswith(MAY_BE))
     for path, count in islice(((at, count) for at, count in doubted.items() if count > 1), _MOST):
         advice = "A private file has gone while Tenfold was stopped, and may be among them under another name."
@@ -94,6 +97,24 @@ def unsharing(warning: str) -> str:
     return ""
 
 
+def _of_hindrance(hindrance: Hindrance, paths: list[str]) -> Need:
+    """One for all of its paths."""
+    waiting = (
+        f"“{min(paths) or '.'}”" + (f" and {len(paths) - 1:,} more are" if paths[1:] else " is") + " not synced yet"
+    )
+    if hindrance is Hindrance.OUTAGE:
+        advice = "There is nothing for you to do. You can go on working, and Tenfold goes on when they are back."
+        return Need("Some of the servers are down", advice, waiting)
+    if hindrance is Hindrance.READ_ONLY:
+        advice = "Move your changes to a folder of your own, or ask for a code that lets you make changes."
+        return Need("Changes are refused in a folder that you may only read", advice, waiting)
+    advice = (
+        "Delete files that you no longer need, or ask your cooperative for more room."
+        " A file that a colleague made counts as theirs, so then they must."
+    )
+    return Need("There is no room for some of your changes", advice, waiting, "Look through your files", link("files"))
+
+
 def _of_problem(top: Path, path: str, cause: str) -> Need:
     release = link("release", folder=top, path=path)
     keeping = f"Your copy is only on this computer now. To save it as your own, give it another name in {top}."
@@ -107,9 +128,10 @@ def _of_problem(top: Path, path: str, cause: str) -> Need:
         return Need(
             f"“{path}” has been deleted by its owner", f"{keeping} Or ask them to put it back, and share it again."
         )
-    if cause == HOLDS_CODE:
+    if cause in (HOLDS_CODE, HOLDS_KEYS):
         advice = "Whoever gets that can read and change all your files. So it is not sent. Move it out of this folder."
-        return Need(f"“{path}” has a recovery code in it", advice, "", "Sync it all the same", release)
+        secret = "a recovery code" if cause == HOLDS_CODE else "a computer's keys"
+        return Need(f"“{path}” has {secret} in it", advice, "", "Sync it all the same", release)
     return Need(f"“{path}” is not synced", "Once this is mended, Tenfold tries again by itself.", cause)
 
 
@@ -124,19 +146,9 @@ def _of_whole(top: Path, status: Status) -> Need | None:
         advice = "Nothing is synced until Tenfold has compared all its files afresh. Nothing is lost by that."
         address = link("mend", folder=top)
         return Need(f"Tenfold's notes on “{top.name}” are damaged", advice, "", "Compare afresh", address)
-    if status.state is State.REFUSED and "quota" in status.cause:
-        advice = (
-            "Delete files that you no longer need, or ask your cooperative for more room."
-            " A file that a colleague made counts as theirs, so then they must."
-        )
-        title = "There is no room for some of your changes"
-        return Need(title, advice, action="Look through your files", address=link("files"))
-    if status.state is State.REFUSED:
-        advice = (
-            "If a colleague shared this, move your changes to a folder of your own, or ask for a code that lets you"
-            " make changes. Otherwise ask your cooperative."
-        )
-        return Need(f"Changes in “{top.name}” are refused", advice, status.cause)
+    causes = (status.problems.get(path, "") for path in status.hindrances)
+    if status.state is State.REFUSED and not any(cause.startswith(status.cause) for cause in causes):
+        return Need(f"Changes in “{top.name}” are refused", "Ask your cooperative, or whoever shared it.", status.cause)
     if status.cause == str(MissingError(top)):
         advice = f"Nothing has been deleted from Tenfold. Plug its disk in, or move it back to {top}."
         return Need(f"“{top.name}” is missing", advice, "", "Fetch all of it again", link("refill", folder=top))

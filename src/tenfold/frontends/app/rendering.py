@@ -1,6 +1,7 @@
 """Templates, and how addresses, places, times and errors are written in them. Every value is escaped."""
 
 import hashlib
+import re
 from urllib.parse import urlencode
 
 import jinja2
@@ -8,11 +9,14 @@ import jinja2
 from tenfold.base.secrets import without_secrets
 from tenfold.base.times import show_time
 from tenfold.client.directory.moves.leaving import HOME
+from tenfold.client.directory.names import MAX_NAME_BYTES
 from tenfold.client.directory.path import GridPath
 from tenfold.config.units import show_size
 from tenfold.errors import TenfoldError
 from tenfold.frontends.app.wording import for_the_app
 from tenfold.frontends.sync.reporting.health import printable
+
+_ENDING = re.compile(r"(\.tar)?\.(?!\d+\Z)\w{1,16}\Z")
 
 
 def render(template: str, /, **values: object) -> str:
@@ -48,6 +52,13 @@ def sentence(text: str) -> str:
 
 def name_of(place: GridPath) -> str:
     return place.name or ("My files" if place.root == HOME else str(place).removesuffix(":"))
+
+
+def marked(name: str, words: str) -> str:
+    """The name with these words before its ending, and cut short if need be. `v1.2` has no ending."""
+    ending = found[0] if (found := _ENDING.search(name, 1)) else ""
+    tail = f" ({words}){ending}"
+    return name.removesuffix(ending).encode()[: MAX_NAME_BYTES - len(tail.encode())].decode(errors="ignore") + tail
 
 
 def _way_to(place: GridPath) -> list[GridPath]:

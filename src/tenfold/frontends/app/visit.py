@@ -114,7 +114,10 @@ Handler = Callable[[Visit], Awaitable[web.StreamResponse]]
 
 
 class Pages:
-    """A module's handlers. Until the device has joined, all but the one for joining lead to that."""
+    """A module's handlers. Until the device has joined, all but the one for joining lead to that.
+
+    If its invitation has been used on another device, they lead to the page that says so.
+    """
 
     def __init__(self) -> None:
         self.routes: list[web.RouteDef] = []
@@ -127,6 +130,8 @@ class Pages:
                     await visit.device.connect()
                     if visit.device.has_joined == (page == "join"):
                         return visit.go("" if visit.device.has_joined else "join")
+                    if page not in ("join", "used", "leave") and await visit.device.is_second():
+                        return visit.go("used")
                     if method == "GET":
                         return await handler(visit)
                     with _changing(visit):

@@ -27,6 +27,8 @@ class Choices(msgspec.Struct):
     """By path, the identity of a local directory that the member has said is the grid's shared one."""
     skipped: dict[str, str] = {}
     """By path, the directories to leave off. Each has its identity on the grid, once known, to follow it by."""
+    saved_first: list[str] = []
+    """Those of them whose files on this disk are to be merged first, though they have never been synced."""
     unskipped: list[str] = []
     """Until a pass has taken them up. What they lack may have been deleted while they were skipped."""
     deleted: list[str] = []

@@ -25,7 +25,7 @@ from tenfold.frontends.sync.reporting.status import (
     is_running,
     read_status,
 )
-from tenfold.frontends.sync.trees import HOLDS_CODE, TOP, above
+from tenfold.frontends.sync.trees import HOLDS_CODE, HOLDS_KEYS, TOP, above
 
 RELEASE_S = 10.0
 """A running folder that is busy for longer takes a release up after the command has ended."""
@@ -61,7 +61,7 @@ def release(places: list[Path], pin: str = "") -> None:
         if (problem := statuses[top].problems.get(path, "")).startswith(IN_DOUBT):
             with changing_choices(top) as choices:
                 choices.vouched[path] = identities[place]
-        elif problem == HOLDS_CODE:
+        elif problem in (HOLDS_CODE, HOLDS_KEYS):
             with changing_choices(top) as choices:
                 choices.codes.append(path)
         elif statuses[top].kept_out.get(path, "").startswith(STRANDED):

@@ -22,6 +22,7 @@ TWINS = "two names here differ only in their Unicode form; rename one"
 HOLDS_CODE = (
     "it has a recovery code, which opens all of a member's files. Move it away, or see 'tenfold sync --release'"
 )
+HOLDS_KEYS = "it has the secret keys of a device or a server. Move it away, or see 'tenfold sync --release'"
 UNKNOWN = b"\0"
 """A content that nothing has."""
 DELETED = b"\0deleted:"

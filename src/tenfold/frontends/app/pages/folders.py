@@ -54,18 +54,9 @@ async def pick(visit: Visit) -> web.Response:
 async def add(visit: Visit) -> web.Response:
     place, top = visit.place, _local(visit)
     _check_new(visit, top)
-    answers = {name: visit[name] for name in ("choose", "merge", "make", "anew")} | {"at": place, "top": top}
-    if not (visit["anew"] or await visit.device.finish_joining()):
-        return visit.page(
-            "ask",
-            question="Has your invitation been used on another computer?",
-            effect="Tenfold has files of yours that this computer cannot open. To get them here, join again with the"
-            " recovery code that the other computer shows. Otherwise the two never see each other's files.",
-            answer="Join with my recovery code",
-            action=link("leave"),
-            other=(link("add-folder", **answers | {"anew": True}), "Go on without those files"),
-            back="./",
-        )
+    answers = {name: visit[name] for name in ("choose", "merge", "make")} | {"at": place, "top": top}
+    if not await visit.device.finish_joining():
+        return visit.go("used")
     if not visit["make"] and _may_be_unplugged(top, visit.device.home):
         return visit.page(
             "ask",
@@ -101,14 +92,6 @@ async def add(visit: Visit) -> web.Response:
     return visit.go("", f"{top} is now among your folders. This page says when all that is in it is saved.")
 
 
-@pages("POST", "leave")
-async def leave(visit: Visit) -> web.Response:
-    if await visit.device.finish_joining():
-        raise BadInputError("this computer has files of its own by now, so it keeps its keys")
-    await visit.device.leave()
-    return visit.go("join")
-
-
 def _check_new(visit: Visit, top: Path) -> None:
     check_top(top, visit.device.home)
     if Path.home().resolve().is_relative_to(top):
@@ -119,6 +102,8 @@ def _check_new(visit: Visit, top: Path) -> None:
     for other in visit.device.folders.values():
         if top.is_relative_to(other.top):
             raise BadInputError(f"{top} is synced already, with {other.top}; choose another folder")
+        if other.top.is_relative_to(top):
+            raise BadInputError(f"{top} holds {other.top}, which is synced already; first stop syncing that")
 
 
 def _may_be_unplugged(top: Path, home: Path) -> bool:
@@ -140,7 +125,9 @@ def _local(visit: Visit) -> Path:
         bare = bare[1:-1]
     if not bare or "\0" in text:
         raise BadInputError("give the folder's name")
-    exact, tidy = ((Path.home() / os.path.expanduser(one)).resolve() for one in (text, bare))
+    exact, tidy = (Path(os.path.realpath(Path.home() / os.path.expanduser(one))) for one in (text, bare))
+    if any(map(os.path.islink, (tidy, *tidy.parents))):
+        raise BadInputError(f"{tidy} is a link that leads back to itself; choose another folder")
     return exact if exact.is_dir() else tidy
 
 
@@ -246,8 +233,11 @@ async def skip(visit: Visit) -> web.Response:
     deleted = await _missing_here(visit) if visit["deleted"] else []
     if deleted and visit["deleted"] != mark_of(deleted):
         raise ConflictError("the folder has changed since you looked, so nothing was done")
-    with changing_choices(top := visit.folder.top) as choices:
-        choices.skipped.setdefault(directory_in(top, visit["path"]), identity)
+    check_not_bare(top := visit.folder.top, visit.device.home)
+    with changing_choices(top) as choices:
+        if (path := directory_in(top, visit["path"])) not in choices.skipped and _on_disk(top, path).is_dir():
+            choices.saved_first.append(path)
+        choices.skipped.setdefault(path, identity)
         choices.deleted += deleted
     visit.device.note_skipped()
     return visit.go(
@@ -259,7 +249,8 @@ async def skip(visit: Visit) -> web.Response:
 async def unskip(visit: Visit) -> web.Response:
     if visit["meant"]:
         await _listed(visit)
-    with changing_choices(top := visit.folder.top) as choices:
+    check_not_bare(top := visit.folder.top, visit.device.home)
+    with changing_choices(top) as choices:
         choices.unskip([directory_in(top, visit["path"])])
     return visit.go("keep", f"“{visit['path']}” is now kept on this computer.", **_listed_in(visit))
 

@@ -1,9 +1,12 @@
 """The first page: whether all is saved, what is moving, and what needs the member. And the app's own switches."""
 
+import asyncio
+
 from aiohttp import web
 
 from tenfold.frontends.app import login
 from tenfold.frontends.app.needs import needs_of, news_of_bin, unsharing
+from tenfold.frontends.app.rendering import link
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.reporting.health import State
 from tenfold.frontends.sync.reporting.status import SKIPPED
@@ -47,16 +50,28 @@ async def switch_login(visit: Visit) -> web.Response:
 
 @pages("GET", "quit")
 async def ask_to_quit(visit: Visit) -> web.Response:
-    effect = "Nothing is synced until you start it again. Your files stay where they are."
-    statuses = {one.top: one.status() for one in visit.device.folders.values()}
-    if unsaved := [top for top, status in statuses.items() if status.state is not State.SYNCED or status.kept_out]:
-        effect = f"Not all that is in {unsaved[0]} is known to be saved to Tenfold yet. {effect}"
-    if visit.device.changes:
-        effect = f"An upload or another change is still under way, and would be left unfinished. {effect}"
-    return visit.page("ask", question="Quit Tenfold?", effect=effect, answer="Quit", back="./")
+    return _quit_page(visit, await _unsaved(visit, others=visit.device.changes))
+
+
+async def _unsaved(visit: Visit, *, others: int) -> str:
+    """A warning, if one is due. `others` is how many other requests are changing something."""
+    warnings = ["An upload or another change is still under way, and would be left unfinished."] * bool(others)
+    for folder in list(visit.device.folders.values()):
+        status = await asyncio.to_thread(folder.status, scanning=True)
+        if status.state is not State.SYNCED or status.kept_out:
+            return " ".join([*warnings, f"Not all that is in {folder.top} is known to be saved to Tenfold yet."])
+    return " ".join(warnings)
+
+
+def _quit_page(visit: Visit, warning: str) -> web.Response:
+    effect = f"{warning} Nothing is synced until you start it again. Your files stay where they are.".strip()
+    action = link("quit", warned=bool(warning))
+    return visit.page("ask", question="Quit Tenfold?", effect=effect, answer="Quit", action=action, back="./")
 
 
 @pages("POST", "quit")
 async def end(visit: Visit) -> web.Response:
+    if not visit["warned"] and (warning := await _unsaved(visit, others=visit.device.changes - 1)):
+        return _quit_page(visit, warning)
     visit.device.stop.set()
     return web.Response(text="Tenfold has stopped. You can close this page.\n")

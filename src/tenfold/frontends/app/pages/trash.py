@@ -1,6 +1,5 @@
 """Moving things into the trash, and out of it."""
 
-import os
 from typing import Any
 
 from aiohttp import web
@@ -11,7 +10,7 @@ from tenfold.client.directory.trash.listing import Trashed
 from tenfold.client.directory.trees.walking import Place, Walk
 from tenfold.config.units import show_size
 from tenfold.errors import ConflictError
-from tenfold.frontends.app.rendering import link, mark_of, name_of
+from tenfold.frontends.app.rendering import link, mark_of, marked, name_of
 from tenfold.frontends.app.visit import Pages, Visit
 from tenfold.frontends.sync.acting.following import has_ended
 from tenfold.frontends.sync.grid.grid_tree import node_of
@@ -100,11 +99,10 @@ async def empty(visit: Visit) -> web.Response:
 
 
 async def _free_name(place: GridPath) -> str:
-    stem, ending = os.path.splitext(place.name)
-    name, number = f"{stem} (from the trash){ending}", 1
+    name, number = marked(place.name, "from the trash"), 1
     while await (place.parent / name).find():
         number += 1
-        name = f"{stem} (from the trash {number}){ending}"
+        name = marked(place.name, f"from the trash {number}")
     return name
 
 

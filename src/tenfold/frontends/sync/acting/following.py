@@ -62,6 +62,14 @@ async def has_ended(grid: Grid, node: Remote) -> bool:
     return is_removed(header) or pointer.is_closed(header)
 
 
+async def _may_be_renamed_over(grid: Grid, node: Remote) -> bool:
+    """The first file of a name then becomes a pointer. A later one is deleted, but keeps its history."""
+    try:
+        return bool((await _header_of(grid, node)).section(Tag.SUCCESSOR))
+    except DeletedError:
+        return True
+
+
 def _may_have_been_conditional(item: Item) -> bool:
     """`rm -r` removes a tree whatever it has, and colleagues may go on working in that."""
     is_tree = item.entry.kind is Kind.DIRECTORY
@@ -73,7 +81,8 @@ async def _is_listed(grid: Grid, was: Remote, version: bytes) -> bool:
     """Whether enough holders keep that version of the file. It takes one round trip, unlike a whole history."""
     await (lists := Lists(grid.peers, bytes.fromhex(was.identity))).ask(lists.holders.servers)
     offer = lists.offers.get(bytes.fromhex(version.decode()))
-    return offer is not None and sum(listed.is_whole for listed in offer.by_server.values()) > LIARS
+    listings = offer.by_server.values() if offer else ()
+    return sum(listed.is_whole and not listed.is_only_held for listed in listings) > LIARS
 
 
 class Following:
@@ -106,8 +115,8 @@ class Following:
             elif cap := self._remote.tree.cap_of(was.identity) or await self._find_removed(path, was.identity):
                 if (await self._grid.file(cap).stat()).last_change.encode() == version:
                     return True
-            elif now and (await _header_of(self._grid, was)).section(Tag.SUCCESSOR):
-                cap = now.cap  # That was renamed over it, and its history goes back to it.
+            elif now and await _may_be_renamed_over(self._grid, was):
+                cap = now.cap  # Its history goes back to that file, unless that is no longer listed.
             return isinstance(cap, WriteCap) and await _is_listed(self._grid, was, version)
         return False
 

@@ -5,7 +5,7 @@ import errno
 import math
 import shutil
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 
 from tenfold.base import system
@@ -24,11 +24,12 @@ RESERVE_BYTES, RESERVE_PART = 100_000_000, 0.01
 class Quota:
     """Once the servers have refused so many new bytes, as many or more are refused here, until there may be room.
 
-    There may be once more is free, or something has gone to the trash, which gives way. What goes there outside the
-    folder is not seen, so the servers get another try after `PROBE_S`.
+    There may be once more is free, or something has gone to the trash, which gives way. A device's folders tell each
+    other of that through a file's time. What goes there in other ways is not seen, so the servers get another try
+    after `PROBE_S`.
     """
 
-    def __init__(self, grid: Grid) -> None:
+    def __init__(self, grid: Grid, home: Path | None = None) -> None:
         self._grid, self._asking = grid, asyncio.Lock()
         self._refusal = RefusedError()
         self._refused_bytes = math.inf
@@ -36,12 +37,18 @@ class Quota:
         self._free_bytes = math.inf
         self._own: set[str] = set()
         """The paths that were refused. Any other file that exists may be charged to a colleague."""
+        self._removals = home and home / "synced" / "last-removal"
+        self._removal_before_ns = 0
+        """Its time when the refused step began."""
 
     @asynccontextmanager
     async def spending(self, step: Step) -> AsyncIterator[None]:
         """Around any step."""
         needed = _growth_of(step)
         is_own = step.do is Do.ADD_REMOTE or step.path in self._own
+        removal_ns = self._last_removal_ns() if needed > 0 else self._removal_before_ns
+        if removal_ns != self._removal_before_ns:
+            self.forget()
         if is_own and needed >= self._refused_bytes and not await self._may_have_room(needed):
             raise self._refusal.with_traceback(None)
         try:
@@ -51,11 +58,19 @@ class Quota:
                 self._own.add(step.path)
                 if needed < self._refused_bytes:
                     self._refusal, self._refused_bytes, self._refused_at = error, needed, system.now()
-                    self._asked_at = -math.inf
+                    self._asked_at, self._removal_before_ns = -math.inf, removal_ns
             raise
         self._own.discard(step.path)
         if step.do in REMOVALS:
             self.forget()
+        if step.do is Do.REMOVE_REMOTE and self._removals:
+            with suppress(OSError):  # A device's folder may be read-only.
+                self._removals.touch()
+
+    def _last_removal_ns(self) -> int:
+        with suppress(OSError):
+            return self._removals.stat().st_mtime_ns if self._removals else 0
+        return 0
 
     def forget(self) -> None:
         self._refused_bytes = math.inf

@@ -41,10 +41,11 @@ class Folder:
     """
 
     def __init__(self, top: Path, home: Path | None, member: str = "") -> None:
+        check_not_bare(top, home)
+        top = Path(os.path.realpath(top))  # It may have been moved since the start, with a symlink left in its place.
         self._member = member
         self.top, self.own = top, top / OWN_FOLDER
         self._incoming = self.own / "incoming"
-        check_not_bare(top, home)
         with ExitStack() as stack:
             self.own.mkdir(0o700, parents=True, exist_ok=True)
             self._lock = stack.enter_context(open(self.own / LOCK_FILE, "ab"))

@@ -21,7 +21,7 @@ ELSEWHERE = "/"
 """Where a rename leads while its other end is unknown, as it stays if that is not watched."""
 OPEN_S, CLOSED_S = 0.5, 2.0
 """For so long the notice of a write, or of a close, is believed. A truncation by name has no close."""
-_MOST_WRITES = 10_000
+_MOST_WRITES, _MOST_MOVING = 10_000, 1000
 _SHARED_DISKS = "nfs", "cifs", "smb", "fuse.", "9p", "virtiofs", "vboxsf", "ceph", "afs", "lustre", "gpfs", "drvfs"
 
 
@@ -57,8 +57,9 @@ class Inotify:
         self._mask |= flags.MODIFY | flags.CLOSE_WRITE | flags.DONT_FOLLOW | flags.ONLYDIR | flags.EXCL_UNLINK
         self._overflow, self._removed = flags.Q_OVERFLOW, flags.IGNORED
         self._inotify, self._on_change, self._on_rename = INotify(), on_change, on_rename
-        self._moving = 0, ""
-        """The cookie and the old path of the last rename."""
+        self._moved_from = flags.MOVED_FROM
+        self._moving: dict[int, str] = {}
+        """By cookie, the old paths of the last renames whose other ends have not come. Two renames may interleave."""
         self._modified, self._closed, self._touched = flags.MODIFY, flags.CLOSE_WRITE, flags.ATTRIB
         self._start = os.path.join(top, "")
         self._writes: dict[str, tuple[bool, float]] = {}
@@ -98,11 +99,13 @@ class Inotify:
                 self._on_change(TOP)
             elif not event.mask & self._removed and (path := self._paths.get(event.wd)) is not None:
                 path = child_of(path, fold(event.name)) if event.name else path
-                if event.cookie and event.cookie == self._moving[0]:
-                    self._on_rename(self._moving[1], path)
-                elif event.cookie:
-                    self._moving = event.cookie, path
+                if event.mask & self._moved_from:
+                    self._moving[event.cookie] = path
+                    if len(self._moving) > _MOST_MOVING:
+                        del self._moving[next(iter(self._moving))]
                     self._on_rename(path, ELSEWHERE)
+                elif event.cookie in self._moving:
+                    self._on_rename(self._moving.pop(event.cookie), path)
                 self._note_write(path, event.mask)
                 self._on_change(path)
 

@@ -15,7 +15,7 @@ from tenfold.frontends.sync.disk import databases, fingerprint
 from tenfold.frontends.sync.disk.content import digest_of, stamp_of
 from tenfold.frontends.sync.disk.system import identity_of, is_open_for_writing, keeps_births
 from tenfold.frontends.sync.disk.watching import Watcher
-from tenfold.frontends.sync.leaving_out.codes import holds_recovery_code
+from tenfold.frontends.sync.leaving_out.codes import check_no_secret
 from tenfold.frontends.sync.leaving_out.displaced import Displaced
 from tenfold.frontends.sync.leaving_out.exclusions import INNER, LAST_COPY, PRIVATE, Exclusions, Spare
 from tenfold.frontends.sync.leaving_out.ignoring import (
@@ -29,7 +29,6 @@ from tenfold.frontends.sync.leaving_out.ignoring import (
 )
 from tenfold.frontends.sync.trees import (
     ENDED,
-    HOLDS_CODE,
     LEFT_OUT,
     OTHER_DISK,
     TOP,
@@ -100,7 +99,7 @@ class LocalTree:
         self.stranded: dict[str, list[str]] = {}
         """By each of those that is on the disk, its files that no list leaves out."""
         self.allowed_codes: Container[str] = ()
-        """The paths that may be sent though they hold a recovery code."""
+        """The paths that may be sent though they hold a recovery code or keys."""
         self.scanned_s = 0.0
         """When the last full scan began."""
         self._watcher = watcher or Watcher(top)
@@ -404,8 +403,8 @@ class LocalTree:
         settled = told is None and not is_open and age_ns > (MAPPED_NS if is_open is None else SETTLED_NS)
         digest, executable = digest_of(place, found.st_size), bool(found.st_mode & stat.S_IXUSR)
         is_new = not ((was := self._synced.get(path)) and was.local.content == digest)
-        if is_new and path not in self.allowed_codes and holds_recovery_code(place, found.st_size):
-            raise BadInputError(HOLDS_CODE)
+        if is_new and path not in self.allowed_codes:
+            check_no_secret(place, found.st_size)
         return Local(kind, digest, identity, executable, found.st_size, stamp_of(found), settled)
 
     def _skip(self, directory: str, reason: str) -> None:

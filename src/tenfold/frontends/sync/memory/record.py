@@ -96,6 +96,11 @@ def _inode(path: Path) -> int:
     return 0
 
 
+def _code_of(error: sqlite3.Error) -> int:
+    """The primary result code. Python gives none with its own errors, such as for text that is not UTF-8."""
+    return getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
+
+
 class UnwritableError(TenfoldError):
     """The disk is full or failing, which may pass."""
 
@@ -132,14 +137,14 @@ class Record:
         self.inode, self._log_inode = _inode(self.path), _inode(self._log)
 
     def _load(self) -> None:
-        with self._explaining():
+        with self._explaining(), self._reading_anything():
             self._run("PRAGMA locking_mode = EXCLUSIVE")  # It then needs no shared memory, which some disks lack.
             (written_in,) = self._run("PRAGMA user_version").fetchone()
         if written_in > FORMAT:
             raise BadInputError(f"{self.path} was written by a newer release of Tenfold")
-        with self._explaining():
+        with self._explaining(), self._reading_anything():
             if self._run("PRAGMA integrity_check(1)").fetchone() != ("ok",):
-                raise sqlite3.DatabaseError
+                raise self._damaged()
             legacy.note_unknown_pasts(self._connection, written_in)
             self._connection.executescript(_TABLES)
             self.synced = Tree[Synced]()
@@ -302,10 +307,25 @@ class Record:
     def _explaining(self) -> Iterator[None]:
         try:
             yield
+        except sqlite3.DatabaseError as error:
+            if (code := _code_of(error)) in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
+                raise self._damaged() from None
+            if isinstance(error, sqlite3.OperationalError) and code != sqlite3.SQLITE_ERROR:
+                raise UnwritableError(f"{self.path} cannot be used: {error}") from None
+            raise
+
+    @contextmanager
+    def _reading_anything(self) -> Iterator[None]:
+        """While the file is opened, a missing column or a row that makes no sense is damage. Later it is a bug."""
+        try:
+            yield
         except sqlite3.OperationalError as error:
-            if getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) == sqlite3.SQLITE_ERROR:  # Bad text or schema.
-                raise DamagedError(self.path) from None
-            raise UnwritableError(f"{self.path} cannot be used: {error}") from None
-        except (sqlite3.DatabaseError, msgspec.DecodeError, ValueError, TypeError, LookupError, AttributeError):
-            self.is_restored = True  # Most likely, and its log must not be played into it in any case.
+            if _code_of(error) != sqlite3.SQLITE_ERROR:
+                raise
             raise DamagedError(self.path) from None
+        except (sqlite3.IntegrityError, msgspec.DecodeError, ValueError, TypeError, LookupError):
+            raise self._damaged() from None
+
+    def _damaged(self) -> DamagedError:
+        self.is_restored = True  # Most likely, and its log must not be played into it in any case.
+        return DamagedError(self.path)

@@ -22,8 +22,9 @@ same, and *vacates* that name first. Otherwise the new one would take over its c
 Only its identity says whether a directory is new, so the outcome is the same as if a pass had come in between.
 
 Where identities do not last, or the record has none, a directory may be either. If the grid's is shared, the folder's
-is then *in doubt*, and changes nothing there until the member vouches for it. It is not in doubt if it holds just what
-was synced, or has its old inode and a file that has not been touched since.
+is then *in doubt*, and changes nothing there until the member vouches for it. While that question is open, nothing is
+fetched into it, and if it leaves the folder the grid's stays. It is not in doubt if it holds just what was synced, or
+has its old inode and a file that has not been touched since.
 The same doubt arises if a shared directory has taken the name on the grid, unless `unshare` made it from the old one.
 One that is new on both sides is in no doubt if it has only the readers of the directory above.
 
@@ -115,6 +116,7 @@ class Do(enum.Enum):
 
 
 TO_GRID = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE
+_TO_FOLDER = Do.FETCH, Do.ADD_LOCAL, Do.MOVE_LOCAL
 REMOVALS = Do.REMOVE_LOCAL, Do.REMOVE_REMOTE
 
 
@@ -169,7 +171,7 @@ def plan(
     holding = {synced[at].local.identity for top in skipped if top in remote for at in above(top) if at in synced}
     paths = {*local, *remote, *synced} if paths is None else paths
     planning = _Planning(Tree.of(local), Tree.of(remote), Tree.of(synced), attempts, paths, is_new, links, ended)
-    if lost := planning.revived() + planning.unmounted() + planning.superseded():
+    if lost := planning.revived() + planning.unmounted() + planning.superseded() + planning.disowned():
         return [Step(Do.MERGE, path) for path in lost]
     if followed := planning.followed():
         return followed
@@ -411,6 +413,12 @@ class _Planning:
         """Links whose directories have come by another name. Their records would hold up the fetch there."""
         return [path for path in self._there.unlike if path in self._synced and self._remote[path].skip == LINKED]
 
+    def disowned(self) -> list[str]:
+        """Directories that have left the folder while in doubt. That says nothing about the grid's, or their files."""
+        here = self._here
+        gone = (path for path in here.gone if here.was[path].kind is Kind.DIRECTORY and not here.was[path].identity)
+        return sorted(path for path in gone if path and not is_within(path, self._skipped))
+
     def followed(self) -> list[Step]:
         """Records the moves that this device has made in the folder just before it was cut off."""
         begun = ((at, one.followed) for at in self._here.gone & self._attempts.keys() for one in self._attempts[at])
@@ -516,6 +524,7 @@ class _Planning:
                 asked |= reached
             else:
                 left.append(step)
+        left = [step for step in left if step.do not in _TO_FOLDER or not asked & {*above(step.path), *above(step.to)}]
         return left + [self._step(Do.ASK, path) for path in sorted(asked)]
 
     def hopeless(self, steps: list[Step]) -> set[str]:

@@ -71,7 +71,9 @@ class Pulse:
     """The process's side of it. Times are by the wall clock, which goes on while a laptop sleeps."""
 
     def __init__(self, top: Path) -> None:
-        self._path, self._logs = top / OWN_FOLDER / _FILE, False
+        self._path = top / OWN_FOLDER / _FILE
+        self.logs = False
+        """Whether it says when something goes wrong, as a process that goes on running must."""
         self.health = read_health(top, running=False)
         self.error: TenfoldError | None = None
         """Why the last attempt to reach the grid failed, if it did."""
@@ -100,10 +102,7 @@ class Pulse:
         answered_at: Callable[[], float],
         can_connect: Callable[[], bool],
     ) -> None:
-        """For a process that goes on running, which also says when something goes wrong.
-
-        `answered_at` is when any server last answered anything. A line that is only slow keeps that moving.
-        """
+        """`answered_at` is when any server last answered anything. A line that is only slow keeps that moving."""
 
         async def notice_silence() -> None:
             while True:
@@ -112,7 +111,6 @@ class Pulse:
                 if answered_at() == before:
                     self.error, self._round_s = self.error or UnavailableError(_NO_ANSWER), 0.0
 
-        self._logs = True
         while True:
             before = answered_at()
             await asyncio.sleep(PROBE_PAUSE_S if self.error else 1)
@@ -145,7 +143,7 @@ class Pulse:
             msgspec.structs.replace(now, contact_s=was.contact_s, time_s=was.time_s) != was
             or abs(now.time_s - was.time_s) >= BEAT_S
         ):
-            if cause not in (was.cause, "", LOOKING) and self._logs:
+            if cause not in (was.cause, "", LOOKING) and self.logs:
                 log.warning("%s: %s", state, cause)
             self.health = now
             with suppress(OSError):

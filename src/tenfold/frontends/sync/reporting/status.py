@@ -1,5 +1,6 @@
 """What a member sees of a synced folder. The process that syncs it keeps this in a file there."""
 
+import enum
 import os
 import shlex
 import time
@@ -11,7 +12,15 @@ import msgspec
 
 from tenfold.base import system
 from tenfold.client.directory.entry import Kind
-from tenfold.errors import BadInputError
+from tenfold.errors import (
+    BadInputError,
+    BygoneError,
+    NotFoundError,
+    OutcomeUnknownError,
+    ReadOnlyError,
+    RefusedError,
+    UnavailableError,
+)
 from tenfold.frontends.sync.disk import databases, fingerprint
 from tenfold.frontends.sync.disk.bin import DAYS, Binned, bin_of, count_binned
 from tenfold.frontends.sync.disk.folder import LOCK_FILE
@@ -34,6 +43,21 @@ STRANDED = "it is skipped on this device, so nothing here is saved of"
 MAYBE_MOVED = "; if it was deleted, see 'tenfold sync --release'"
 _FILE = "status.json"
 _NO_RULE = "it is a socket, a pipe, a database's side file, or this device's own folder"
+
+
+class Hindrance(enum.StrEnum):
+    """A cause that holds up many paths at once."""
+
+    OUTAGE = "outage"
+    QUOTA = "quota"
+    READ_ONLY = "read-only"
+
+    @classmethod
+    def of(cls, error: Exception) -> "Hindrance | None":
+        if isinstance(error, RefusedError):
+            return cls.READ_ONLY if isinstance(error, ReadOnlyError) else cls.QUOTA if error.short_bytes else None
+        is_passing = isinstance(error, UnavailableError | OutcomeUnknownError)
+        return cls.OUTAGE if is_passing and not isinstance(error, NotFoundError | BygoneError) else None
 
 
 class Status(msgspec.Struct):
@@ -68,6 +92,8 @@ class Status(msgspec.Struct):
     fingerprint: int = 0
     """Of the folder, if nothing waits."""
     bin: Binned = Binned()
+    hindrances: dict[str, Hindrance] = {}
+    """By path, for those of the problems that have one."""
 
 
 def write_status(top: Path, status: Status) -> None:
@@ -84,14 +110,14 @@ def read_status(top: Path) -> Status:
             path for path in status.kept_out if os.path.isdir(top / path) and not os.path.islink(top / path)
         ]
     status.running, status.bin = is_running(top), count_binned(top)
-    if status.fingerprint and not _is_as_left(top, status):
-        status.waiting = {TOP: UNSEEN}
-    return with_health(status, read_health(top, running=status.running))
+    return with_health(_with_unseen(top, status), read_health(top, running=status.running))
 
 
-def read_running_status(top: Path) -> Status | None:
-    """For one who asks often about a folder that runs, and so watches its files itself. It looks at none of them."""
-    return (status := _last_written(top)) and with_health(status, read_health(top, running=True))
+def read_running_status(top: Path, *, scanning: bool = False) -> Status | None:
+    """For one who asks often about a folder that runs, and so watches its files itself."""
+    if not (status := _last_written(top)):
+        return None
+    return with_health(_with_unseen(top, status) if scanning else status, read_health(top, running=True))
 
 
 def _last_written(top: Path) -> Status | None:
@@ -109,10 +135,11 @@ def is_running(top: Path) -> bool:
     return False
 
 
-def _is_as_left(top: Path, status: Status) -> bool:
+def _with_unseen(top: Path, status: Status) -> Status:
     with suppress(OSError):
-        return fingerprint.of_disk(top, status.left_out | status.kept_out) == status.fingerprint
-    return False
+        if not status.fingerprint or fingerprint.of_disk(top, status.left_out | status.kept_out) == status.fingerprint:
+            return status
+    return msgspec.structs.replace(status, waiting={TOP: UNSEEN})
 
 
 def with_health(status: Status, health: Health) -> Status:
