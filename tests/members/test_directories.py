@@ -209,6 +209,13 @@ def test_ls_shows_a_name_as_text(cli, root):
     assert cli("ls", root.cap()).text == r"'a\x1b[2J\nb'"
 
 
+def test_ls_quotes_no_space_or_joiner_of_ordinary_writing_but_does_a_reversal(cli, root):
+    names = ["9.41\u202fAM.png", "議事録\u3000一月", "نامه\u200cها", "n°\u00a012"]
+    for name in (*names, "photo\u202egpj.exe"):
+        (root / name).create()
+    assert set(cli("ls", root.cap()).text.split("\n")) == {*names, r"'photo\u202egpj.exe'"}
+
+
 def test_the_recovery_code_alone_brings_aliases_and_files_back(cli, fails, grid, second_device):
     other = {"TENFOLD_HOME": str(second_device)}
     assert cli("alias", "create", "papers").stdout == cli("mkdir", "papers:2027").stdout == b""

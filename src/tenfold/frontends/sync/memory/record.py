@@ -41,6 +41,11 @@ CREATE TABLE IF NOT EXISTS unknown_past (path TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS unsettled (path TEXT PRIMARY KEY, is_changed INTEGER) WITHOUT ROWID;
 PRAGMA user_version = {FORMAT};
 """
+_ALL_COLUMNS = """
+SELECT synced.path, node, attempts.path, attempt, key, value, times.path, times, content, unknown_past.path,
+unsettled.path, is_changed FROM synced, attempts, notes, times, past, unknown_past, unsettled LIMIT 0
+"""
+"""It fails if damage has changed a table, which no later statement must be the first to find."""
 _KINDS = {kind.value: kind for kind in Kind}
 _T = TypeVar("_T")
 
@@ -147,6 +152,7 @@ class Record:
                 raise self._damaged()
             legacy.note_unknown_pasts(self._connection, written_in)
             self._connection.executescript(_TABLES)
+            self._run(_ALL_COLUMNS)
             self.synced = Tree[Synced]()
             with closing(self._run("SELECT * FROM synced")) as rows:  # An open cursor would keep the file locked.
                 for path, raw in rows:
