@@ -210,7 +210,7 @@ def test_ls_shows_a_name_as_text(cli, root):
 
 
 def test_ls_quotes_no_space_or_joiner_of_ordinary_writing_but_does_a_reversal(cli, root):
-    names = ["9.41\u202fAM.png", "議事録\u3000一月", "نامه\u200cها", "n°\u00a012"]
+    names = ["9.41\u202fAM.png", "議事録\u3000一月", "\u0645\u06cc\u200c\u0631\u0648\u0645", "n°\u00a012"]
     for name in (*names, "photo\u202egpj.exe"):
         (root / name).create()
     assert set(cli("ls", root.cap()).text.split("\n")) == {*names, r"'photo\u202egpj.exe'"}

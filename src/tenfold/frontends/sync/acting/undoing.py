@@ -132,8 +132,11 @@ async def keep(grid: Grid, holder: Directory, entry: Entry, place: str, suspicio
 
 async def bring_back(
     remote: RemoteTree, owed: Mapping[str, Note], folder: Folder, local: LocalTree, top: str = TOP
-) -> None:
-    """Takes these out of the trashes under `top`, unless a name is in use again. It may be cut off and repeated."""
+) -> bool:
+    """Takes these out of the trashes under `top`, unless a name is in use again. It may be cut off and repeated.
+
+    Returns whether the trashes had any.
+    """
 
     async def holder_of(item: Item) -> Directory:
         place = grid.path(remote.top) / "/".join(item.place.names)
@@ -162,6 +165,7 @@ async def bring_back(
         await each([item for names, item in latest.items() if len(names) == depth], restore, _AT_ONCE)
     if latest:
         remote.doubt_all(top, files=False)  # Directories may have been made on the way.
+    return bool(latest)
 
 
 async def _put_back(remote: RemoteTree, local: LocalTree, kept: Entry, note: Note, scratch: str) -> bool:
