@@ -21,6 +21,10 @@ SMALL_BYTES = 72 << 10
 """A larger edit waits until those ahead are confirmed, since it would have to be sent again if one of them failed."""
 
 
+class Deferred(Exception):
+    """An edit raises this if its caller will apply it again or give it up, and so learns nothing about the base."""
+
+
 class Results(Struct):
     """What the edits of a batch gave when they were applied to one draft."""
 
@@ -31,6 +35,10 @@ class Results(Struct):
     @property
     def all_failed(self) -> bool:
         return all(failure for _, failure in self.each)
+
+    @property
+    def all_deferred(self) -> bool:
+        return all(isinstance(failure, Deferred) for _, failure in self.each)
 
     def stat_within(self, saved: Stat) -> Stat:
         """What the callers are told. It holds no later edit, or their next `if_version` would overwrite that unseen."""

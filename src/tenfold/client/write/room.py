@@ -10,7 +10,7 @@ from tenfold.base.waiting import Signal, abandon
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.edits import Edit
+from tenfold.client.write.edits import Deferred, Edit
 from tenfold.errors import OutcomeUnknownError, RefusedError
 from tenfold.format.refusal import Reason
 from tenfold.protocol.file.accounting import share_bytes
@@ -25,11 +25,11 @@ _OLD_COPY_S = PIN_S + 10
 """So long after a file was sealed again, servers may still have the copy that was read for it."""
 
 
-class _Behind(Exception):
+class _Behind(Deferred):
     """An earlier edit is waiting for room."""
 
 
-class NeedsFirst(Exception):
+class NeedsFirst(Deferred):
     """An edit raises this to be applied again after some other save of its file. It fails if that does."""
 
     def __init__(self, work: Callable[[], Awaitable[bool]]) -> None:
