@@ -33,9 +33,9 @@ def open_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@open_bug("any four councillors make a certificate")
-@simulated(servers=14, group_bits=0, converges=False)
-async def test_four_councillors_who_hold_nothing_cannot_take_a_group_over(world):
+@open_bug("any eight councillors make a certificate")
+@simulated(servers=18, group_bits=0, converges=False)
+async def test_eight_councillors_who_hold_nothing_cannot_take_a_group_over(world):
     holders = world.holders(file := await world.device().create(b"precious"))
     liars, view = [server for server in world.servers if server not in holders], view_on(holders[0], file)
     for forged in list(seizures(view, Group(0, 0), liars[0], liars, world.roster.serial))[1:2]:

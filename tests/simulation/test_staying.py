@@ -232,7 +232,7 @@ async def test_the_doubts_of_stand_ins_do_not_make_up_for_a_fourth_share(world):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-@simulated(servers=13, group_bits=0)
+@simulated(servers=14, group_bits=0)
 async def test_a_read_waits_for_the_stand_ins_of_four_holders_that_cut_a_save_off(world, fault):
     file, hand, _, starved = await unfinished(world, 6)
     for server in hand.holders[6:]:

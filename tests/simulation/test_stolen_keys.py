@@ -48,10 +48,11 @@ async def end(world, servers, how):
 
 @pytest.mark.parametrize("how", ["retired", "revoked"])
 @pytest.mark.parametrize("holding", [True, False])
-@simulated(servers=14, group_bits=0)
-async def test_four_keys_of_servers_that_have_left_can_change_nothing(world, how, holding):
+@simulated(servers=18, group_bits=0)
+async def test_eight_keys_of_servers_that_have_left_can_change_nothing(world, how, holding):
     file = await world.device().create(b"precious")
-    old = [server for server in world.servers if (server in world.holders(file)) == holding][:4]
+    ranked = sorted(world.servers, key=lambda server: server in world.holders(file))
+    old = ranked[4:12] if holding else ranked[:8]
     await end(world, old, how)
     liar, *honest = holders = world.holders(file)
     view, group = view_on(liar, file), Group(0, 0)
@@ -63,11 +64,12 @@ async def test_four_keys_of_servers_that_have_left_can_change_nothing(world, how
     assert world.holders(file) == holders
 
 
-@simulated(servers=14, group_bits=0)
+@simulated(servers=18, group_bits=0)
 async def test_whoever_was_fooled_before_hearing_of_the_new_generation_recovers(world):
     file = await world.device().create(b"precious")
     liar, *holders = world.holders(file)
-    old, group, founding = holders[:4], Group(0, 0), world.roster
+    group, founding = Group(0, 0), world.roster
+    old = [*holders[:4], *[server for server in world.servers if server not in (liar, *holders)][:4]]
     await end(world, old, "revoked")
     first, true = View.first(founding, group), view_on(liar, file)
     for forged in seizures(first, group, liar, old, 1):
@@ -123,10 +125,10 @@ async def test_revoked_keys_cannot_make_four_replaced_holders_their_own_council(
     await file.replace(b"v2")
     view = view_on(stale[0], file)
     old = [server for server in world.servers if server.key in view.everyone and server not in world.holders(file)]
-    old = [server for server in old if server not in stale][:4]
+    old = [server for server in old if server not in stale]
     world.amend(revoked=tuple(server.key for server in old))
     council = Council(1, tuple(server.key for server in stale))
-    forged = replace(view, councils=(signed(council, certificates.about_council(council), group, old),))
+    forged = replace(view, councils=(signed(council, certificates.about_council(council), group, [*old, stale[0]]),))
     for server in stale:
         await tell(stale[stale.index(server) - 1], server, group, forged)
         assert view_on(server, file) == forged
@@ -135,7 +137,7 @@ async def test_revoked_keys_cannot_make_four_replaced_holders_their_own_council(
     assert await read_from(world, file, stale) is None
 
 
-@simulated(servers=14, group_bits=0)
+@simulated(servers=18, group_bits=0)
 async def test_the_slot_of_an_absent_holder_gives_revoked_keys_no_way_to_a_new_era(world):
     file = await world.device().create(b"precious")
     liar, *honest, absent = holders = world.holders(file)

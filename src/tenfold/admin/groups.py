@@ -201,7 +201,7 @@ def find_blockage(
     """`views` are those of the `short_groups`, and `polls` those of the `unpolled_groups`.
 
     The rules are the servers' own, in `protocol/membership/quorum.py`. To replace a holder they must poll the council,
-    and a majority of it must record the change. A revoked key counts toward that majority, and never toward a poll.
+    and enough of it must record the change. A revoked key counts toward those, and never toward a poll.
     """
     needed, councillors, counts = Counter[bytes](), Counter[bytes](), Counter[str]()
     up = dict.fromkeys(answers, True)
@@ -218,7 +218,9 @@ def find_blockage(
             unpolled = not quorum.is_polled(view, up)
             if group in polls:  # This also shows who has lost a disk, and so counts for less.
                 unpolled = not quorum.is_answered(view, polls[group], roster.barred, current=True)
-            if len(able) < WRITE_QUORUM and (unpolled or not quorum.is_recorded(view, up, roster.barred)):
+            if len(able) < WRITE_QUORUM and (
+                unpolled or not quorum.is_recorded(view, up, roster.barred, takeover=True)
+            ):
                 awaited += view.everyone
         gone = () if unpolled else roster.barred
         if silent := [key for key in dict.fromkeys(awaited) if key not in answers and key not in gone]:

@@ -141,10 +141,14 @@ class Groups:
         return known is not None and quorum.none_replaced(known.view, view, slots.values())
 
     def are_poll(self, index: bytes, witnesses: Iterable[bytes], view: View | None = None, spare: int = 0) -> bool:
-        """Whether the council is so small that no change can have been published without one of these."""
+        """Whether the council is so small that no change can have been published without one of these.
+
+        A newcomer among them takes a real poll, which shows whether it holds its slot.
+        """
         known = self._of(index)
         view = view or quorum.to_poll(known.view, known.group, self.roster)
-        return quorum.is_polled(view, dict.fromkeys(witnesses, True), spare=spare)
+        informed = dict.fromkeys(witnesses, True)
+        return known.view.newcomers.isdisjoint(informed) and quorum.is_polled(view, informed, spare=spare)
 
     def largest_council(self, index: bytes) -> Council:
         """Of those that a poll must hear."""

@@ -1,12 +1,15 @@
-"""Why a peer's view is believed. Three servers cannot depose a holder, restart it on paper or name a council.
+"""Why a peer's view is believed. Seven servers cannot depose a holder, restart it on paper or name a council.
 
-Each such change needs a *certificate*: the signatures of four servers that have been on the group's council, so that at
-least one is honest. `server/membership/endorsing.py` says when a server signs.
+Each such change needs a *certificate*: the signatures of eight servers that have been on the group's council. Three
+lying holders and four lying stand-ins are then too few. `server/membership/endorsing.py` says when a server signs.
 
 Every tenure and council has a *generation*, which is a roster's serial, and a later one outranks all of an earlier one.
 A key signs only for the generations before its server was retired or revoked. So old certificates stay valid, but
 once a group has moved to a new generation, nothing that such keys can sign raises its view. The same goes for a key
 that its server has replaced, as all do when the keeper changes.
+
+Before `Roster.eight_sign_from`, four signed. Those certificates stay valid in the same way, and lose their power in the
+same way.
 """
 
 from collections.abc import Iterable
@@ -15,14 +18,20 @@ import msgspec
 
 from tenfold.format.crypto import Signer, is_signed
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.view import MAX_COUNCILS, Certificate, Council, Tenure, Term, View
 
-ENDORSERS = LIARS + 1
+ENDORSERS = 8
+_EARLIER_ENDORSERS = 4
 
 Subject = tuple[str, object]
+
+
+def endorsers(roster: Roster, generation: int) -> int:
+    """How many must sign a certificate of that generation."""
+    since = roster.eight_sign_from
+    return _EARLIER_ENDORSERS if since is None or generation < since else ENDORSERS
 
 
 def about_tenure(slot: int, tenure: Tenure) -> Subject:
@@ -93,7 +102,7 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
 def _check(certificate: Certificate | None, subject: Subject, generation: int, group: Group, roster: Roster) -> None:
     """A roster does not know who may sign in generations after its own, so those have to wait for the newer one."""
     signers = _signers(certificate, subject, generation, group, roster)
-    if sum(roster.may_endorse(key, group, generation) for key in signers) < ENDORSERS:
+    if sum(roster.may_endorse(key, group, generation) for key in signers) < endorsers(roster, generation):
         raise Refusal(Reason.NOT_ADMITTED, f"the {subject[0]} has no certificate")
 
 

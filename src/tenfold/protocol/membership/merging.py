@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from tenfold.protocol.membership.placement import free_spot
-from tenfold.protocol.membership.roster import Roster, ServerEntry, ServerKeys
+from tenfold.protocol.membership.roster import EIGHT_SIGN_FROM, Roster, ServerEntry, ServerKeys
 
 SHUT_OUT_AGAIN = "shut-out-again"
 """A section of one roster alone: the start of each key that it was told to revoke, and found revoked already."""
@@ -57,6 +57,8 @@ def merged(
         reaches=larger(own.reaches_so_far(), grid.reaches_so_far()),
         ends={key: end for key, end in larger(own.ends, grid.ends).items() if key in own.ends and key in grid.ends},
     )
+    if own.eight_sign_from != grid.eight_sign_from:  # Four may have signed in the other line, so it starts anew.
+        both = replace(both, sections={name: raw for name, raw in both.sections.items() if name != EIGHT_SIGN_FROM})
     roster = both.amended(
         salt,
         servers=tuple(servers),

@@ -17,11 +17,14 @@ from tenfold.protocol.membership.envelope import Envelope
 from tenfold.protocol.membership.keepers import KeeperTerm, Successions, first_serial, keeper_after, leads_on, term_of
 from tenfold.protocol.membership.keepers import Key as Key
 from tenfold.protocol.membership.placement import BUCKET_BITS, RINGS, Group, Placement, bits_for, extra_bits
+from tenfold.protocol.wire.features import PROTOCOL_6
 
 FORMAT = 3
 FIRST_FORMAT = 1
 """The same, up to `rings`."""
 MARK_BYTES = 8
+EIGHT_SIGN_FROM = "eight-sign-from"
+"""The section that holds `Roster.eight_sign_from`."""
 _UNREADABLE = msgspec.DecodeError, UnicodeDecodeError, RecursionError
 
 
@@ -190,6 +193,10 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         """The next roster, with these fields changed. Servers accept no other kind. `salt` goes into its mark."""
         founders = tuple(self.founding.servers) if self.founded else ()
         roster = replace(self, serial=self.serial + 1, founders=founders, least_bits=self.placement.bits, **changes)
+        if PROTOCOL_6 in roster.features:
+            since = self.eight_sign_from if self.founded else 0
+            noted = (roster.serial if since is None else since).to_bytes(8)
+            roster = replace(roster, sections=roster.sections | {EIGHT_SIGN_FROM: noted})
         roster = replace(roster, mark=_mark(salt + msgspec.msgpack.encode(roster)), ancestors=tuple(sorted(self.line)))
         dropped = [replace(server, retired=True) for server in self.servers if server.key not in roster.by_key]
         servers = tuple(replace(one, keys=replace(one.keys, term=roster.term)) for one in (*roster.servers, *dropped))
@@ -203,11 +210,22 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         """Whether a server's signature counts in a certificate of that generation, which is a roster's serial."""
         return generation < self.ends.get(key, self.serial + 1) and self.has_sat(key, group)
 
+    @property
+    def eight_sign_from(self) -> int | None:
+        """The first generation whose certificates need eight signatures. None while four are enough in all.
+
+        It starts anew with each keeper, since servers may have obeyed a thief's roster that asked for four.
+        """
+        noted = self.sections.get(EIGHT_SIGN_FROM)
+        if PROTOCOL_6 not in self.features or (noted is None and self.founders):
+            return None
+        return max(first_serial(self.term), min(int.from_bytes(noted or b""), self.serial))
+
     def generation(self, group: Group) -> int:
-        """The first generation for which no retired, revoked or replaced key can sign in this group."""
+        """The first generation in which eight must sign, and no retired, revoked or replaced key can, in this group."""
         if group not in self._generations:
             ends = (end for key, end in self._ends_in_term if self.has_sat(key, group))
-            self._generations[group] = max(ends, default=first_serial(self.term))
+            self._generations[group] = max(first_serial(self.term), self.eight_sign_from or 0, *ends)
         return self._generations[group]
 
     @cached_property

@@ -40,7 +40,7 @@ class Certificate(Record, frozen=True):
     """Servers' signatures. They hold for `group` and for the groups that it later splits into."""
 
     group: Group
-    signatures: Annotated[tuple[tuple[Key, Signature], ...], msgspec.Meta(max_length=4)]
+    signatures: Annotated[tuple[tuple[Key, Signature], ...], msgspec.Meta(max_length=8)]
 
 
 class Tenure(Record, frozen=True):
@@ -136,6 +136,11 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def bidders(self) -> tuple[bytes, ...]:
         """Whose word can count, by share number. A bidder differs from the holder only while it takes over."""
         return tuple(bid.tenure.server for bid in self.bids)
+
+    @cached_property
+    def newcomers(self) -> frozenset[bytes]:
+        """The bidders that have no certificate yet for holding their slots."""
+        return frozenset(bidder for bidder, holder in zip(self.bidders, self.servers, strict=True) if bidder != holder)
 
     @cached_property
     def everyone(self) -> tuple[bytes, ...]:

@@ -78,7 +78,7 @@ def receipt(seat: Seat, asker: bytes, slot: int) -> bytes | None:
 async def _may_hold(seat: Seat, request: Endorse, tenure: Tenure) -> bool:
     """The council's receipts show that the bid is published and has no rival. Without them, this server publishes it.
 
-    The asker chose the receipts, so a bare majority of them would not do.
+    The asker chose the receipts, so a bare majority of them would not do. Three more are also enough for a takeover.
     """
     if not certificates.may_hold(seat.view, request.slot, tenure):
         return False
@@ -96,16 +96,20 @@ async def _may_hold(seat: Seat, request: Endorse, tenure: Tenure) -> bool:
 
 async def _publishes(seat: Seat, slot: int, tenure: Tenure) -> bool:
     """One publication serves every bid that was in it, since whoever asks now could have asked then."""
-    is_queued = seat.publishing.locked()
+    is_queued, takeover = seat.publishing.locked(), tenure.server != seat.holders[slot]
+
+    def is_published() -> bool:
+        return takeover in seat.published and certificates.may_hold(seat.published[takeover], slot, tenure)
+
     async with seat.publishing:
-        if seat.published and certificates.may_hold(seat.published, slot, tenure):
+        if is_published():
             return True
-        if seat.published or not is_queued:  # Or requests would pile up behind publications that fail.
-            view, seat.published = seat.view, None
+        if seat.published.pop(takeover, None) or not is_queued:  # Or requests pile up behind publications that fail.
+            view = seat.view
             with suppress(Setback):
-                await joining.publish(seat, view)
-                seat.published = view
-        return seat.published is not None and certificates.may_hold(seat.published, slot, tenure)
+                await joining.publish(seat, view, takeover=takeover)
+                seat.published[takeover] = view
+        return is_published()
 
 
 async def _may_take(seat: Seat, asker: bytes, slot: int, is_silent: Callable[[bytes], bool]) -> bool:

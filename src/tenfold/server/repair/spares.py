@@ -1,4 +1,4 @@
-"""Having stand-ins keep spare copies of a group's shares, while too few holders are left to admit them."""
+"""Having stand-ins keep spare copies of a group's shares, while too few servers are up to give them slots."""
 
 from contextlib import suppress
 
@@ -6,7 +6,7 @@ from tenfold.base.tasks import Tasks
 from tenfold.base.waiting import together
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.peers.timing import LATE_S
-from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.file.danger import patience_s
 from tenfold.protocol.file.summary import is_ahead
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
@@ -31,20 +31,22 @@ class Spares:
         self._membership = membership
         self._contacts = membership.contacts
         self._reviews = reviews
-        self._due_at: dict[Group, float] = {}
+        self._due_at: dict[tuple[Group, int], float] = {}
+        """By group and number of absent holders, since each further one shortens the wait."""
         self._keepers: dict[Group, dict[int, bytes]] = {}
         self._tasks: Tasks[Group] = Tasks()
 
     def tick(self) -> None:
         now, due_at = self._contacts.host.now(), {}
         for seat in self._membership.seats():
-            if self._absent_slots(seat):
-                due_at[seat.group] = self._due_at.get(seat.group, now + STUCK_S)
-                if due_at[seat.group] <= now:
-                    due_at[seat.group] = now + REPEAT_S
+            if away := len(self._absent_slots(seat)):
+                case = seat.group, away
+                due_at[case] = self._due_at.get(case, now + max(STUCK_S, patience_s(away)))
+                if due_at[case] <= now:
+                    due_at[case] = now + REPEAT_S
                     self._tasks.start(seat.group, self._place(seat))
         self._due_at = due_at
-        self._keepers = {group: self._keepers.get(group, {}) for group in due_at}
+        self._keepers = {group: self._keepers.get(group, {}) for group, _ in due_at}
 
     async def close(self) -> None:
         await self._tasks.close()
@@ -52,7 +54,7 @@ class Spares:
     def _absent_slots(self, seat: Seat) -> list[int]:
         """None unless it falls to this server to have them covered."""
         present = self._membership.present(seat.holders)
-        if seat.slot == NO_SLOT or len(present) + 1 >= WRITE_QUORUM or min(present, default=-1) < seat.slot:
+        if seat.slot == NO_SLOT or min(present, default=-1) < seat.slot:
             return []
         return [slot for slot in range(TOTAL_SHARES) if slot not in (seat.slot, *present)]
 
