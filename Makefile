@@ -1,8 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
+PYTEST := $(BIN)/pytest --numprocesses auto --maxprocesses 24 --dist worksteal
 SOURCES := pyproject.toml constraints.txt $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*/*.c src/tenfold/*/*.h)
 
-.PHONY: setup demo test test-newest-python test-oldest-dependencies lint wheels test-wheels clean
+.PHONY: setup demo test quick quick-tests slow-list test-newest-python test-oldest-dependencies lint wheels test-wheels clean
 
 setup: .venv/ready
 
@@ -20,7 +21,18 @@ demo: setup
 
 test: setup
 	scripts/install-system-packages test
-	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
+	$(PYTEST)
+
+# For one folder: make quick ONLY=tests/sync
+quick: setup
+	$(MAKE) --no-print-directory --jobs 2 lint quick-tests
+
+quick-tests: setup
+	$(PYTEST) --quick --quiet $(ONLY)
+
+slow-list: setup
+	scripts/install-system-packages test
+	$(PYTEST) --list-slow
 
 test-newest-python:
 	scripts/install-system-packages build

@@ -4,11 +4,24 @@ import contextlib
 import itertools
 import os
 import shutil
+import time
 
 import pytest
 
 from tenfold.grid import ports
 from tests.live_grid import LiveGrid
+
+pytest_plugins = ["tests.slow"]
+
+_DAY_S, _LONGEST_TEST_S = 86_400, 300
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol():
+    """No test spans midnight UTC. Real servers would hold what it deletes afterwards."""
+    if (left_s := -time.time() % _DAY_S) < _LONGEST_TEST_S:
+        time.sleep(left_s + 1)
+    return (yield)
 
 
 def pytest_configure():
