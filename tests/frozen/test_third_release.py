@@ -2,6 +2,7 @@
 
 import hashlib
 import sqlite3
+import zlib
 from contextlib import closing
 
 import msgspec
@@ -59,11 +60,12 @@ def test_a_synced_folder_remembers_what_both_sides_had(frozen):
     with closing(sqlite3.connect(lock.with_name("synced.db"))) as record, record:
         for key, value in notes.items():
             record.execute("UPDATE notes SET value = ? WHERE key = ?", [str(value).encode(), key])
-        local, remote = msgspec.msgpack.decode(
+        local, remote, *checksum = msgspec.msgpack.decode(
             *record.execute("SELECT node FROM synced WHERE path = 'inner'").fetchone()
         )
         local[2] = identity_of(folder / "inner", (folder / "inner").stat())
-        record.execute("UPDATE synced SET node = ? WHERE path = 'inner'", [msgspec.msgpack.encode([local, remote])])
+        row = [local, remote, *(zlib.crc32(msgspec.msgpack.encode([local, remote])) for _ in checksum)]
+        record.execute("UPDATE synced SET node = ? WHERE path = 'inner'", [msgspec.msgpack.encode(row)])
     with LiveGrid(frozen.folder) as servers, tenfold.connect_blocking(servers.home) as grid:
         (directory := grid.open("synced:")).stat()
         log = grid.open(log_of(directory.twin))
