@@ -1,7 +1,9 @@
 """The status page of a real grid."""
 
 import contextlib
+import re
 import subprocess
+from urllib.parse import urlsplit
 
 from tenfold.grid import ports
 from tests.live_grid import TENFOLD
@@ -15,7 +17,8 @@ def status_page(grid):
     command = [*TENFOLD, "status", "--serve", f"127.0.0.1:{port}", "--home", grid.home]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
-            assert process.stdout.readline() == f"Open http://127.0.0.1:{port}/\n"
-            yield port
+            said = process.stdout.readline()
+            assert re.fullmatch(rf"Open http://127\.0\.0\.1:{port}/[0-9a-f]{{32}}/\n", said)
+            yield urlsplit(said.split()[1])
         finally:
             process.terminate()

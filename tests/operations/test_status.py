@@ -100,9 +100,9 @@ def made_up_grid(*changes):
     return series_of(generate_latest(GridCollector(Overview.of(1, list(statuses.items())), statuses, 0)))
 
 
-def scrape(port):
-    with closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
-        connection.request("GET", "/metrics")
+def scrape(url):
+    with closing(http.client.HTTPConnection(url.netloc)) as connection:
+        connection.request("GET", f"{url.path}metrics")
         return connection.getresponse().read()
 
 
@@ -119,7 +119,7 @@ def test_servers_that_are_seldom_awake_are_named_by_status_doctor_and_an_alert(m
         time.sleep(6)
         grid.resume(0, 1, 2, 3)
         time.sleep(0.3)
-        series = series_of(scrape(port))
+        series = series_of(scrape(url))
         missed = {name: series[name] for name in series if re.search('missed_ratio.*"server-[0-3]"', name)}
         return (
             sum(float(value) > 0 for value in missed.values()) == 4
@@ -131,7 +131,7 @@ def test_servers_that_are_seldom_awake_are_named_by_status_doctor_and_an_alert(m
         )
 
     grid = make_grid(12)
-    with status_page(grid) as port:
+    with status_page(grid) as url:
         assert_firing(tmp_path, wait_for(named_everywhere, 600), {"ServerUnreliable": 4})
 
 
@@ -139,15 +139,13 @@ def test_one_address_has_the_metrics_of_the_whole_grid(make_grid, tmp_path):
     grid = make_grid()
     grid.cli("put", "-", stdin=b"text")
     cooperative = grid.folder / "cooperative"
-    with status_page(grid) as port:
-        wait_for(lambda: b'tenfold_files{shares="10"} 1.0' in scrape(port))
+    with status_page(grid) as url:
+        wait_for(lambda: b'tenfold_files{shares="10"} 1.0' in scrape(url))
         address = f"127.0.0.1:{ports.reserve_new(grid.folder, 1)[0]}"
         tenfold("coop", "admit", HOSTILE_NAME, "--address", address, "--disk", "1 TB", "--dir", cooperative)
         grid.cli("publish", cooperative / "roster")
-        wait_for(
-            lambda: Counter(re.findall(rb"^tenfold_server_up.* (.)\.0", scrape(port), re.M)) == {b"0": 1, b"1": 10}
-        )
-        metrics = scrape(port)
+        wait_for(lambda: Counter(re.findall(rb"^tenfold_server_up.* (.)\.0", scrape(url), re.M)) == {b"0": 1, b"1": 10})
+        metrics = scrape(url)
     subprocess.run(["promtool", "check", "metrics"], input=metrics, check=True)
     series = series_of(metrics)
     assert sum(name.startswith("tenfold_used_bytes{") for name in series) == 10

@@ -23,8 +23,8 @@ def test_the_page_follows_the_grid_and_names_stay_text(make_grid, page):
     grid = make_grid()
     for number in range(3):
         grid.cli("put", "-", stdin=b"%d" % number)
-    with status_page(grid) as port:
-        page.goto(f"http://127.0.0.1:{port}/")
+    with status_page(grid) as url:
+        page.goto(url.geturl())
         expect(page.locator("#shares [data-shares='10'] b")).to_have_text("3")
         expect(page.locator("h1")).to_have_text("All is well")
         expect(page.locator("#up .figure")).to_have_text("10 of 10")
@@ -51,15 +51,26 @@ def test_the_page_says_what_to_do_about_lost_disks(make_grid, page):
     grid.command("down")
     grid.wipe(*range(7))
     grid.command("up")
-    with status_page(grid) as port:
-        page.goto(f"http://127.0.0.1:{port}/")
+    with status_page(grid) as url:
+        page.goto(url.geturl())
         expect(page.locator("h1")).to_have_text("1 group of files has lost too many disks")
         expect(page.locator("#advice")).to_contain_text("If disks are missing, put them back")
 
 
 def test_another_sites_name_for_this_machine_gets_nothing(shared_grid):
-    with status_page(shared_grid) as port:
-        for host, status in ((f"localhost:{port}", 200), (f"elsewhere.example:{port}", 421)):
-            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
-                connection.request("GET", "/", headers={"Host": host})
+    with status_page(shared_grid) as url:
+        for host, status in ((f"localhost:{url.port}", 200), (f"elsewhere.example:{url.port}", 421)):
+            with contextlib.closing(http.client.HTTPConnection(url.netloc)) as connection:
+                connection.request("GET", url.path, headers={"Host": host})
                 assert connection.getresponse().status == status
+
+
+def test_the_page_and_its_metrics_need_the_secret_address(shared_grid):
+    with status_page(shared_grid) as url:
+        wrong = ["/", "/metrics", f"/{'0' * 32}/", f"{url.path[:-2]}/metrics", "/%C3%A9"]
+        for path, status in (*((path, 403) for path in wrong), (url.path, 200), (f"{url.path}metrics", 200)):
+            with contextlib.closing(http.client.HTTPConnection(url.netloc)) as connection:
+                connection.request("GET", path)
+                assert connection.getresponse().status == status
+    with status_page(shared_grid) as again:
+        assert again.path == url.path

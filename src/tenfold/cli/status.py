@@ -18,6 +18,7 @@ from tenfold.config.device import load_device
 from tenfold.config.text import parse_address
 from tenfold.config.units import show_size
 from tenfold.errors import UnavailableError
+from tenfold.format.crypto import tagged_hash
 from tenfold.protocol.audit.naming import REMEMBERED_DAYS
 from tenfold.protocol.membership.approvals import has_own_key, needs_approval
 from tenfold.protocol.membership.handicaps import CLOSED
@@ -35,7 +36,7 @@ def add_status(parser: argparse.ArgumentParser) -> None:
         const=PAGE_ADDRESS,
         type=checked(parse_address),
         metavar="HOST:PORT",
-        help=f"serve a page that stays current, and /metrics for Prometheus (default: {PAGE_ADDRESS})",
+        help=f"serve a page that stays current, and metrics for Prometheus, at a secret address (default: {PAGE_ADDRESS})",
     )
     add_home(parser)
     parser.set_defaults(run=_status)
@@ -52,7 +53,10 @@ async def _status(arguments: argparse.Namespace) -> int:
             return found
 
         if arguments.serve:
-            await serve(arguments.serve, look, lambda: print(f"Open http://{arguments.serve}/", flush=True))
+            secret = tagged_hash("status-page", device.identity.signer.seed)[:16].hex()  # Scrapers need it to last.
+            await serve(
+                arguments.serve, secret, look, lambda: print(f"Open http://{arguments.serve}/{secret}/", flush=True)
+            )
             return 0
         grid, _ = await look()
     if arguments.json:

@@ -1,6 +1,10 @@
-"""Serves the page and the grid's metrics. Requests get the latest figures and cause no traffic on the grid."""
+"""Serves the page and the grid's metrics. Requests get the latest figures and cause no traffic on the grid.
+
+Whoever reaches the port could read the servers' addresses and contacts, so each address starts with a secret.
+"""
 
 import asyncio
+import hmac
 import re
 import sys
 import threading
@@ -25,7 +29,8 @@ HEADERS = {
 class PageServer(WebServer):
     latest: tuple[Stocktake, datetime]
 
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, secret: str) -> None:
+        self.prefix = f"/{secret}/"
         try:
             super().__init__(address, _Handler)
         except OSError as error:
@@ -54,11 +59,14 @@ class _Handler(BaseHTTPRequestHandler):
     timeout = 10
 
     def do_GET(self) -> None:
+        prefix, path = self.server.prefix, self.path.partition("?")[0]
         if not self.server.answers_to(self.headers.get("Host", "")):
             self.send_error(HTTPStatus.MISDIRECTED_REQUEST)
-        elif (path := self.path.partition("?")[0]) == "/":
+        elif not hmac.compare_digest(path[: len(prefix)].encode(), prefix.encode()):
+            self.send_error(HTTPStatus.FORBIDDEN, explain="Use the address that 'tenfold status --serve' printed")
+        elif path == prefix:
             self._send(self.server.page(), "text/html")
-        elif path == "/metrics":
+        elif path == f"{prefix}metrics":
             self._send(self.server.metrics(), "text/plain; version=0.0.4")
         else:
             self.send_error(HTTPStatus.NOT_FOUND)
@@ -75,9 +83,11 @@ class _Handler(BaseHTTPRequestHandler):
         """A page that reloads itself would fill the terminal."""
 
 
-async def serve(address: str, look: Callable[[], Awaitable[Stocktake]], on_ready: Callable[[], None]) -> None:
+async def serve(
+    address: str, secret: str, look: Callable[[], Awaitable[Stocktake]], on_ready: Callable[[], None]
+) -> None:
     """Runs until cancelled. While the servers cannot be asked, the last figures stay, with their time."""
-    with PageServer(address) as server:
+    with PageServer(address, secret) as server:
 
         async def refresh() -> None:
             server.latest = await look(), datetime.now().astimezone()
