@@ -1,4 +1,5 @@
 # Prometheus rules for Tenfold. The keeper scrapes 'tenfold status --serve' in a job named "tenfold-grid".
+# That job's metrics_path is the path that the command prints, followed by "metrics".
 # Servers' own metrics ports go in a job named "tenfold", and raise all but the first group.
 groups:
   - name: tenfold-keeper

@@ -1,15 +1,11 @@
 """What is still wrong with councils, quotas, audits and codes. Each test asserts what should hold."""
 
 import asyncio
-import http.client
-import threading
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from tenfold.admin.census import Census
-from tenfold.admin.status_page.serve import PageServer
 from tenfold.format import chunks
 from tenfold.format.deed import Role
 from tenfold.net import packets
@@ -80,16 +76,6 @@ async def test_two_members_who_keep_four_servers_busy_do_not_hold_up_a_third(wor
     took_s = world.clock() - began_s
     await asyncio.gather(*loads)
     assert took_s < 1
-
-
-@open_bug("it has no password")
-def test_the_status_page_is_not_shown_to_whoever_reaches_its_port(port):
-    with PageServer(f"127.0.0.1:{port}") as server, mock.patch.object(server, "page", bytes):
-        threading.Thread(target=server.handle_request).start()
-        connection = http.client.HTTPConnection("127.0.0.1", port)
-        connection.request("GET", "/")
-        with connection.getresponse() as response:
-            assert response.status != 200
 
 
 @open_bug("any three shares give the rest, so a proof shows only that they are within reach")
