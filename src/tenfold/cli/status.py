@@ -36,7 +36,7 @@ def add_status(parser: argparse.ArgumentParser) -> None:
         const=PAGE_ADDRESS,
         type=checked(parse_address),
         metavar="HOST:PORT",
-        help=f"serve a page that stays current, and metrics for Prometheus, at a secret address (default: {PAGE_ADDRESS})",
+        help=f"serve a live page and metrics for Prometheus, at a secret address (default: {PAGE_ADDRESS})",
     )
     add_home(parser)
     parser.set_defaults(run=_status)
