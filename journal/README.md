@@ -117,6 +117,7 @@ Each entry is one decision: the problem, the options with their numbers, and wha
 
 - [Following the bottleneck to 900 servers](scale.md)
 - [A thousand servers through a storm](a-thousand-servers.md)
+- [Where a save's time goes, on 1,000 servers](where-the-time-goes.md)
 - [Nights off, revocations and full disks](after-the-storm.md)
 - [The storm on 900 servers, with members' round trips](storm-on-home-lines.md)
 - [What servers say to each other in calm](chatter.md)
