@@ -131,3 +131,25 @@ def test_a_long_name_that_is_taken_can_be_put_back(shared_grid, computer):
     ann.cli("rm", f"home:{name}"), put(ann, {name: b"new"})
     ann.click("Trash", f"Put back: {name}", "Keep both"), ann.sees("is back")
     assert len(names(ann)) == 2
+
+
+def test_renaming_replaces_nothing_and_takes_no_blank_name(shared_grid, computer):
+    put(ann := computer("ann", invite(shared_grid)), {"draft": b"draft", "taken": b"taken"})
+    for name, words in ("taken", "exists"), (" ", "more than spaces"), ("final", "is now called “final”"):
+        ann.click("Files", "Rename: draft"), ann.page.get_by_label("New name").fill(name)
+        ann.click("Rename"), ann.sees(words)
+    assert names(ann) == {"final", "taken"} and ann.cli("get", "home:taken").stdout == b"taken"
+
+
+def test_a_share_that_has_ended_is_not_listed_as_shared(shared_grid, computer):
+    put(sam := computer("sam", invite(shared_grid, "Sam")), {"team/plan": b"plan"})
+    add_share(ann := computer("ann", invite(shared_grid)), sam.cli("cap", "read", "home:team").text, "team")
+    ann.click("Files"), ann.sees("Shared with you", ".list"), sam.cli("rm", "-r", "home:team")
+    ann.click("Files"), ann.sees("No longer shared with you", ".list")
+
+
+def test_a_conflict_says_which_version_this_computer_has_made(ann):
+    put(ann, {"plan": b"old"}), ann.has("plan", b"old"), ann.sees("All is saved", "h1"), ann.stop()
+    (ann.top / "plan").write_bytes(b"mine"), put(ann, {"plan": b"theirs"}), ann.start()
+    ann.has("plan", b"theirs"), wait_for(lambda: len(names(ann)) == 2, PATIENCE_S)
+    ann.click("Choose"), ann.sees("made on this computer", "#second")

@@ -62,10 +62,13 @@ def test_a_restored_copy_of_a_share_whose_link_has_gone_is_not_saved_unasked(a, 
     assert a.files() == {"ledgers/sums": b"sums"} and not on_grid() and a.status()["kept_out"].keys() == {"ledgers"}
 
 
-@pytest.mark.parametrize("by", ["a new device", "the app"])
+@pytest.mark.parametrize("by", ["a new device", "one that had another folder there", "the app"])
 def test_adding_a_folder_that_has_an_old_record_is_a_merge(a, b, root, on_grid, backup, by):
     (root / "Photos").remove(recursive=True, final=True), a.shell("rm -r Tax && printf edited > notes")
-    if by == "a new device":
+    if by == "one that had another folder there":
+        away, b.top = a.top.rename(a.top.with_name("away")), a.top
+        b.once(), shutil.rmtree(a.top), away.rename(a.top)
+    if by != "the app":
         a.home = b.home
     else:
         with changing_choices(a.top) as choices:

@@ -82,6 +82,12 @@ class Visit:
     def new_name(self) -> str:
         return clean_name(self.typed("name"))
 
+    def chosen_name(self) -> str:
+        """One that the member has typed, unlike that of an uploaded file."""
+        if not self["name"].strip():
+            raise BadInputError("give it a name that is more than spaces")
+        return self.new_name()
+
     async def tops(self) -> list[GridPath]:
         """The directories that the member has aliases for, `home:` first."""
         names = [name for name, cap in (await self.grid.aliases.all()).items() if cap.directory]

@@ -1,7 +1,7 @@
-"""Browsing the grid: listing, downloading, uploading, and making a directory."""
+"""Browsing the grid: listing, downloading, uploading, renaming, and making a directory."""
 
 from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from urllib.parse import quote
 
 from aiohttp import web
@@ -18,6 +18,8 @@ from tenfold.format.chunks import MAX_FILE_BYTES
 from tenfold.frontends.app.rendering import name_of
 from tenfold.frontends.app.visit import PAGE_ROWS, Pages, Visit
 from tenfold.frontends.replaced import info_of
+from tenfold.frontends.sync.acting.following import has_ended
+from tenfold.frontends.sync.grid.grid_tree import is_link, node_of
 
 pages = Pages()
 
@@ -30,6 +32,11 @@ async def browse(visit: Visit) -> web.Response:
         except TenfoldError:  # The page says that it is unavailable.
             return None
 
+    async def is_ended_share(entry: Entry) -> bool:
+        with suppress(TenfoldError):
+            return is_link(entry) and await has_ended(visit.grid, node_of(entry))
+        return False
+
     if not (tops := await visit.tops()):
         return visit.go("add-folder")
     place = visit.place if visit["at"] else tops[0]
@@ -41,6 +48,7 @@ async def browse(visit: Visit) -> web.Response:
         place=place.pinned(trail[-1].mark),
         part=part,
         infos=await each(part.rows, measured, PAGE_ROWS),
+        ended=await each(part.rows, is_ended_share, PAGE_ROWS),
         may_write=isinstance(trail[-1].cap, WriteCap),
         is_own=is_own(trail),
         is_synced=any(one.path_of(place) is not None for one in visit.device.folders.values()),
@@ -124,6 +132,19 @@ async def upload(visit: Visit) -> web.Response:
     return web.Response(status=204)
 
 
+@pages("GET", "rename")
+async def ask_for_new_name(visit: Visit) -> web.Response:
+    return visit.page("rename", place=visit.place)
+
+
+@pages("POST", "rename")
+async def rename(visit: Visit) -> web.Response:
+    place, name = visit.place, visit.chosen_name()
+    if name != place.name:
+        await place.rename(place.parent / name, replace=False)
+    return visit.go("files", f"“{place.name}” is now called “{name}”.", at=place.parent)
+
+
 @pages("GET", "new-folder")
 async def ask_for_name(visit: Visit) -> web.Response:
     return visit.page("new_folder", place=visit.place)
@@ -131,5 +152,5 @@ async def ask_for_name(visit: Visit) -> web.Response:
 
 @pages("POST", "new-folder")
 async def make_directory(visit: Visit) -> web.Response:
-    await (place := visit.place / visit.new_name()).mkdir()
+    await (place := visit.place / visit.chosen_name()).mkdir()
     return visit.go("files", at=place)

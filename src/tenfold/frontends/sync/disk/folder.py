@@ -173,12 +173,17 @@ class Folder:
             yield is_opened
 
 
-def conflict_name(name: str, member: str, number: int = 1) -> str:
-    """It keeps the ending, so that the same program opens it. A device that joined before 0.6.0 knows no `member`."""
+def conflict_maker(member: str) -> str:
+    """How a conflict name calls this device. One that joined before 0.6.0 knows no `member`."""
     user = "someone"
     with suppress(OSError, KeyError, ImportError):  # A container's user may have no name.
         user = getpass.getuser()
-    who = re.sub(r"[^\w -]", "_", f"{(member or user)[:20]} on {socket.gethostname().partition('.')[0][:20]}")
+    return re.sub(r"[^\w -]", "_", f"{(member or user)[:20]} on {socket.gethostname().partition('.')[0][:20]}")
+
+
+def conflict_name(name: str, member: str, number: int = 1) -> str:
+    """It keeps the ending, so that the same program opens it."""
+    who = conflict_maker(member)
     stem, ending = os.path.splitext(name)
     stem, ending = (stem, ending) if len(ending) <= 16 and ")" not in ending else (name, "")
     tail = f" (conflict from {who} {time.strftime('%Y-%m-%d %H.%M.%S')}{f' {number}' * (number > 1)}){ending}"

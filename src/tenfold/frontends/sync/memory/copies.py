@@ -103,7 +103,7 @@ class Origin:
         if home and self._mark:
             self._notes |= {(device := f"device {identity_at(str(home / KEYS_FILE))}"): b"1"}
             self._notes["mark"] = self._mark.name.encode()
-            if record.synced and device not in record.notes and not self._mark.exists():
+            if record.synced and device not in record.notes and mark.lock != self._identities[1]:
                 with changing_choices(top) as choices:
                     choices.merges = True
         self._restored_turn = self._turn
